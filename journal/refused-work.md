@@ -28,6 +28,8 @@ correctness was wanted: every feature is more code that can give a wrong answer.
 | The audit's bookmarks, and `--from-start` | Speed. A second copy of all that the audit knows had to follow every change of its rules, and an audit that trusted it checked less |
 | `cmd/age` | A measuring tool. Its figures stay in [scale.md](../docs/scale.md) |
 
+The PIN, the wallet's other features and [paying by code](no-signal.md) have since been built again, in part from that commit.
+
 Their tests and planted bugs went with them, and the tests that they had displaced are back. The orders `add_key` with a limit and `limit_key` are now malformed.
 
 ## Features that stayed all the same

@@ -29,7 +29,7 @@ export function orderForm({ outbox, home, pin }, { compose, consent, signal }, .
     const standing = await outbox.give(account, id, body, about, signal);
     if (signal.aborted) return;
     // Another tab's order is only followed, since the member agreed to this one.
-    if (standing === id) sessionStorage.setItem("sending", id);
+    if (standing === id && !about.until) sessionStorage.setItem("sending", id);
     replace("order", { id: standing }, { given: true });
   }
   if (leftBehind()) return undefined;

@@ -78,11 +78,12 @@ export class Outbox extends EventTarget {
    * `sale` stands already, it is that one's. The rest of `about` is for the screens, except that an order which is `lasting`
    * never expires and is sent from any screen, and that one with a region's `pin` is signed for that generation alone.
    * One that `removes` a key is kept for good. A sale is paid `despite` the order of that id, whose money has come back.
+   * One that lasts `until` a time is for a till to send. It needs no network, and the device only asks after it.
    */
   async give(account, id, body, about, signal) {
-    const notAfter = about.lasting ? 0 : (await account.region.time()) + orderLife;
+    const notAfter = about.lasting ? 0 : (about.until ?? (await account.region.time()) + orderLife);
     const era = about.lasting ? 0 : account.region.clock.era;
-    if (!about.lasting) await this.#network.mustAgreeWith(account.region);
+    if (!about.lasting && !about.until) await this.#network.mustAgreeWith(account.region);
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.
       return {
@@ -105,7 +106,7 @@ export class Outbox extends EventTarget {
     signal.throwIfAborted();
     if (rival) return this.#change(rival.id, resumed).then(() => rival.id);
     const entry = await this.#network.shelf.update(this.#prefix + id, (saved) => (stands(saved) ? resumed(saved) : fresh));
-    if (!signal.aborted) this.#startSending(id);
+    if (!signal.aborted && !about.until) this.#startSending(id);
     this.#takeUp(entry, about.pin ? undefined : sign);
     return id;
   }
@@ -162,6 +163,11 @@ export class Outbox extends EventTarget {
     if (!notAfter) return "sending";
     if (calledOff) return "cancelling";
     return this.#sending.has(id) ? "sending" : "asking";
+  }
+
+  /** Records that somebody else may send the order. From then on only a receipt can end it. */
+  handOver(id) {
+    return this.#change(id, resumed);
   }
 
   async callOff(id) {

@@ -79,16 +79,17 @@ export function verdict(tone, title, ...details) {
 }
 
 /** Always dark on white: not every camera reads an inverted code. */
-export function qr(link, label) {
-  const { data, size } = encode(link, { ecc: "M", border: 4 });
+export function qrImage(text) {
+  const { data, size } = encode(text, { ecc: "M", border: 4 });
   const squares = data.flatMap((row, y) => row.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : "")));
-  const code = svg(
+  return svg(
     "svg",
     { viewBox: `0 0 ${size} ${size}`, "aria-hidden": "true" },
     svg("path", { d: squares.join("") }),
   );
-  return h("a.qr", { href: link, target: "_blank", "aria-label": label }, code);
 }
+
+export const qr = (link, label) => h("a.qr", { href: link, target: "_blank", "aria-label": label }, qrImage(link));
 
 export function copyButton(label, text) {
   async function onclick({ currentTarget: button }) {

@@ -5,7 +5,7 @@ import { whyRemoved } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import { whileVisible } from "/lib/feed.js";
 import * as money from "/lib/money.js";
-import { facts, figure, form, heading, note, verdict } from "/lib/parts.js";
+import { facts, figure, form, heading, memoText, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
 import { clock, moment, sentence } from "/lib/words.js";
@@ -195,7 +195,9 @@ function unconfirmed(entry, doing) {
     sending: entry.notAfter
       ? `While this screen is open it keeps trying, until ${clock(entry.notAfter)}. It can never happen twice.`
       : "It is saved on this device, which keeps trying. It can never happen twice.",
-    asking: "This device has stopped sending it, and keeps asking what became of it.",
+    asking: entry.about.until
+      ? "This device finds out when it next reaches the island."
+      : "This device has stopped sending it, and keeps asking what became of it.",
     cancelling: "This device is calling it off, and will say whether that was in time.",
   }[doing];
   return verdict(
@@ -228,7 +230,9 @@ export function reminders({ outbox }, signal) {
     const { id, about } = entry;
     const [tone, words] = newsOf(entry);
     const amount = about.amount && ` of ${money.format(about.amount)}`;
-    return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words);
+    const { To: name, Address: address, Memo: memo } = Object.fromEntries(about.facts);
+    const payee = about.payee && h("small.whose", "To ", h("bdi", name ?? address), memo && [" · ", memoText(memo)]);
+    return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words, payee);
   }
   const unseen = () => outbox.entries.filter(({ seen }) => !seen);
   poll(signal, askEvery, () => Promise.all(unseen().filter(isMemory).map(({ id }) => outbox.recheck(id))));

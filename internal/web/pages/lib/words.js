@@ -10,6 +10,9 @@ const formatter = (options) => new Intl.DateTimeFormat("en-GB", options).format;
 export const clock = formatter({ timeStyle: "short" });
 export const clockToSecond = formatter({ timeStyle: "medium" });
 export const day = formatter({ weekday: "long", day: "numeric", month: "long" });
+const yearOf = (time) => new Date(time).getFullYear();
+/** A day, with its year unless that is the present one. */
+export const dayWithin = (time, now) => (yearOf(time) === yearOf(now) ? day(time) : `${day(time)} ${yearOf(time)}`);
 export const moment = formatter({ dateStyle: "medium", timeStyle: "short" });
 
 export function span(milliseconds) {

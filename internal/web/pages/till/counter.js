@@ -6,10 +6,12 @@ import * as orders from "/lib/orders.js";
 import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
+import { bareMemo, shortCode } from "/lib/short-code.js";
 import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
+import { awaitButton, awaitedSales } from "/till/awaited.js";
+import { memoOf, placeOf } from "/till/sale-link.js";
+import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
-
-const memoOf = (item, sale) => `${item ?? ""} #${sale}`.trim();
 
 /** If nobody can pay the stall, returns a word for that, and the reason. */
 function shut({ summary, region }) {
@@ -42,8 +44,13 @@ function layout(till, signal, ...front) {
   ];
 }
 
-export function counter(till, _, signal) {
-  // The sale is in the address, so a reload shows the same code.
+async function otherScreens(till) {
+  const { length } = await awaitedSales(till);
+  const button = (href, label) => h("a.button.quiet", { href }, label);
+  return h("nav.buttons", button("#past", "Past sales"), button("#close", "Close the day"), length > 0 && button("#awaited", `Awaiting a boat: ${length}`));
+}
+
+export async function counter(till, _, signal) {
   function charge({ amount, item }) {
     const { account } = till.day;
     if (account.removed) throw new Error("This device has been removed, and could not see the payment.");
@@ -59,6 +66,7 @@ export function counter(till, _, signal) {
     signal,
     h("h2", "New sale"),
     form(charge, amount, field("For (optional)", { name: "item", maxlength: 60 }), h("button", "Show the code")),
+    await otherScreens(till),
   );
 }
 
@@ -68,7 +76,8 @@ export function sale(till, query, signal) {
   const memo = memoOf(query.item, query.sale);
   const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
-  const shown = { after: Number(query.after ?? 0), at: Number(query.at ?? 0), history: query.history ?? "" };
+  const typed = /^[0-9a-f]{8}$/.test(query.sale) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
+  const shown = placeOf(query);
   day.reachBackTo(shown, signal);
   function unpaid() {
     const { account } = day;
@@ -90,7 +99,7 @@ export function sale(till, query, signal) {
     return [
       figure(amount),
       h("p", memoText(memo)),
-      !shut(day.account) && code,
+      !shut(day.account) && [code, typed],
       unpaid(),
       h(
         "p.aside",
@@ -98,10 +107,15 @@ export function sale(till, query, signal) {
           ? "In the demo, click the code to pay it."
           : "Money from another island counts only once it has arrived.",
       ),
+      awaitButton(till, query),
       back,
     ];
   }
-  return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state));
+  const { element, setWanted } = scanner(day.account, { amount, memos: [memo, bareMemo(query.sale)] }, signal);
+  const offerScanner = () => setWanted(!day.paymentsOf(memo, amount).length && !day.account.removed && !shut(day.account));
+  day.addEventListener("change", offerScanner, { signal });
+  offerScanner();
+  return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state), element);
 }
 
 /** A sale is paid while the stall has kept its price. */

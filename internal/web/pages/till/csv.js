@@ -1,32 +1,11 @@
-import { h } from "/lib/dom.js";
+import { cell, localTime, saveCSV, zoneAt } from "/lib/csv.js";
 import * as money from "/lib/money.js";
-
-// A spreadsheet runs a cell that begins like a formula, quoted or not. One that splits at semicolons sees a cell begin
-// after each of those too. The apostrophe makes it text.
-const defused = (text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
-// It also makes 7 of "007", a date of "1/2" or "March 3", and 100000 of "1e5". A short whole number comes to no harm.
-const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*(?![a-z]))+$/i;
-const looksLikeConstant = /^\s*(true|false|#n\/a|#[a-z/0]+[!?])\s*$/i;
-
-function cell(text = "") {
-  const safe = defused(text);
-  return `"${looksLikeValue.test(safe) || looksLikeConstant.test(safe) ? "'" : ""}${safe.replaceAll('"', '""')}"`;
-}
-
-// Sweden writes dates as ISO 8601 does, and with the space that spreadsheets know.
-const localTime = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" }).format;
-
-/** "UTC+01:00". A spreadsheet would take a bare offset for a formula. */
-function zoneAt(time) {
-  const east = -new Date(time).getTimezoneOffset();
-  return `UTC${east < 0 ? "-" : "+"}${new Date(Math.abs(east) * 60e3).toISOString().slice(11, 16)}`;
-}
 
 /**
  * Saves every line of the day that moved money, with the times that the screen shows. The amounts add up to the change
  * in the balance, and the last column to the takings.
  */
-export function download(day) {
+export function download(day, name = localTime(day.midnight).split(" ")[0]) {
   const countsAs = (line) => (day.isSale(line) ? "sale" : day.refundOf(line) ? "refund" : "other");
   const row = (line) => [
     line.seq,
@@ -45,7 +24,5 @@ export function download(day) {
     "line,time,kind,amount,balance,counterparty,refunds_line,memo,time_zone,counts_as,takings",
     ...day.lines.filter((line) => line.amount).map(row),
   ];
-  const file = new Blob(["\ufeff", rows.join("\r\n"), "\r\n"], { type: "text/csv" });
-  const [date] = localTime(day.midnight).split(" ");
-  h("a", { href: URL.createObjectURL(file), download: `${day.account.address}-${date}.csv` }).click();
+  saveCSV(`${day.account.address}-${name}.csv`, rows);
 }

@@ -83,13 +83,19 @@ export class Day extends EventTarget {
     return given;
   }
 
+  /** A buyer who types a sale's short code gives only the reference that ends its memo. */
+  paymentsOf(memo, amount) {
+    const memos = new Set([memo, /#[0-9a-f]{8}$/.exec(memo)?.[0]]);
+    return [...memos].flatMap((memo) => this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
+  }
+
   /**
    * The lines that paid a sale which `began` at a place, and how much of them has been `kept`: undefined while an unread
    * line could change whether it is paid. The memo is the payer's to write, so it counts only together with the amount.
    * If less than the amount is kept, another payment could change that at any moment, so `asOf` says when it was so.
    */
   standingOf({ memo, amount, began }) {
-    const payments = (this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
+    const payments = this.paymentsOf(memo, amount);
     if (!payments.length) return { payments, kept: 0 };
     payments.sort((a, b) => a.seq - b.seq);
     const doubts = this.#mayRefund(payments);

@@ -8,8 +8,11 @@ import { Pin } from "/lib/pin.js";
 import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
+import { awaited } from "/till/awaited.js";
+import { closeDay, closing } from "/till/closing.js";
 import { counter, sale } from "/till/counter.js";
 import { Day } from "/till/day.js";
+import { pastSales } from "/till/past.js";
 import { refund } from "/till/takings.js";
 
 async function setUp({ network }) {
@@ -50,5 +53,5 @@ start(async (network) => {
     pin: await Pin.open(network.shelf, held.key),
     account: () => account,
   };
-  return route(till, { "": counter, sale, refund, order: orderScreen, export: exportScreen, cancel: cancelScreen });
+  return route(till, { "": counter, sale, refund, past: pastSales, close: closeDay, closing, awaited, order: orderScreen, export: exportScreen, cancel: cancelScreen });
 });

@@ -1,21 +1,21 @@
-import { cursor } from "/lib/account.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
+import { lineAt, mostShown } from "/lib/period.js";
 import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
+import { readReport } from "/till/report.js";
 
-const mostShown = 200;
+export const mayRefund = (account) => account.spends && !account.removed && account.summary?.state !== "frozen";
 
 export function takings(day, signal) {
   return live(h("section.stack.takings"), day, signal, () => {
     if (!day.whole) return notAddedUp(day.account);
     const { sales, refunds, totals } = day;
-    const mayRefund = day.account.spends && !day.account.removed && day.account.summary.state !== "frozen";
-    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, mayRefund);
+    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, mayRefund(day.account));
     return [
       (day.account.contact !== "live" || day.account.isBehind) &&
         note("wait", "The newest payments may be missing from these figures."),
@@ -34,7 +34,7 @@ export function takings(day, signal) {
       sales.length
         ? h("ul.card.rows", sales.slice(-mostShown).reverse().map(row))
         : h("p.aside", "No payments yet today."),
-      sales.length > mostShown && h("p.aside", "Earlier payments are in the download."),
+      sales.length > mostShown && h("p.aside", "Earlier payments are under Past sales, and in the download."),
       h("button.quiet", { onclick: () => download(day) }, "Download today as CSV"),
     ];
   });
@@ -46,8 +46,11 @@ function notAddedUp({ removed, contact, region }) {
   return h("p.loading", "Adding up the day…");
 }
 
-function saleRow(line, refunded, mayRefund) {
-  const href = link("refund", { seq: line.seq, history: line.history ?? "", amount: money.plain(line.amount - refunded) });
+/** A later day may have refunded more, so the refund's screen finds what is left. */
+export const pastSaleRow = (line, refunded, mayRefund) => saleRow(line, refunded, mayRefund, true);
+
+function saleRow(line, refunded, mayRefund, isPast) {
+  const href = link("refund", { seq: line.seq, history: line.history ?? "", amount: !isPast && money.plain(line.amount - refunded) });
   return h(
     "li.row",
     h(
@@ -58,7 +61,8 @@ function saleRow(line, refunded, mayRefund) {
         " ",
         refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`),
       ),
-      h("small", `${clock(line.time)} · ${line.counterparty}`),
+      line.name && h("bdi", line.name),
+      h("small", `${(isPast ? moment : clock)(line.time)} · ${line.counterparty}`),
     ),
     h(
       "span.end",
@@ -72,11 +76,10 @@ function saleRow(line, refunded, mayRefund) {
 
 export async function refund(till, query, signal) {
   const { account } = till.day;
-  const next = { seq: Number(query.seq) + 1, history: query.history };
-  const read = () => account.ask(`/history?${cursor("before", next)}&newest_first=true&limit=1`);
-  const [page, pin] = await account.region.pin(read);
-  const [line] = page.lines;
-  if (line?.seq !== Number(query.seq)) throw new Error("The account has no such payment.");
+  const [line, pin] = await account.region.pin(() => lineAt(account, query));
+  const since = !query.amount && (await readReport(till.day, { after: line.seq, history: line.history }, signal));
+  const left = since?.whole ? line.amount - since.givenBack(line.seq) : undefined;
+  if (left === 0) return [heading("Refund"), note("plain", "All of that sale has been refunded.")];
   const details = [
     ["To", line.counterparty],
     ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
@@ -97,8 +100,8 @@ export async function refund(till, query, signal) {
       orderForm(
         till,
         { compose, consent: "I mean to give this money back", signal },
-        facts(...details),
-        amountField(query.amount),
+        facts(...details, ["Left to refund", left && money.format(left)]),
+        amountField(left ? money.plain(left) : query.amount),
         h("button", "Give the refund"),
       ),
     ),

@@ -5,10 +5,10 @@ import { fingerprint, isKey } from "/lib/keys.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
-import { go, link } from "/lib/router.js";
+import { go, link, replace } from "/lib/router.js";
 
 export async function devices(wallet, _, signal) {
-  const { network, home } = wallet;
+  const { network, home, names } = wallet;
   await home.refresh();
   const { keys } = home.summary;
   function row({ key, read_only }) {
@@ -17,8 +17,10 @@ export async function devices(wallet, _, signal) {
       "li.row",
       h("span.disc", icon("device")),
       h(
-        "span.what",
-        h("b.code", fingerprint(key)),
+        "a.what",
+        { href: link("name-device", { key }) },
+        names.device(key) && h("b", h("bdi", names.device(key))),
+        h(names.device(key) ? "small.code" : "b.code", fingerprint(key)),
         h("small", mine && "This device · ", read_only ? "Can only look" : "Can pay"),
       ),
       !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
@@ -32,6 +34,7 @@ export async function devices(wallet, _, signal) {
   return [
     heading("Devices"),
     h("ul.card.rows", keys.map(row)),
+    h("p.aside", "Choose a device to name it."),
     home.spends &&
       keys.filter(({ read_only }) => !read_only).length === 1 &&
       note("plain", "With a second device that can pay, you keep your account if this one is lost."),
@@ -75,7 +78,10 @@ export function addDevice(wallet, { key, for: page }, signal) {
     ["pay", "Pay, and do all that this one can"],
     ["look", "Only look, and be paid as a till"],
   ];
-  const compose = ({ rights }) => [wallet.home, orders.addKey(key, rights !== "pay"), about];
+  async function compose({ rights, name }) {
+    await wallet.names.write("devices", [key, name]);
+    return [wallet.home, orders.addKey(key, rights !== "pay"), about];
+  }
   return [
     heading("Add a device", "#devices"),
     note(
@@ -88,6 +94,7 @@ export function addDevice(wallet, { key, for: page }, signal) {
         wallet,
         { compose, consent: "That device is mine, and is in front of me", signal },
         facts(...about.facts),
+        nameField(wallet, key),
         choice("It may", "rights", rights, page === "till" ? "look" : "pay"),
         h("button", "Add this device"),
       ),
@@ -102,7 +109,7 @@ export function removeDevice(wallet, { key }, signal) {
     done: "Device removed",
     lasting: true,
     removes: key,
-    facts: [["Check code", fingerprint(key)]],
+    facts: [["Name", wallet.names.device(key)], ["Check code", fingerprint(key)]],
   };
   return [
     heading("Remove a device", "#devices"),
@@ -119,6 +126,18 @@ export function removeDevice(wallet, { key }, signal) {
         h("button", "Remove it"),
       ),
     ),
+  ];
+}
+
+const nameField = ({ names }, key) =>
+  field("Name (optional)", { name: "name", value: names.device(key), maxlength: 40, placeholder: "Kitchen tablet" }, "Only this device will know it.");
+
+export function nameDevice(wallet, { key }) {
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  const save = ({ name }) => wallet.names.write("devices", [key, name]).then(() => replace("devices"));
+  return [
+    heading("Name a device", "#devices"),
+    h("section.card", form(save, facts(["Check code", fingerprint(key)]), nameField(wallet, key), h("button", "Save the name"))),
   ];
 }
 

@@ -1,10 +1,10 @@
 import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
-import { fingerprint, isKey } from "/lib/keys.js";
+import { isKey } from "/lib/keys.js";
 import * as money from "/lib/money.js";
 import { badge, form, memoText } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { capital, clock, day } from "/lib/words.js";
+import { capital, clock, dayWithin, moment } from "/lib/words.js";
 
 // For each kind of line: its icon, and its title.
 const kinds = {
@@ -30,7 +30,7 @@ const kinds = {
 const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling: "Asked to cancel" };
 
 /** For a purse, what has left it. For home, what has left any of the member's accounts. */
-export function pendingExports(holdings, account, signal) {
+export function pendingExports({ names }, holdings, account, signal) {
   const row = ({ from, ...sent }) =>
     h(
       "li",
@@ -43,6 +43,7 @@ export function pendingExports(holdings, account, signal) {
           h("b", `To ${capital(sent.region)}`, from.address !== account.address && `, from your purse on ${capital(from.region)}`),
           h("small", underWay[sent.held ? "held" : sent.state]),
           sent.memo && memoText(sent.memo),
+          sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
         ),
         h("b.sum", money.digits(sent.amount)),
       ),
@@ -60,38 +61,59 @@ export function pendingExports(holdings, account, signal) {
   });
 }
 
-export function history(holdings, account, signal) {
-  return live(h("section.stack.history"), holdings, signal, () => {
+export function history(wallet, holdings, account, signal) {
+  return live(h("section.stack.history"), [holdings, wallet.names], signal, () => {
+    const isSaved = !account.lines.length && account.contact === "unreachable" && !account.removed;
+    const lines = isSaved ? account.recent.lines : account.lines;
     const onItsWay = new Set(holdings.sums.underWay.map(({ id }) => id));
-    const days = [];
-    for (const line of account.lines.toReversed()) {
-      if (days.at(-1)?.name !== day(line.time)) days.push({ name: day(line.time), rows: [] });
-      days.at(-1).rows.push(lineRow(account, line, onItsWay));
-    }
     return [
-      (days.length > 0 || account.contact === "live") && h("h2", "History"),
-      days.map(({ name, rows }) => [h("h3", name), h("ul.card.rows", rows)]),
-      account.contact === "live" && !days.length && h("p.aside", "Nothing yet. Choose Receive to show your address."),
+      (lines.length > 0 || account.contact === "live") && h("h2", "History"),
+      isSaved && lines.length > 0 && h("p.aside", "As this device last saw it. Newer lines may be missing."),
+      byDay(wallet, account, lines, (line) => !isSaved && exportBadge(account, line, onItsWay)),
+      account.contact === "live" && !lines.length && h("p.aside", "Nothing yet. Choose Receive to show your address."),
       account.hasOlder && form(() => account.loadOlder(), h("button.quiet", "Show earlier")),
     ];
   });
 }
 
-function lineRow(account, line, onItsWay) {
-  const [sign, title] = kinds[line.kind] ?? ["info", line.kind];
-  const memo = !line.amount && isKey(line.memo) ? fingerprint(line.memo) : line.memo;
+/** Lists lines, newest first, under their days. */
+export function byDay(wallet, account, lines, badgeOfExport) {
+  const days = [];
+  for (const line of lines.toReversed()) {
+    const name = dayWithin(line.time, account.region.clock.now() ?? Date.now());
+    if (days.at(-1)?.name !== name) days.push({ name, rows: [] });
+    days.at(-1).rows.push(lineRow(wallet, account, line, badgeOfExport));
+  }
+  return days.map(({ name, rows }) => [h("h3", name), h("ul.card.rows", rows)]);
+}
+
+export const titleOf = ({ kind }) => kinds[kind]?.[1] ?? kind;
+
+/** The other party's name, if this device knows one. */
+export const nameOn = ({ names }, line) => names.contact(line.counterparty) ?? line.name ?? names.learnt(line.counterparty);
+
+export function describeMemo({ names }, { kind, amount, memo = "" }) {
+  if (kind === "limit_set") return memo.replace(/\S+Z$/, (time) => moment(Date.parse(time)));
+  return !amount && isKey(memo) ? names.describeDevice(memo) : memo;
+}
+
+function lineRow(wallet, account, line, badgeOfExport) {
+  const { address } = account;
+  const memo = describeMemo(wallet, line);
+  const name = line.amount !== 0 && nameOn(wallet, line);
   const sent = ["exported", "returned"].includes(line.kind);
-  const href = sent && link("export", { address: account.address, id: line.export });
+  const href = sent ? link("export", { address, id: line.export }) : link("line", { address, seq: line.seq, history: line.history });
   return h(
     "li",
     h(
-      sent ? "a.row" : "div.row",
+      "a.row",
       { href },
-      h("span.disc", { class: line.amount > 0 && "good" }, icon(sign)),
+      h("span.disc", { class: line.amount > 0 && "good" }, icon(kinds[line.kind]?.[0] ?? "info")),
       h(
         "span.what",
-        h("b", title, " ", line.kind === "exported" && exportBadge(account, line, onItsWay)),
+        h("b", titleOf(line), " ", line.kind === "exported" && badgeOfExport?.(line)),
         memo && memoText(memo),
+        name && h("span", line.amount < 0 ? "to " : "from ", h("b", h("bdi", name))),
         h("small", [clock(line.time), line.amount && counterparty(line)].filter(Boolean).join(" · ")),
       ),
       line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),

@@ -17,6 +17,7 @@ const action = (href, name, label) => h("a.action", { href }, icon(name), label)
 export function home(wallet, _, signal) {
   const account = wallet.home;
   const holdings = new Holdings(wallet, signal);
+  wallet.names.learnFrom(wallet.outbox).catch(console.warn);
   setFirstLimit(wallet.network, account).catch(console.debug);
   return [
     h("h1.unseen", "Wallet"),
@@ -26,15 +27,18 @@ export function home(wallet, _, signal) {
     reminders(wallet, signal),
     live(h("nav.actions", { "aria-label": "Wallet" }), account, signal, () => !account.removed && homeActions(account)),
     purseList(wallet, holdings, signal),
-    pendingExports(holdings, account, signal),
-    history(holdings, account, signal),
+    pendingExports(wallet, holdings, account, signal),
+    history(wallet, holdings, account, signal),
   ];
 }
 
 const homeActions = ({ spends, summary }) => [
   spends && action("#new-payment", "out", "Pay"),
+  spends && action("#scan", "till", "Scan"),
   summary?.state !== "closed" && action("#receive", "in", "Receive"),
   spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
+  action("#contacts", "person", "Contacts"),
+  action("#search", "search", "Search"),
   action("#devices", "device", "Devices"),
   action("#safety", "key", "Safety"),
 ];
@@ -80,9 +84,10 @@ function readPurse(wallet, holdings, account, signal) {
       action(link("new-payment", { from: name }), "out", "Pay"),
       action(link("load-purse", { region: name }), "boat", "Add more"),
       action(link("send-home", { region: name }), "returned", "Send home"),
+      action(link("search", { address: account.address }), "search", "Search"),
     ),
-    pendingExports(holdings, account, signal),
-    history(holdings, account, signal),
+    pendingExports(wallet, holdings, account, signal),
+    history(wallet, holdings, account, signal),
   ];
 }
 

@@ -1,19 +1,23 @@
 import { holder } from "/lib/device.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
 import { Pin } from "/lib/pin.js";
-import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
-import { addDevice, devices, lostKey, removeDevice } from "/wallet/devices.js";
+import { orderWithCode, payEitherWay } from "/wallet/code.js";
+import { contact, contacts } from "/wallet/contacts.js";
+import { addDevice, devices, lostKey, nameDevice, removeDevice } from "/wallet/devices.js";
 import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
-import { confirm, newPayment, receive } from "/wallet/pay.js";
+import { Names } from "/wallet/names.js";
+import { newPayment, receive } from "/wallet/pay.js";
 import { loadPurse, sendHome } from "/wallet/purses.js";
+import { details, search } from "/wallet/records.js";
 import { keepRemoved } from "/wallet/removals.js";
 import { unlessRemoved } from "/wallet/rights.js";
 import { Safeguards } from "/wallet/safeguards.js";
 import { changePin, forgottenPin, safety } from "/wallet/safety.js";
+import { scan } from "/wallet/scan.js";
 import { Wallet } from "/wallet/wallet.js";
 
 start(async (network) => {
@@ -25,16 +29,16 @@ start(async (network) => {
     );
   }
   const wallet = await Wallet.open(network, held);
-  wallet.pin = await Pin.open(network.shelf, held.key);
+  [wallet.pin, wallet.names] = await Promise.all([Pin.open(network.shelf, held.key), Names.open(network.shelf, held.address)]);
   keepRemoved(wallet);
   wallet.safeguards = new Safeguards(wallet);
   return route(wallet, {
     "": home,
     purse,
     "new-payment": newPayment,
-    pay: confirm,
+    pay: payEitherWay,
     receive: unlessRemoved(receive),
-    order: orderScreen,
+    order: orderWithCode,
     export: exportScreen,
     cancel: cancelScreen,
     "load-purse": unlessRemoved(loadPurse),
@@ -42,6 +46,12 @@ start(async (network) => {
     devices: unlessRemoved(devices),
     "add-device": unlessRemoved(addDevice),
     "remove-device": unlessRemoved(removeDevice),
+    "name-device": nameDevice,
+    scan,
+    line: details,
+    search,
+    contacts,
+    contact,
     "lost-key": lostKey,
     safety: unlessRemoved(safety),
     pin: changePin,

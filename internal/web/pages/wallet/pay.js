@@ -5,10 +5,11 @@ import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
 import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
+import { bareMemo, readShortCode } from "/lib/short-code.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { removedScreen, unlessRemoved } from "/wallet/rights.js";
-import { earlierPayment, givenFor, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, givenFor, givenOtherWay, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
 
 // When the member's other island is near, this saves showing a form only to take it away.
 const nearby = 500;
@@ -19,7 +20,8 @@ export const newPayment = (wallet, query, signal) => (query.from ? pay : unlessR
 /** Asks for a payment's details. `from` names the region whose account should pay. */
 function pay(wallet, query) {
   async function review({ to, amount, memo }) {
-    money.parse(amount);
+    const typed = readShortCode(to, money.parse(amount));
+    if (typed) return replace("pay", { to: typed.address, amount, memo: bareMemo(typed.sale), sale: typed.sale });
     orders.text(memo);
     const { payee } = await findPayee(wallet, { to, amount, from: query.from });
     replace("pay", { to: payee.address, amount, memo, from: query.from });
@@ -38,13 +40,13 @@ function pay(wallet, query) {
           autocapitalize: "none",
           spellcheck: "false",
           placeholder: `${wallet.home.region.name}-1042-7kq2`,
-        }),
+        }, "An address, or the code under a till's square."),
         amountField(query.amount),
         field("Memo (optional)", { name: "memo", value: query.memo, maxlength: 140 }),
         h("button", "Review"),
       ),
     ),
-    h("p.aside", "At a till, point your phone's camera at its code instead."),
+    h("div.buttons", h("a.button.quiet", { href: "#scan" }, "Scan a code"), h("a.button.quiet", { href: "#contacts" }, "Choose a contact")),
   ];
 }
 
@@ -55,7 +57,7 @@ export async function confirm(wallet, query, signal) {
   const to = await wallet.network.find(query.to);
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
   const returned = sale && (await returnedFor(wallet, sale).catch(console.debug));
-  const given = sale && givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned);
+  const given = sale && (givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned) ?? givenOtherWay(wallet.outbox, to, amount, query));
   if (given) await wallet.outbox.reread(given.id); // It may be another tab's.
   if (signal.aborted) return undefined;
   if (given) return replace("order", { id: given.id });
@@ -143,8 +145,10 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
   const { memo } = query;
   const abroad = to.region !== account.region;
   const body = orders.pay(to, amount, memo);
+  const known = account.balance(outbox);
   const details = [
     ["To", payee.name],
+    ["Your contact", wallet.names.contact(payee.address)],
     ["Address", payee.address],
     ["Memo", memo],
     ["From", wallet.describe(account.region)],
@@ -166,7 +170,7 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
         wallet,
         { compose, consent: "I mean to pay this", signal },
         h("div.centred", figure(amount)),
-        facts(...details),
+        facts(...details, ["Last known balance", known && money.format(known.balance)]),
         passedOver && note("plain", passedOver),
         abroad &&
           note(

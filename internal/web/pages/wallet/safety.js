@@ -5,6 +5,7 @@ import { consentForm } from "/lib/consent.js";
 import { h } from "/lib/dom.js";
 import { form, heading, note, verdict } from "/lib/parts.js";
 import { chosenPin, lockedOut, newPinFields } from "/lib/pin.js";
+import { keeping } from "/wallet/keeping.js";
 import { limitFacts } from "/wallet/limit.js";
 
 /** @param {any} wallet */
@@ -27,6 +28,7 @@ export async function safety({ home, pin }) {
       h("p.aside", "It counts all that leaves the account, from any device. Each travel purse has the same limit of its own."),
       mayChange && h("a.button.quiet", { href: "#limit" }, home.summary?.limit ? "Change the limit" : "Set a limit"),
     ),
+    await keeping(),
   ];
 }
 

@@ -4,6 +4,7 @@ import { sleep } from "/lib/wait.js";
 import { noteReplaced } from "/wallet/anchors.js";
 import { Moves } from "/wallet/moves.js";
 import { whoPaid } from "/wallet/payer.js";
+import { Recent } from "/wallet/recent.js";
 
 // An island that takes longer to say where a purse is may be out of reach, and the last address known will do.
 const findWithin = 1000;
@@ -29,7 +30,7 @@ export class Wallet {
 
   async #openAccount(address) {
     const account = await Account.open(this.network, this.key, address);
-    return Object.assign(account, { moves: await Moves.open(this, account) });
+    return Object.assign(account, { recent: new Recent(this.network.shelf, account), moves: await Moves.open(this, account) });
   }
 
   owns(address) {

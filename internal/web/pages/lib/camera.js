@@ -1,0 +1,32 @@
+// @ts-check
+
+import { h } from "/lib/dom.js";
+import { poll } from "/lib/wait.js";
+
+const betweenFrames = 100;
+
+export const viewfinder = () => /** @type {HTMLVideoElement} */ (h("video.viewfinder", { playsinline: true, "aria-label": "Camera" }));
+
+/**
+ * Calls `found` whenever a different code comes into view. The camera is on until the signal aborts.
+ *
+ * @param {HTMLVideoElement} view
+ * @param {(text: string) => void} found
+ * @param {AbortSignal} signal
+ */
+export async function readCodes(view, found, signal) {
+  const { BarcodeDetector } = await import("/third_party/qr.js"); // Most pages never need it.
+  const stream = await navigator.mediaDevices.getUserMedia({ video: { facingMode: "environment", width: 1280 } });
+  const stop = () => stream.getTracks().forEach((track) => track.stop());
+  if (signal.aborted) return stop();
+  signal.addEventListener("abort", stop);
+  view.muted = true;
+  view.srcObject = stream;
+  view.play().catch(console.debug);
+  const detector = new BarcodeDetector({ formats: ["qr_code"] });
+  let last = "";
+  await poll(signal, betweenFrames, async () => {
+    const [seen] = await detector.detect(view);
+    if (seen && seen.rawValue !== last && !signal.aborted) found((last = seen.rawValue));
+  });
+}

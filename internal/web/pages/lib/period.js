@@ -1,0 +1,110 @@
+// @ts-check
+// Any part of an account's history, read on request. Nothing here follows a feed.
+
+import { cursor, largestPage } from "/lib/account.js";
+import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { field, form } from "/lib/parts.js";
+
+/**
+ * @typedef {object} Line
+ * @property {number} seq
+ * @property {number} time
+ * @property {string} kind
+ * @property {number} amount
+ * @property {number} balance
+ * @property {string} [history]
+ * @property {string} [counterparty]
+ * @property {string} [name]
+ * @property {string} [memo]
+ * @property {string} [order]
+ * @property {string} [export]
+ * @property {number} [refunds]
+ */
+
+/** @typedef {{ from?: number, until?: number, after?: number, before?: number, history?: string }} Bounds */
+/** @typedef {{ q?: string, first?: string, last?: string }} Search Words, and the first and last dates as "2027-01-31". */
+
+// A cheap phone holds this many with ease. A flood can bring a million.
+export const mostLines = 50_000;
+export const mostShown = 200;
+
+/** Reads one page, newest first. @param {any} account @param {Bounds & { limit: number }} asked */
+function ask(account, asked) {
+  const given = Object.entries(asked).flatMap(([name, value]) => (value ? [[name, String(value)]] : []));
+  return account.ask(`/history?newest_first=true&${new URLSearchParams(given)}`);
+}
+
+/**
+ * Returns the lines within some bounds, oldest first. If there are too many it gives the newest, which are not `whole`.
+ *
+ * @param {any} account
+ * @param {Bounds} bounds
+ * @param {AbortSignal} [signal]
+ */
+export async function readLines(account, bounds, signal) {
+  /** @type {Line[]} */
+  const lines = [];
+  while (lines.length < mostLines) {
+    signal?.throwIfAborted();
+    const oldest = lines.at(-1);
+    const page = await ask(account, { ...bounds, ...(oldest && { before: oldest.seq, history: oldest.history }), limit: largestPage });
+    lines.push(...page.lines);
+    if (page.lines.length < largestPage) return { lines: lines.reverse(), whole: true };
+  }
+  return { lines: lines.reverse(), whole: false };
+}
+
+/** @param {any} account @param {{ seq?: string, history?: string }} query @returns {Promise<Line>} */
+export async function lineAt(account, { seq, history }) {
+  const { lines } = await account.ask(`/history?${cursor("before", { seq: Number(seq) + 1, history })}&newest_first=true&limit=1`);
+  if (lines[0]?.seq !== Number(seq)) throw new Error("The account has no such payment.");
+  return lines[0];
+}
+
+/** The balances before and after the lines of a period, which may have none. @param {any} account @param {Bounds} bounds @param {Line[]} lines */
+export async function balances(account, { until, before, history }, lines) {
+  if (lines.length) return { opening: lines[0].balance - lines[0].amount, closing: lines[lines.length - 1].balance };
+  const page = await ask(account, { until, before, history, limit: 1 });
+  const balance = page.lines[0]?.balance ?? 0;
+  return { opening: balance, closing: balance };
+}
+
+/** @param {Line[]} lines */
+export const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
+
+/** Days begin in the device's time zone. @param {Search} search @returns {Bounds} */
+export function boundsOf({ first, last }) {
+  /** @param {string | undefined} date @param {number} hours */
+  function timeOf(date, hours) {
+    if (!date) return undefined;
+    const time = new Date(`${date}T00:00`).setHours(hours);
+    if (!(time > 0)) throw new Error("That is not a date that the ledger can have.");
+    return time;
+  }
+  if (first && last && first > last) throw new Error("The first day is after the last.");
+  return { from: timeOf(first, 0), until: timeOf(last, 24) };
+}
+
+/** @param {number} time */
+export const dateOf = (time) => new Date(time).toLocaleDateString("sv"); // which is ISO 8601's form
+
+/** Whether every word is in a line's memo, amount or counterparty, or in its other texts. @param {Line} line @param {string} [words] @param {...any} texts */
+export function matches(line, words = "", ...texts) {
+  /** @param {string} text */
+  const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+  const all = fold([line.memo, line.counterparty, line.name, money.plain(line.amount), money.digits(line.amount), ...texts].join(" "));
+  return fold(words).split(/\s+/).every((word) => all.includes(word));
+}
+
+/** @param {Search} search @param {(search: Search) => void} show */
+export const searchForm = ({ q, first, last }, show) =>
+  h(
+    "section.card",
+    form(
+      (/** @type {Search} */ fields) => boundsOf(fields) && show(fields),
+      field("Name, memo or amount (optional)", { name: "q", type: "search", value: q }),
+      h("div.pair", field("First day", { name: "first", type: "date", value: first }), field("Last day", { name: "last", type: "date", value: last })),
+      h("button", "Show"),
+    ),
+  );

@@ -1,0 +1,34 @@
+// @ts-check
+// A till's short code, for a phone that cannot scan: the till's address, and eight more characters. Those hold the sale's
+// reference, and a check of both it and the amount, which the buyer types apart.
+
+const alphabet = "0123456789abcdefghjkmnpqrstvwxyz"; // as in an address
+// A prime above the alphabet's size, so that any one wrong digit of the amount, and nearly any other slip, is caught.
+const modulus = 251;
+
+/** @param {number} reference @param {number} amount */
+const checkOf = (reference, amount) => (reference + (amount % modulus)) % modulus;
+
+/** The memo of a sale that is paid by its short code, which does not say what the sale is for. @param {string} sale */
+export const bareMemo = (sale) => `#${sale}`;
+
+/** @param {string} address @param {number} amount @param {string} sale */
+export function shortCode(address, amount, sale) {
+  const reference = parseInt(sale, 16);
+  const digits = (reference * 256 + checkOf(reference, amount)).toString(32).padStart(8, "0");
+  const tail = Array.from(digits, (digit) => alphabet[parseInt(digit, 32)]).join("");
+  return `${address}-${tail.slice(0, 4)}-${tail.slice(4)}`;
+}
+
+/** Returns undefined if the text has not the shape of a short code. @param {string} text @param {number} amount */
+export function readShortCode(text, amount) {
+  const spelt = text.trim().toLowerCase().replace(/[\s-]+/g, "-");
+  const [, address, tail] = /^([a-z0-9]+-\d+-\w{4})-(\w{4}-?\w{4})$/.exec(spelt) ?? [];
+  if (!address) return undefined;
+  const digits = Array.from(tail.replace("-", "").replace(/o/g, "0").replace(/[il]/g, "1"), (c) => alphabet.indexOf(c));
+  const number = digits.reduce((number, digit) => number * 32 + digit, 0);
+  const reference = Math.floor(number / 256);
+  if (digits.includes(-1) || number % 256 !== checkOf(reference, amount))
+    throw new Error("The code and the amount do not match. Check both against the till.");
+  return { address, sale: reference.toString(16).padStart(8, "0") };
+}

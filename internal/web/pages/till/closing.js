@@ -1,0 +1,77 @@
+// @ts-check
+// Closing a day cuts the account's history at a line, and keeps the totals since the last cut. So no sale is in two
+// closings or in none, whenever the stall shuts. It moves no money, and the ledger knows nothing of it.
+
+import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { form, heading, note } from "/lib/parts.js";
+import { mostLines, mostShown } from "/lib/period.js";
+import { link, replace } from "/lib/router.js";
+import { count, moment } from "/lib/words.js";
+import { download } from "/till/csv.js";
+import { readReport, totalsList } from "/till/report.js";
+
+/**
+ * @typedef {object} Closing
+ * @property {import("/lib/period.js").Bounds & { before: number }} bounds
+ * @property {number} since
+ * @property {number} time
+ * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
+ */
+
+/** @param {any} till */
+const shelfName = ({ day }) => `closings/${day.account.address}`;
+
+/** @param {any} till @returns {Promise<Closing[]>} */
+const closingsOf = async (till) => (await till.network.shelf.get(shelfName(till))) ?? [];
+
+/** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
+export async function closeDay(till, _, signal) {
+  const { day, network } = till;
+  const earlier = await closingsOf(till);
+  const last = earlier.at(-1);
+  const { seq, history } = await day.account.ask("");
+  const time = day.account.region.clock.now();
+  const since = last?.time ?? day.midnight;
+  // A restore gives lines' numbers to others, and then only the time says where the last closing was.
+  const continues = last && last.bounds.history === history;
+  const bounds = { ...(continues ? { after: last.bounds.before - 1 } : { from: since }), before: seq + 1, history };
+  const { totals, whole } = await readReport(day, bounds, signal);
+  async function close() {
+    const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all, { bounds, since, time, totals: whole ? totals : undefined }] : all);
+    await network.shelf.update(shelfName(till), add); // If another tab was first, its closing is the one to show.
+    replace("closing", { number: earlier.length + 1 });
+  }
+  /** @param {Closing} closing @param {number} i */
+  const row = ({ time, totals }, i) =>
+    h("li", h("a.row", { href: link("closing", { number: i + 1 }) }, h("span.what", moment(time)), totals && h("b.sum", money.digits(totals.taken - totals.refunded))));
+  return [
+    heading("Close the day"),
+    last && !continues && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
+    h(
+      "section.card.stack",
+      h("h2", `Since ${moment(since)}`),
+      whole ? totalsList(totals) : note("wait", `There are over ${count(mostLines)} lines, which is too many to add up here. The command line's statement has them all.`),
+      form(close, h("p.aside", "Payments that come after this screen opened count in the next closing."), h("button", whole ? "Close it now" : "Close it without totals")),
+    ),
+    earlier.length > 0 && [h("h2", "Earlier closings"), h("ul.card.rows", earlier.map(row).slice(-mostShown).reverse())],
+  ];
+}
+
+/** @param {any} till @param {{ number?: string }} query */
+export async function closing(till, { number }) {
+  const closed = (await closingsOf(till))[Number(number) - 1];
+  if (!closed) throw new Error("This device has no such closing.");
+  const { bounds, since, time, totals } = closed;
+  const save = async () => download(await readReport(till.day, bounds), `closing-${number}`);
+  return [
+    heading(`Closing ${number}`, "#close"),
+    h(
+      "section.card.stack",
+      h("p", `From ${moment(since)} to ${moment(time)}.`),
+      totals ? totalsList(totals) : note("wait", "It had too many lines to add up."),
+      totals && form(save, h("button.quiet", "Download as CSV")),
+    ),
+    h("a.button", { href: "#" }, "Back to the till"),
+  ];
+}

@@ -1,0 +1,54 @@
+// @ts-check
+// The trade of any period, read once. Today's, which must keep up with a feed, is a Day.
+
+import * as money from "/lib/money.js";
+import { facts } from "/lib/parts.js";
+import { balances, readLines, sum } from "/lib/period.js";
+import { plural } from "/lib/words.js";
+
+/** @typedef {import("/lib/period.js").Line} Line */
+/** @typedef {{ count: number, taken: number, refunded: number, other: number, opening: number, closing: number }} Totals */
+
+/**
+ * It has what `download` asks of a Day. Its totals count only if it is `whole`.
+ *
+ * @param {any} day
+ * @param {import("/lib/period.js").Bounds} bounds
+ * @param {AbortSignal} [signal]
+ */
+export async function readReport(day, bounds, signal) {
+  const { account } = day;
+  const { lines, whole } = await readLines(account, bounds, signal);
+  /** A line does not say whether its export is a refund. @type {Map<string | undefined, number>} */
+  const refunded = new Map();
+  for (const { kind, export: id } of lines) {
+    signal?.throwIfAborted();
+    if ((kind === "exported" || kind === "returned") && !refunded.has(id)) refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
+  }
+  const isSale = (/** @type {Line} */ line) => day.isSale(line);
+  const refundOf = (/** @type {Line} */ line) => line.refunds ?? refunded.get(line.export);
+  const sales = lines.filter(isSale);
+  const refunds = lines.filter(refundOf);
+  /** @type {Totals} */
+  const totals = {
+    count: sales.length,
+    taken: sum(sales),
+    refunded: -sum(refunds),
+    other: sum(lines) - sum(sales) - sum(refunds),
+    ...(await balances(account, bounds, lines)),
+  };
+  /** How much of one sale these lines gave back. @param {number} seq */
+  const givenBack = (seq) => -sum(refunds.filter((line) => refundOf(line) === seq));
+  return { account, lines, whole, isSale, refundOf, sales, totals, givenBack };
+}
+
+/** @param {Totals} totals */
+export const totalsList = ({ count, taken, refunded, other, opening, closing }) =>
+  facts(
+    [plural(count, "payment"), money.format(taken)],
+    ["Refunded", money.format(refunded)],
+    ["Takings", money.format(taken - refunded)],
+    ["Other money in or out", money.format(other)],
+    ["Opening balance", money.format(opening)],
+    ["Closing balance", money.format(closing)],
+  );

@@ -1,0 +1,119 @@
+// @ts-check
+// The second way to pay a till: the phone shows its signed order as a code, and the till sends it. The phone needs no
+// network for that. It is the order that the phone would send, under the same id, so a sale that goes both ways is paid once.
+
+import { codeOf } from "/lib/code.js";
+import { h, live } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
+import * as orders from "/lib/orders.js";
+import { usedUp } from "/lib/outbox.js";
+import { facts, figure, form, heading, note, qrImage } from "/lib/parts.js";
+import { orderScreen } from "/lib/progress.js";
+import { replace } from "/lib/router.js";
+import { sleep } from "/lib/wait.js";
+import { clock } from "/lib/words.js";
+import { confirm } from "/wallet/pay.js";
+import { earlierPayment, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
+
+// Longer than an order that the phone sends, since its clock has not been checked lately.
+const codeLife = 5 * 60 * 1000;
+// A phone that says that it has no network is nearly always right.
+const lastChance = 700;
+
+/** Where a link to pay lands. It offers a code only once the till's island has not answered. @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function payEitherWay(wallet, query, signal) {
+  const givenUp = new AbortController();
+  signal.addEventListener("abort", () => givenUp.abort());
+  const asked = confirm(wallet, query, givenUp.signal);
+  if (!query.sale) return asked;
+  const isSilent = asked.then(() => false, (/** @type {any} */ problem) => problem.answer === "unknown");
+  const mustShowCode = await Promise.race(navigator.onLine ? [isSilent] : [isSilent, sleep(lastChance).then(() => true)]);
+  const account = mustShowCode && (await accountAtTill(wallet, query));
+  if (!account) return asked;
+  givenUp.abort();
+  return confirmByCode(wallet, account, query, signal);
+}
+
+/** The account on the till's own island, as far as this device knows without asking. @param {any} wallet @param {Record<string, string>} query */
+async function accountAtTill(wallet, { to, amount }) {
+  const region = to && amount && wallet.network.region(to.trim().toLowerCase().split("-")[0]);
+  const account = region && (region === wallet.home.region ? wallet.home : await wallet.knownPurse(region));
+  return account?.spends && !account.removed && account;
+}
+
+/** @param {any} wallet @param {any} account @param {Record<string, string>} query @param {AbortSignal} signal */
+async function confirmByCode(wallet, account, query, signal) {
+  const { outbox, names } = wallet;
+  const { region } = account;
+  const address = query.to.trim().toLowerCase();
+  const to = wallet.network.locate(address);
+  if (to.number === account.number) throw new Error("That is your own account, so paying it would move nothing.");
+  const amount = money.parse(query.amount);
+  const sale = await saleDigest(to, amount, query.memo, query.sale);
+  const details = [
+    ["To", names.learnt(address)],
+    ["Your contact", names.contact(address)],
+    ["Address", address],
+    ["Memo", query.memo],
+    ["From", wallet.describe(region)],
+  ];
+  // Only the ledger can say that a later id is safe.
+  async function compose() {
+    const { id } = await saleID(account, sale, false);
+    if ((await outbox.savedFor(sale)).some(usedUp)) throw new Error("An earlier try at this sale was refused. Ask the till for a new code.");
+    const { recent } = wallet.home;
+    await recent.loaded;
+    const until = (region.clock.reliable ? region.clock.now() : Date.now() + recent.skew) + codeLife;
+    const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until };
+    return [account, orders.pay(to, amount, query.memo), about, id];
+  }
+  return [
+    heading("Pay by code"),
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose, consent: "I mean to pay this", signal },
+        h("div.centred", figure(amount)),
+        facts(...details),
+        note(
+          "wait",
+          `${region.title} is not answering just now, but the till can send your payment. `,
+          !names.of(address) && h("b", "Whose address this is has not been checked, so compare it with the till's."),
+        ),
+        earlierPayment(wallet, to, undefined, signal),
+        h("button", `Show a code for ${money.format(amount)}`),
+      ),
+    ),
+    h("button.quiet", { onclick: () => replace("pay", query) }, "Try again"),
+  ];
+}
+
+/** An order's screen, with its code for as long as a till on the payer's island could still send it. @param {any} wallet @param {{ id: string }} query @param {AbortSignal} signal */
+export function orderWithCode(wallet, { id }, signal) {
+  const { outbox, network, key } = wallet;
+  const [title, ...rest] = orderScreen(wallet, { id }, signal);
+  const { about, address } = outbox.get(id);
+  if (!about.sale || about.region !== network.locate(address).region.id) return [title, rest];
+  const isOpen = () => outbox.get(id).state === "unknown" && outbox.doing(id) !== "cancelling";
+  const news = new EventTarget();
+  let code = "";
+  async function reveal() {
+    await outbox.handOver(id);
+    code = await codeOf(outbox.get(id).bytes, key);
+    news.dispatchEvent(new Event("change"));
+  }
+  function draw() {
+    if (!isOpen()) return undefined;
+    if (!code) return outbox.get(id).why && form(reveal, h("button", "Show the till a code instead"));
+    return h(
+      "section.card.stack.centred",
+      h("h2", "Show this to the till"),
+      h("div.qr.wide", { role: "img", "aria-label": "Code of this payment", "data-code": code }, qrImage(code)),
+      h("p", `It pays only this sale, once, until ${clock(outbox.get(id).notAfter)}. The till will say whether it is paid.`),
+    );
+  }
+  if (about.until && history.state?.given) reveal().catch(console.warn);
+  return [title, live(h("div.stack"), [outbox, news], signal, draw), rest];
+}

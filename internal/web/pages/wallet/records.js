@@ -1,0 +1,113 @@
+// @ts-check
+// The screens that look back: one line's details, a search, and a statement.
+
+import { cell, localTime, saveCSV, zoneAt } from "/lib/csv.js";
+import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { facts, figure, heading, note } from "/lib/parts.js";
+import { balances, boundsOf, dateOf, lineAt, matches, mostLines, mostShown, readLines, searchForm, sum } from "/lib/period.js";
+import { inconclusive } from "/lib/problem.js";
+import { link, replace } from "/lib/router.js";
+import { count, moment, plural } from "/lib/words.js";
+import { byDay, describeMemo, nameOn, titleOf } from "/wallet/history.js";
+
+/** @typedef {import("/lib/period.js").Line} Line */
+
+/** @param {any} wallet @param {string} [address] */
+const ownAccount = (wallet, address) => (wallet.owns(address) ? wallet.account(address) : wallet.home);
+
+/** @param {any} wallet @param {Record<string, string>} query */
+export async function details(wallet, query) {
+  const { names, key } = wallet;
+  const account = await ownAccount(wallet, query.address);
+  let isSaved = false;
+  /** @type {Line} */
+  const line = await lineAt(account, query).catch((problem) => {
+    const saved = account.recent.lines.find((/** @type {Line} */ { seq, history = "" }) => `${seq}` === query.seq && history === (query.history ?? ""));
+    isSaved = problem.answer && inconclusive(problem) && saved;
+    return isSaved ? saved : Promise.reject(problem);
+  });
+  const { counterparty = "" } = line;
+  const isPerson = line.amount !== 0 && counterparty && !counterparty.includes("-0-") && !wallet.owns(counterparty);
+  if (isPerson && !isSaved && !line.name && !names.learnt(counterparty)) {
+    const payee = await account.region.ask(`/v1/payees/${counterparty}`, { key }).catch(console.debug);
+    if (payee?.name) await names.write("learnt", [counterparty, payee.name]);
+  }
+  if (line.name && !names.learnt(counterparty)) await names.write("learnt", [counterparty, line.name]);
+  return [
+    heading(titleOf(line)),
+    isSaved && note("wait", `${account.region.title} is not answering. This is as the device last saw it.`),
+    h(
+      "section.card.stack",
+      line.amount !== 0 && h("div.centred", figure(line.amount)),
+      facts(
+        [line.amount < 0 ? "To" : "From", isPerson && names.learnt(counterparty)],
+        ["Your contact", names.contact(counterparty)],
+        ["Address", line.amount !== 0 && counterparty],
+        ["Memo", describeMemo(wallet, line)],
+        ["Time", moment(line.time)],
+        ["Balance after", money.format(line.balance)],
+        ["Line", `${line.seq} of ${account.address}`],
+        ["Order", line.order],
+      ),
+    ),
+    isPerson && account.spends && h("a.button.quiet", { href: link("new-payment", { to: counterparty }) }, "Pay this address"),
+    isPerson && !names.contact(counterparty) && h("a.button.quiet", { href: link("contact", { address: counterparty }) }, "Save as a contact"),
+  ];
+}
+
+/** With no dates it shows this month. @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function search(wallet, { address, ...asked }, signal) {
+  const account = await ownAccount(wallet, address);
+  const today = dateOf(account.region.clock.now() ?? Date.now());
+  const wanted = Object.keys(asked).length ? asked : { first: today.replace(/\d+$/, "01"), last: today };
+  const results = h("div.screen", h("p.loading", { role: "status" }, "Reading the history…"));
+  found(wallet, account, wanted, signal)
+    .catch((problem) => note("wait", problem.message))
+    .then((content) => results.replaceChildren(h("div.screen", content)));
+  return [heading("Search and statements"), searchForm(wanted, (fields) => replace("search", { ...fields, address, shown: "yes" })), results];
+}
+
+/** @param {any} wallet @param {any} account @param {import("/lib/period.js").Search} wanted @param {AbortSignal} signal */
+async function found(wallet, account, wanted, signal) {
+  const bounds = boundsOf(wanted);
+  const { lines, whole } = await readLines(account, bounds, signal);
+  const hits = lines.filter((line) => matches(line, wanted.q, titleOf(line), nameOn(wallet, line), wallet.names.learnt(line.counterparty)));
+  const moved = lines.filter((line) => line.amount);
+  const { opening, closing } = await balances(account, bounds, lines);
+  const file = `${account.address}-${wanted.first ?? "start"}-to-${wanted.last ?? "now"}.csv`;
+  return [
+    !whole && note("wait", `Only the newest ${count(mostLines)} lines were read. Choose fewer days to see the rest, or for a statement.`),
+    whole &&
+      !wanted.q &&
+      h(
+        "section.card.stack",
+        h("h2", "Statement"),
+        facts(
+          ["Opening balance", money.format(opening)],
+          ["Money in", money.format(sum(moved.filter((line) => line.amount > 0)))],
+          ["Money out", money.format(-sum(moved.filter((line) => line.amount < 0)))],
+          ["Closing balance", money.format(closing)],
+        ),
+        h("button.quiet", { onclick: () => saveCSV(file, statement(wallet, moved)) }, "Download as CSV"),
+      ),
+    h("p", { role: "status" }, `${plural(hits.length, "line")} found.`, hits.length > mostShown && ` These are the newest ${mostShown}.`),
+    h("section.stack.history", byDay(wallet, account, hits.slice(-mostShown))),
+  ];
+}
+
+/** @param {any} wallet @param {Line[]} lines */
+const statement = (wallet, lines) => [
+  "line,time,time_zone,kind,amount,balance,counterparty,name,memo",
+  ...lines.map((line) => [
+    line.seq,
+    localTime(line.time),
+    zoneAt(line.time),
+    line.kind,
+    money.plain(line.amount),
+    money.plain(line.balance),
+    line.counterparty,
+    cell(nameOn(wallet, line)),
+    cell(line.memo),
+  ]),
+];
