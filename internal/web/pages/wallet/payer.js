@@ -59,10 +59,11 @@ export async function findPayee(wallet, { to, amount, from, sale }) {
 
 /** Returns what would have a purse refuse a payment, if its island says that anything would. */
 async function whyUnable(home, purse, amount) {
-  const { state, fenced, balance } = await purse.refresh().then(() => purse.summary, () => ({}));
+  const { state, fenced, balance, limit } = await purse.refresh().then(() => purse.summary, () => ({}));
   if (await isDisowned(home, purse)) return `is not confirmed by ${home.region.title}`;
   if (state && state !== "open") return `is ${state}`;
   if (fenced) return "cannot be spent just now";
+  if (limit?.left < amount && balance >= amount) return "has too little of its daily limit left";
   return balance < amount && (balance ? `has only ${money.format(balance)}` : "is empty");
 }
 
