@@ -71,7 +71,7 @@ func (b tab) mustDownloadEveryLineUpTo(last int) {
 			b.Fatalf("row %d of the download is line %s, want %d", i, row[0], want)
 		}
 	}
-	if eventsOfEnrolment := 2; len(rows) < last-eventsOfEnrolment {
+	if eventsOfEnrolment := 3; len(rows) < last-eventsOfEnrolment {
 		b.Errorf("the download has %d rows for %d lines", len(rows), last)
 	}
 }

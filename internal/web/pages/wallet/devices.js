@@ -44,7 +44,7 @@ export async function devices(wallet, _, signal) {
       h("h2", "Add a device"),
       h(
         "p",
-        `On the new device, open ${location.host}/wallet and choose “I have a wallet on another device”. Then point this camera at its code.`,
+        `On the new device, open ${location.host}/wallet and choose “I have a wallet on another device”. Then choose Scan on this one, and point it at that code.`,
       ),
       form(
         review,

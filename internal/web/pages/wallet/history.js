@@ -100,7 +100,7 @@ export function describeMemo({ names }, { kind, amount, memo = "" }) {
 function lineRow(wallet, account, line, badgeOfExport) {
   const { address } = account;
   const memo = describeMemo(wallet, line);
-  const name = line.amount !== 0 && nameOn(wallet, line);
+  const name = line.amount !== 0 && !line.counterparty?.includes("-0-") && nameOn(wallet, line);
   const sent = ["exported", "returned"].includes(line.kind);
   const href = sent ? link("export", { address, id: line.export }) : link("line", { address, seq: line.seq, history: line.history });
   return h(
