@@ -152,7 +152,7 @@ func TestATravellerWithNoSignalPaysFromHerPurseByAWrongClock(t *testing.T) {
 	ada, cai := w.enrolFlier(t, "Ada"), w.enrol(t, w.holm, "Cai")
 	ada.beforeEachPage(`const now = Date.now; Date.now = () => now() - 3 * 864e5`)
 	ada.loadPurse(w.holm, "20")
-	ada.see("History", "ready to spend")
+	ada.see("History", "Ready to spend")
 	till := cai.till()
 	_, request, _ := strings.Cut(till.charge("5", "Wool"), "#")
 	ada.flightMode(true)
