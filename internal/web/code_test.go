@@ -160,3 +160,18 @@ func TestATravellerWithNoSignalPaysFromHerPurseByAWrongClock(t *testing.T) {
 	till.see("Paid 5.00")
 	ada.has(80_00)
 }
+
+func TestABuyerWhoseNetworkSwallowsAllNeedNotWaitForItToGiveUp(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	link := till.charge("5", "Oars")
+	ada.flakyNetwork()
+	ada.beforeEachPage(`window.network = "silent"`)
+	ada.open(link)
+	ada.press("No signal?")
+	ada.press("Show a code for")
+	till.takeCode(ada.code())
+	till.see("Paid 5.00")
+	ada.has(95_00)
+}

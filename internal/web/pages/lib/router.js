@@ -58,7 +58,7 @@ function dropStrayTap(event) {
   lastTap = tap;
 }
 
-function trouble(error) {
+export function trouble(error) {
   return [
     heading("This did not open"),
     note("wait", error.message),

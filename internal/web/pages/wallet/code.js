@@ -10,7 +10,7 @@ import * as orders from "/lib/orders.js";
 import { usedUp } from "/lib/outbox.js";
 import { facts, figure, form, heading, note, qrImage } from "/lib/parts.js";
 import { orderScreen } from "/lib/progress.js";
-import { replace } from "/lib/router.js";
+import { replace, trouble } from "/lib/router.js";
 import { sleep } from "/lib/wait.js";
 import { clock } from "/lib/words.js";
 import { confirm } from "/wallet/pay.js";
@@ -20,6 +20,8 @@ import { earlierPayment, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
 const codeLife = 5 * 60 * 1000;
 // A phone that says that it has no network is nearly always right.
 const lastChance = 700;
+// The scan goes on asking for far longer, but a buyer with a queue behind her may choose not to wait.
+const longWait = 3000;
 
 /** Where a link to pay lands. It offers a code only once the till's island has not answered. @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function payEitherWay(wallet, query, signal) {
@@ -27,12 +29,25 @@ export async function payEitherWay(wallet, query, signal) {
   signal.addEventListener("abort", () => givenUp.abort());
   const asked = confirm(wallet, query, givenUp.signal);
   if (!query.sale) return asked;
-  const isSilent = asked.then(() => false, (/** @type {any} */ problem) => problem.answer === "unknown");
-  const mustShowCode = await Promise.race(navigator.onLine ? [isSilent] : [isSilent, sleep(lastChance).then(() => true)]);
-  const account = mustShowCode && (await accountAtTill(wallet, query));
+  const ended = asked.then(() => "answered", (/** @type {any} */ problem) => (problem.answer === "unknown" ? "silent" : "answered"));
+  const state = await Promise.race([ended, navigator.onLine ? sleep(longWait).then(() => "slow") : sleep(lastChance).then(() => "silent")]);
+  const account = state !== "answered" && (await accountAtTill(wallet, query));
   if (!account) return asked;
-  givenUp.abort();
-  return confirmByCode(wallet, account, query, signal);
+  function byCode() {
+    givenUp.abort();
+    return confirmByCode(wallet, account, query, signal);
+  }
+  if (state === "silent") return byCode();
+
+  /** @param {Promise<any>} next */
+  const turnTo = (next) => next.catch(trouble).then((content) => screen.replaceChildren(h("div.screen", content)));
+  const screen = h(
+    "div.screen",
+    h("p.loading", { role: "status" }, "One moment…"),
+    h("button.quiet", { onclick: () => turnTo(byCode()) }, "No signal? Pay by code"),
+  );
+  ended.then((how) => givenUp.signal.aborted || turnTo(how === "silent" ? byCode() : asked));
+  return screen;
 }
 
 /** The account on the till's own island, as far as this device knows without asking. @param {any} wallet @param {Record<string, string>} query */
