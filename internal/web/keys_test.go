@@ -83,7 +83,7 @@ func TestATapOnOneSpotEnrolsNobody(t *testing.T) {
 	phone := newDevice(t)
 	phone.open(w.front(w.skerry) + w.invite(t, w.skerry, "Mallory"))
 	var x, y float64
-	must(fmt.Sscan(phone.await(`const button = document.querySelector("form button");
+	must(fmt.Sscan(phone.await(`const button = document.querySelector("form button"), control = button;`+typePIN+`
 		button.scrollIntoView();
 		const { left, top } = button.getBoundingClientRect();
 		return (left + 30) + " " + (top + 20)`), &x, &y))(t)

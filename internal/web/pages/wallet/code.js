@@ -46,7 +46,7 @@ export async function payEitherWay(wallet, query, signal) {
     h("p.loading", { role: "status" }, "One moment…"),
     h("button.quiet", { onclick: () => turnTo(byCode()) }, "No signal? Pay by code"),
   );
-  ended.then((how) => givenUp.signal.aborted || turnTo(how === "silent" ? byCode() : asked));
+  ended.then((how) => void (givenUp.signal.aborted || turnTo(how === "silent" ? byCode() : asked)));
   return screen;
 }
 
