@@ -61,7 +61,10 @@ func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 	return work
 }
 
-func workOf(deed certificate.Deed) uint64 { return workPerLink * uint64(len(deed.Links)) }
+// workOf counts each further founder too. A word that founds a purse anew admits them all, and revokes as many at the last.
+func workOf(deed certificate.Deed) uint64 {
+	return workPerLink*uint64(len(deed.Links)) + uint64(max(len(deed.Founders)-1, 0))
+}
 
 // IsOneBite reports whether some exports may be applied in one entry.
 func IsOneBite(s *certificate.Slice, run certificate.Interval) bool {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,8 @@ const (
 	costOfAStep = 1 << 20
 	// An amendment, or the lifting of a fence, may save every peer.
 	costPerPeer = 2 << 10
+	// From level 2 on a purse's row has its deed. A new key reads that twice, writes it, and sends it.
+	costPerDeed = 2 << 10
 )
 
 var attacks = map[string]func(*victim){
@@ -29,6 +32,7 @@ var attacks = map[string]func(*victim){
 	"an account with every feature":   useEveryFeature,
 	"small loads of a full purse":     loadFullPurses,
 	"purses without number":           openPurses,
+	"purses in succession":            succeedPurses,
 	"standing allowances":             askForTopUps,
 	"exports wait one by one":         waitOneByOne,
 	"cancels hop between slices":      cancelBetweenSlices,
@@ -48,13 +52,16 @@ var attacks = map[string]func(*victim){
 func TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore(t *testing.T) {
 	var seen kindsSeen
 	ran := 0
+	levels := []charter.Level{charter.Level1, charter.Level2}
 	for name, attack := range attacks {
-		t.Run(name, func(t *testing.T) {
-			attack(newVictim(t, &seen))
-			ran++
-		})
+		for _, level := range levels {
+			t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
+				attack(newVictim(t, level, &seen))
+				ran++
+			})
+		}
 	}
-	if ran < len(attacks) {
+	if ran < len(attacks)*len(levels) {
 		return
 	}
 	for tag := range 256 {
@@ -132,9 +139,17 @@ func useEveryFeature(v *victim) {
 	v.as(mallory, order.Cancel{Destination: abroad, Index: 62})
 	v.as(mallory, order.EndStanding{Region: abroad})
 	v.as(mallory, order.SendHome{Region: abroad})
-	v.allow(40*costPerPeer, func() { // Each purse is told.
+	perPurse := costPerPeer
+	if v.switched() {
+		perPurse += costPerDeed
+	}
+	v.allow(40*perPurse, func() { // Each purse is told.
 		v.as(mallory, order.AddKey{Key: keyOf(mallory, 200)})
 		v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 200)})
+		if v.switched() {
+			v.as(mallory, order.SetLimit{Daily: 5})
+			v.asRegistrars(order.GrantLimit{Account: mallory, Daily: 9})
+		}
 		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})
 		v.asRegistrars(order.SetBudget{Account: mallory, Times: 2})
 		v.asRegistrars(order.Close{Account: mallory})
@@ -145,54 +160,6 @@ func useEveryFeature(v *victim) {
 	enrolment := v.unsigned(charter.Treasury, order.Enrol{Key: keyOf(9, 0)})
 	enrolment.ID = order.EnrolID(invitation)
 	v.submit(check(enrolment.With(order.Signer{Key: invitation})))
-}
-
-// fillPurse gives a purse one set of keys after another, and returns the last.
-func (v *victim) fillPurse(of charter.AccountID, sets int) (keys []charter.Key) {
-	var changes []certificate.Control
-	for set := range sets {
-		keys = nil
-		for device := range byte(certificate.MaxKeys) {
-			keys = append(keys, keyOf(charter.AccountID(set), device))
-		}
-		changes = append(changes, certificate.VisitorChange{Home: of, Keys: keys})
-	}
-	v.sendControls(abroad, changes...)
-	return keys
-}
-
-func loadFullPurses(v *victim) {
-	const purses = 1500
-	load := certificate.Export{Payer: 1, Amount: 1, Purpose: certificate.Purse, KeysAsOf: 1 << 20}
-	load.Keys = v.fillPurse(1, 2000)[:1]
-	credited := v.sendExports(abroad, slices.Repeat([]certificate.Export{load}, certificate.MaxRecords)...).Credited
-	v.want("loads credited", credited, certificate.MaxRecords)
-	v.sendControls(abroad, slices.Repeat([]certificate.Control{certificate.SendHome{Home: 1}}, certificate.MaxRecords)...)
-
-	var loads []certificate.Export
-	for load.Payer = 2; len(loads) < purses; load.Payer++ {
-		load.Keys = v.fillPurse(load.Payer, 3)[:1]
-		loads = append(loads, load)
-	}
-	// Each of these revokes fifteen keys, so not all may go in one entry.
-	v.allow(costOfAStep, func() { v.want("loads credited", v.sendExports(abroad, loads...).Credited, purses) })
-}
-
-func openPurses(v *victim) {
-	const most = 100_000
-	var changes []certificate.Control
-	for account := range charter.AccountID(most + 10) {
-		changes = append(changes, certificate.VisitorChange{Home: account + 1})
-	}
-	v.allow(costOfAStep, func() { v.sendControls(abroad, changes...) })
-	v.query(func(now ledger.View) { v.want("accounts", now.Totals().Accounts, 3+most) })
-
-	load := certificate.Export{Payer: most + 5, Amount: 1, Purpose: certificate.Purse, Keys: []charter.Key{{1}}, KeysAsOf: 1 << 20}
-	v.want("loads refused for want of room", v.sendExports(abroad, load).Refused, 1)
-	v.want("loads from another region", v.sendExports(abroad+1, load).Credited, 1)
-	load.Payer = 5
-	v.want("loads of a purse that is open", v.sendExports(abroad, load).Credited, 1)
-	v.asRegistrars(order.Open{Members: []order.Member{{Key: keyOf(9, 0)}}})
 }
 
 func askForTopUps(v *victim) {
@@ -265,8 +232,8 @@ func namePurses(v *victim) {
 	var outcomes, changes []certificate.Control
 	var purses []certificate.PurseNumber
 	for account := range charter.AccountID(certificate.MaxJudged) {
-		purses = append(purses, certificate.PurseNumber{Account: account + 1, Home: charter.Address{Region: home, Account: account + 1}})
-		changes = append(changes, certificate.VisitorChange{Home: account + 1})
+		purses = append(purses, certificate.PurseNumber{Account: account + 1, Home: charter.Address{Region: home, Account: account + 1}, Anchor: v.bareWord(account + 1).Anchor})
+		changes = append(changes, v.bareWord(account+1))
 	}
 	for first := uint64(0); first < exports; first += certificate.MaxJudged {
 		runs := []certificate.Run{{First: first, Count: certificate.MaxJudged}}
@@ -301,7 +268,7 @@ func nameRevokedKeys(v *victim) {
 	for _, count := range []byte{certificate.MaxKeysEver, 1} {
 		words := make([]certificate.Control, 128)
 		for i := range words {
-			word := certificate.VisitorChange{Home: 1}
+			word := v.bareWord(1)
 			for device := range count {
 				word.Revoked = append(word.Revoked, keyOf(charter.AccountID(i), count+device).Hash())
 			}
@@ -309,22 +276,6 @@ func nameRevokedKeys(v *victim) {
 		}
 		v.allow(costOfAStep, func() { v.sendControls(abroad, words...) })
 	}
-}
-
-// listBarredKeys revokes keys at a purse with all the signatures that an order can have, and then has home list them again and again.
-func listBarredKeys(v *victim) {
-	const purse = trudy + 1
-	var revokers, barred []charter.Key
-	for device := range byte(min(order.MaxSigners, certificate.MaxKeys-1)) {
-		revokers = append(revokers, keyOf(7, device))
-	}
-	for device := range byte(certificate.MaxKeys) {
-		barred = append(barred, keyOf(8, device))
-		v.sendControls(abroad, certificate.VisitorChange{Home: 1, Keys: append(slices.Clone(revokers), barred[device])})
-		v.submit(v.signed(purse, order.RevokeKey{Key: barred[device]}, revokers...))
-	}
-	words := slices.Repeat([]certificate.Control{certificate.VisitorChange{Home: 1, Keys: barred}}, 512)
-	v.allow(costOfAStep, func() { v.sendControls(abroad, words...) })
 }
 
 func endRestatements(v *victim) {

@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 183 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
 | Security | 73 | 3 | 0 |
-| Under load | 13 | 0 | 0 |
+| Under load | 14 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -524,6 +524,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 

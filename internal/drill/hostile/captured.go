@@ -14,8 +14,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// swellPurse gives one purse thousands of keys, sixteen at a time, and then loads it
-// with 0.01 as often as one slice allows. It does so again and again.
+// swellPurse gives one purse thousands of keys, as many at a time as a word or its deed can, and then
+// loads it with 0.01 as often as one slice allows. It does so again and again.
 func swellPurse(_ context.Context, r *raid) error {
 	const owner = 7
 	var (
@@ -23,21 +23,39 @@ func swellPurse(_ context.Context, r *raid) error {
 		issued uint64
 		loaded charter.Amount
 	)
+	switched := r.network.Charter.Switched()
+	founded := certificate.PurseDetails{Deed: certificate.Deed{Founders: []charter.Key{keeper.Key()}}}
+	founded.Anchor = founded.Deed.Anchor(charter.Address{Region: r.captured.ID, Account: owner})
 	r.repeat(1, func(ctx context.Context, _ int) {
 		var changes []leaf
 		for range r.scaled(2000) {
-			keys := []charter.Key{keeper.Key()}
-			for len(keys) < certificate.MaxKeys {
-				issued++
-				keys = append(keys, charter.Key(binary.BigEndian.AppendUint64(make([]byte, 24), issued)))
+			change := certificate.VisitorChange{Home: owner, Keys: []charter.Key{keeper.Key()}}
+			if switched {
+				change.Anchor, change.Deed = founded.Anchor, founded.Deed
 			}
-			changes = append(changes, certificate.VisitorChange{Home: owner, Keys: keys})
+			for len(change.Keys) < certificate.MaxKeys && len(change.Deed.Links) < certificate.MaxLinks {
+				issued++
+				key := charter.Key(binary.BigEndian.AppendUint64(make([]byte, 24), issued))
+				change.Keys = append(change.Keys, key)
+				if switched {
+					link, err := order.Order{Network: r.network.Charter.Network, Region: r.captured.ID, Account: owner, ID: order.NewID(), Body: order.AddKey{Key: key}}.Sign(keeper)
+					if err != nil {
+						r.fail("a link cannot be signed: %v", err)
+						return
+					}
+					change.Deed.Links = append(change.Deed.Links, link.Bytes())
+				}
+			}
+			changes = append(changes, change)
 		}
 		rank, taken := r.handIn(ctx, certificate.Controls, changes...)
 		if !taken {
 			return
 		}
 		load := &certificate.Export{Payer: owner, Amount: 1, Purpose: certificate.Purse, KeysAsOf: rank, Keys: []charter.Key{keeper.Key()}}
+		if switched {
+			load.Purse = &founded
+		}
 		r.handIn(ctx, certificate.Exports, slices.Repeat([]leaf{load}, certificate.MaxRecords)...)
 		loaded += certificate.MaxRecords
 	})
