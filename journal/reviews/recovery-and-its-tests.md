@@ -25,7 +25,8 @@ Every removed or changed line of a test, a script or the outside check was read,
 
 Its three late relaxations concern only where Ada's money is, and each matches a stated limit. No clause on how much she has was loosened.
 It does not judge the treasuries in a story that leaves a purse in debt, or in which a thief spent or was waived. It has no thief at a purse of level 1.
-It gained two moves, `splurge` and `spare`, and a family for each. With them it allows a debt that her next load will repay, a trader's gain from a waived refund, and one more round after a purse is retired.
+After these fixes, 101,200 fresh stories had one wrong, which is fixed too.
+The search gained two moves, `splurge` and `spare`, and a family for each. With them it allows a debt that her next load will repay, a trader's gain from a waived refund, and one more round after a purse is retired.
 
 ## On real nodes
 
