@@ -38,6 +38,12 @@ Encrypting the key under it would make the key bytes that a script can read, and
 someone who cannot run scripts in the phone's browser. The first design hashed it 100,000 times and wrote to the disk twice for each payment. That bought nothing against a debugger, so it is 10,000 times,
 and a right PIN writes nothing.
 
+## What it costs
+
+An account with no limit reads and writes nothing more. One with a limit reads its row twice and writes it once. On the real store with 300,000 accounts, in three runs of 60,000 payments on a busy machine,
+a payment took a node 11.6, 4.1 and 4.6 µs without, and then 13.7, 16.5 and 17.8 µs with (`go test ./internal/store -run - -bench Limits -benchtime 1x`). Over five nodes that is about 0.06 ms, beside the millisecond or more that a phone's payment takes.
+The drills' members have no limit, so their figures leave it out. An account whose limit has changed is also held unpacked until its node restarts, as one with a new key is.
+
 ## What went wrong
 
 - Accounts with one key are packed in memory, and the packed form lacked the limit. So a restarted node forgot it. Six of the simulation's first eight seeds with limits showed replicas that differed.

@@ -100,7 +100,7 @@ func (v *Visit) Once(s *Sent, m *rig.Machine, patience time.Duration) record.Att
 		request.Path, request.JSON = "/v1/payments", true
 		request.Body, _ = json.Marshal(client.Payment{
 			From: c.FormatAddress(charter.Address{Region: s.Region, Account: s.Account}), To: c.FormatAddress(pay.To), Amount: pay.Amount,
-			ID: s.ID, Memo: pay.Memo, NotAfter: s.NotAfter, DeliverBy: pay.DeliverBy, Generation: s.Generation,
+			ID: s.ID, Memo: pay.Memo, NotAfter: s.NotAfter, Relayed: s.Relayed, DeliverBy: pay.DeliverBy, Generation: s.Generation,
 			Key: s.Signers[0].Key, Signature: s.Signers[0].Signature,
 		})
 	}

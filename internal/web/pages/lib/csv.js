@@ -1,8 +1,10 @@
+// @ts-check
+
 import { h } from "/lib/dom.js";
 
 // A spreadsheet runs a cell that begins like a formula, quoted or not. One that splits at semicolons sees a cell begin
 // after each of those too. The apostrophe makes it text.
-const defused = (text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
+const defused = (/** @type {string} */ text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
 // It also makes 7 of "007", a date of "1/2" or "March 3", and 100000 of "1e5". A short whole number comes to no harm.
 const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*(?![a-z]))+$/i;
 const looksLikeConstant = /^\s*(true|false|#n\/a|#[a-z/0]+[!?])\s*$/i;
@@ -15,14 +17,14 @@ export function cell(text = "") {
 // Sweden writes dates as ISO 8601 does, and with the space that spreadsheets know.
 export const localTime = new Intl.DateTimeFormat("sv", { dateStyle: "short", timeStyle: "medium" }).format;
 
-/** "UTC+01:00". A spreadsheet would take a bare offset for a formula. */
+/** "UTC+01:00". A spreadsheet would take a bare offset for a formula. @param {number} time */
 export function zoneAt(time) {
   const east = -new Date(time).getTimezoneOffset();
   return `UTC${east < 0 ? "-" : "+"}${new Date(Math.abs(east) * 60e3).toISOString().slice(11, 16)}`;
 }
 
-/** Has the browser save rows, each of them text or a list of cells. */
+/** Has the browser save rows, each of them text or a list of cells. @param {string} name @param {unknown[]} rows */
 export function saveCSV(name, rows) {
   const file = new Blob(["\ufeff", rows.join("\r\n"), "\r\n"], { type: "text/csv" });
-  h("a", { href: URL.createObjectURL(file), download: name }).click();
+  /** @type {HTMLElement} */ (h("a", { href: URL.createObjectURL(file), download: name })).click();
 }
