@@ -10,8 +10,7 @@ import (
 // core is timed as it runs, but these are needed before anything has been applied.
 const (
 	// A local payment is applied faster than a region can check its signature, so it
-	// does not pile up in the log. An import costs as much, and so does each stretch
-	// of a long order.
+	// does not pile up in the log. Each stretch of a long order costs as much.
 	paymentWork = 1
 	settleWork  = 8
 	exportWork  = 16 // It writes rows.
@@ -20,6 +19,9 @@ const (
 	checkpointWork = 512
 
 	shortOrderBytes, bytesPerWork = 512, 32
+	// An import costs half as much, unless its memo is long. So two full slices share
+	// an entry, and a round of Raft, which costs a node as much as a thousand imports.
+	importsPerWork, sliceBytesPerWork = 2, 64
 
 	// fullLoad is about the most that a payment should find ahead of it in one piece.
 	fullLoad = certificate.MaxRecords * paymentWork
@@ -42,5 +44,6 @@ func (n *Node) workOf(signed *order.Signed) int {
 
 // weigh estimates the work of applying a run of a slice's records.
 func weigh(slice *certificate.Slice, run certificate.Interval) uint64 {
-	return paymentWork*run.Len() + settleWork*ledger.Work(slice, run)
+	bytes := uint64(len(slice.Bytes())) * run.Len() / slice.Records().Len()
+	return max(run.Len()/importsPerWork, bytes/sliceBytesPerWork) + settleWork*ledger.Work(slice, run)
 }

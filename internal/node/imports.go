@@ -12,8 +12,9 @@ import (
 	"kestrelsound.coop/islandline/internal/schedule"
 )
 
-// porters is how many proposals of slices a node has under way at once.
-const porters = 8
+// porters is how many proposals of slices a node has under way at once. It is twice
+// what the leader lets into the log. With more, slices would seldom queue and share one.
+const porters = 4
 
 // loadingWindow has a load ready for each porter, beside the one that it carries.
 // Slices wait for room in it by source, so no region can keep the porters to itself.

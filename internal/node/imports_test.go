@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -20,6 +21,26 @@ func TestOutcomesShareAProposalOnlyIfTheySettleLittle(t *testing.T) {
 		n.importing <- slice
 		if got := len(n.loadUp(slice)); got != want {
 			t.Errorf("%d outcomes of %d exports each share a proposal, and not %d", got, settled, want)
+		}
+	}
+}
+
+func TestTwoFullSlicesShareAProposalUnlessTheirMemosAreLong(t *testing.T) {
+	for memo, want := range map[int]int{0: 2, 16: 2, certificate.MaxMemo: 1} {
+		source := certificatetest.NewSource(fuzzed, 2, 1, certificate.Exports)
+		count := min(certificate.MaxRecords, 256<<10/(memo+20))
+		for range count {
+			source.Export(certificate.Export{Amount: 1, Memo: strings.Repeat("m", memo)})
+		}
+		parts, _, err := loneReplica(t).Screen(source.Slice(0, uint64(count)))
+		if err != nil || len(parts) != 1 {
+			t.Fatalf("%d parts, and %v", len(parts), err)
+		}
+		n, slice := &Node{importing: make(chan queuedSlice, 2)}, queuedSlice{Part: parts[0]}
+		n.importing <- slice
+		n.importing <- slice
+		if got := len(n.loadUp(slice)); got != want {
+			t.Errorf("%d slices with memos of %d bytes share a proposal, and not %d", got, memo, want)
 		}
 	}
 }
