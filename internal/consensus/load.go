@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/wire"
@@ -14,9 +15,11 @@ const (
 	// A member's request takes several turns at a core, and waits for each. So a node keeps
 	// idle this many times as long as it spends on its members.
 	headroomFactor = 2
-	// mostHeadroom is the largest share of the cores that is kept idle. Queues are short
-	// below four fifths, so more would slow a flood for little gain.
-	mostHeadroom = 0.2
+	// mostHeadroom is the largest share of the cores that is kept idle while members do not wait.
+	mostHeadroom = 0.12
+	// Once they do, more is, and all of it when their mean wait for a turn reaches longestWaitSeconds.
+	// That also covers what the processor's clock cannot see, such as time that a host withholds.
+	longestWaitSeconds = 0.02
 	// A node that serves members for less of each second than this sets no limit.
 	idleSeconds = 0.001
 	// bulkSeconds is a guess at the processor time of one bulk entry. It sets how quickly
@@ -35,6 +38,8 @@ type Processor struct {
 	Used func() time.Duration
 	// Serving returns the time that members' own requests have taken so far.
 	Serving func() time.Duration
+	// Waited, if set, returns how long those have waited for a core so far, and in how many turns.
+	Waited func() (time.Duration, uint64)
 	// Collecting, if set, reports whether the node is collecting its garbage, or about to.
 	Collecting func() bool
 	// Lull, if set, is called at each tick while bulk is held back. It must not wait.
@@ -49,6 +54,16 @@ type load struct {
 	sparePerSecond uint64
 	// wantsLull asks for no bulk at all, for a moment. A leader sets inLull while it grants that.
 	wantsLull, inLull bool
+}
+
+const unlimited = math.MaxUint64
+
+// spare returns the rate of bulk that the node can take.
+func (l load) spare() uint64 {
+	if !l.limited {
+		return unlimited
+	}
+	return l.sparePerSecond
 }
 
 func (l load) append(data []byte) []byte {
@@ -66,6 +81,8 @@ func readLoad(r *wire.Reader) load {
 type activity struct {
 	processorSeconds float64
 	servingSeconds   float64
+	waitedSeconds    float64
+	turns            float64
 	bulk             float64 // entries applied
 }
 
@@ -77,10 +94,13 @@ func loadOf(rate activity, cores float64) load {
 	if rate.servingSeconds < idleSeconds {
 		return l
 	}
-	headroom := min(rate.servingSeconds*headroomFactor, cores*mostHeadroom)
+	pressure := min(rate.waitedSeconds/max(rate.turns, 1)/longestWaitSeconds, 1)
+	headroom := min(rate.servingSeconds*headroomFactor, cores*mostHeadroom) + cores*pressure
 	unused := cores - headroom - rate.processorSeconds
 	l.limited = true
-	l.sparePerSecond = uint64(max(rate.bulk+unused/bulkSeconds, 0))
+	// Cores that are full while no member waits are full of work that is no more urgent than bulk.
+	share := leastBulkPerSecond * (1 - pressure)
+	l.sparePerSecond = uint64(max(rate.bulk+unused/bulkSeconds, share))
 	return l
 }
 
@@ -100,6 +120,8 @@ func (m *meter) read(now int64) {
 	smooth := func(rate *float64, change float64) { *rate += weight * (1000*change/elapsedMs - *rate) }
 	smooth(&m.rate.processorSeconds, m.total.processorSeconds-m.earlier.processorSeconds)
 	smooth(&m.rate.servingSeconds, m.total.servingSeconds-m.earlier.servingSeconds)
+	smooth(&m.rate.waitedSeconds, m.total.waitedSeconds-m.earlier.waitedSeconds)
+	smooth(&m.rate.turns, m.total.turns-m.earlier.turns)
 	smooth(&m.rate.bulk, m.total.bulk-m.earlier.bulk)
 	m.earlier = m.total
 	m.readAt = now
@@ -112,11 +134,16 @@ func (c *Core) tickLoad() {
 	}
 	c.meter.total.processorSeconds = processor.Used().Seconds()
 	c.meter.total.servingSeconds = processor.Serving().Seconds()
+	if processor.Waited != nil {
+		waited, turns := processor.Waited()
+		c.meter.total.waitedSeconds = waited.Seconds()
+		c.meter.total.turns = float64(turns)
+	}
 	c.meter.read(c.config.Steady())
 	c.self.load = loadOf(c.meter.rate, processor.Cores)
 	c.self.load.wantsLull = processor.Collecting != nil && processor.Collecting()
-	if c.behind() {
-		c.self.load = load{} // It is busy catching up, and has sent its members elsewhere.
+	if c.lagging() {
+		c.self.load = load{} // It has sent its members elsewhere.
 	}
 	c.tickLull()
 }

@@ -66,6 +66,52 @@ func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
 	}
 }
 
+// withWait has the node's members wait so long for each turn, from now on.
+func (n *member) withWait(wait time.Duration) {
+	began := n.now
+	n.core.config.Processor.Waited = func() (time.Duration, uint64) {
+		turns := n.now - began
+		return time.Duration(turns) * wait, uint64(turns)
+	}
+}
+
+func TestBulkGivesWayToMembersWhoWaitThoughTheCoresSeemIdle(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		waiting, dead []int // 0 is the leader
+		want          float64
+	}{
+		"at one follower":                {waiting: []int{1}, want: leastBulkPerSecond},
+		"at two followers":               {waiting: []int{1, 2}, want: leastBulkPerSecond},
+		"at the leader":                  {waiting: []int{0}, want: tricklePerSecond},
+		"at three followers":             {waiting: []int{1, 2, 3}, want: tricklePerSecond},
+		"at two of three that are alive": {waiting: []int{1, 2}, dead: []int{3, 4}, want: tricklePerSecond},
+	} {
+		leader, a, b, c, d := newRegion(t, 19, quick).settle()
+		nodes := []*member{leader, a, b, c, d}
+		for _, i := range test.waiting {
+			nodes[i].withProcessor(0.5, 0)
+			nodes[i].withWait(50 * time.Millisecond)
+		}
+		for _, i := range test.dead {
+			nodes[i].cutPower()
+		}
+		if got := a.bulkPerSecond(500); got < test.want-2 || got > test.want+2 {
+			t.Errorf("%s: %v entries a second, want %v", name, got, test.want)
+		}
+	}
+}
+
+func TestHeadroomGrowsWithTheMembersWait(t *testing.T) {
+	_, a, b, _, _ := newRegion(t, 18, quick).settle()
+	b.withProcessor(1, 3)
+	b.withWait(4 * time.Millisecond)
+	busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2
+	if want := 1 - mostHeadroom - 0.004/longestWaitSeconds; busy < want-0.03 || busy > want+0.03 {
+		t.Errorf("the follower is %.2f busy, want %.2f", busy, want)
+	}
+}
+
 func TestBulkIsNotPacedForANodeThatServesNoMembers(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(*member){

@@ -18,5 +18,13 @@ func (n *Node) processor() consensus.Processor {
 		}
 		return serving
 	}
+	processor.Waited = func() (waited time.Duration, turns uint64) {
+		for class := range schedule.Read {
+			totals := n.Cores.Totals(class)
+			waited += totals.Waited
+			turns += totals.Done
+		}
+		return waited, turns
+	}
 	return processor
 }
