@@ -21,7 +21,7 @@ const (
 	shareWindow = 10 * time.Millisecond
 	// mostHeld is the age at which a dial is held back no longer, whatever handshakes have had.
 	// So a busy node plays a stall again at the pace of its arrivals, well before a scan gives up.
-	mostHeld = 10 * time.Second
+	mostHeld = 8 * time.Second
 )
 
 // A backlog is a line of dials, oldest first.
