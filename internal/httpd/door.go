@@ -16,31 +16,16 @@ import (
 // slow. This is the admission control that breaks that loop: each dial is judged by what the
 // kernel knows of it, before anything is spent on it.
 
-const (
-	// lateDial is how long a hello may lie in the kernel before its client is taken to have dialled elsewhere.
-	lateDial = 250 * time.Millisecond
-	// stalledDial is longer than any burst keeps it there.
-	stalledDial = 2 * time.Second
-	// abandonedDial is how long a browser gives a handshake.
-	abandonedDial = 30 * time.Second
-)
+// lateDial is how long a hello may lie in the kernel before its client is taken to have dialled elsewhere.
+const lateDial = 250 * time.Millisecond
 
 // A dial is what is known of a connection when it is accepted.
 type dial struct {
-	// hedge means that its client says it has tried elsewhere first.
-	hedge bool
-	// arrived is how many bytes can be read without waiting, and waited how long ago they came.
+	// redial means that its client has most likely dialled elsewhere too.
+	redial bool
+	// arrived is how many bytes can be read without waiting.
 	arrived int
-	waited  time.Duration
 }
-
-// redial reports whether its client has most likely another dial open.
-func (d dial) redial() bool { return d.hedge || d.waited > lateDial }
-
-func (d dial) stalled() bool { return d.waited > stalledDial }
-
-// stale reports whether its client can do without it.
-func (d dial) stale() bool { return d.hedge && d.stalled() || d.waited > abandonedDial }
 
 // queues are listeners that share one address. Only Serve accepts from them all.
 type queues struct {
@@ -105,17 +90,17 @@ var hellos = sync.Pool{New: func() any { return new([ordinaryHelloBytes]byte) }}
 func (s *Server) accept(socket net.Conn) {
 	room := hellos.Get().(*[ordinaryHelloBytes]byte)
 	defer hellos.Put(room)
-	d := s.judge(peek(socket, room[:]))
+	hello, waited := peek(socket, room[:])
 	s.mu.Lock()
-	if d.stale() || s.closing.Err() != nil {
+	if waited > greetingPatience || s.closing.Err() != nil {
 		s.mu.Unlock()
 		socket.Close() // With its hello unread that is a reset, which leaves the kernel nothing to keep.
 		return
 	}
 	c := s.newConn(socket)
 	s.mu.Unlock()
-	c.greeting.dial = d
-	if d.hedge {
+	c.greeting.dial = s.judge(hello, waited)
+	if c.greeting.redial {
 		s.connections.Retire(c.seat) // until its turn, so that a crowd of them displaces nobody
 	}
 	s.workers.run(c.greet)
@@ -124,5 +109,5 @@ func (s *Server) accept(socket net.Conn) {
 // judge does not parse the hello. Whoever hides that it is hedging gains only what any first dial has.
 func (s *Server) judge(hello []byte, waited time.Duration) dial {
 	name := s.config.HedgeName
-	return dial{arrived: len(hello), waited: waited, hedge: name != "" && bytes.Contains(hello, []byte(name))}
+	return dial{arrived: len(hello), redial: waited > lateDial || name != "" && bytes.Contains(hello, []byte(name))}
 }

@@ -47,58 +47,16 @@ func (p pair) knock(host byte, name string, age time.Duration) knock {
 	return k
 }
 
-func TestAHedgeThatOutlastedAStallIsResetWithoutATurn(t *testing.T) {
+func TestADialThatOutlastedAStallIsResetWithoutATurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
-	k := p.knock(1, p.config.HedgeName, stalledDial+10*time.Millisecond)
+	k := p.knock(1, "skerry.test", greetingPatience+10*time.Millisecond)
 	p.accept(k.socket)
 	if err := <-k.greeted; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the phone heard %v", err)
 	}
 	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
 		t.Errorf("it cost %+v", totals)
-	}
-}
-
-func TestAFirstDialThatOutlastedAStallIsKeptWhileOthersAreShed(t *testing.T) {
-	t.Parallel()
-	p := serve(t, 8, echo)
-	turn, _ := p.config.Cores.Acquire(t.Context(), schedule.Job{})
-	stalled := p.knock(1, "skerry.test", stalledDial+10*time.Millisecond)
-	p.accept(stalled.socket)
-	eventually(t, "a backlog", func() bool { return p.backlog.takes(dial{hedge: true}) })
-	if p.backlog.takes(dial{}) {
-		t.Error("a new phone must wait behind the backlog")
-	}
-	hedge := p.knock(2, p.config.HedgeName, 0)
-	p.accept(hedge.socket)
-	p.knock(3, "", greetingPatience+100*time.Millisecond).socket.Close() // Everyone's patience has now run out.
-	turn.Release()
-	if err := <-stalled.greeted; err != nil {
-		t.Errorf("the stalled phone heard %v", err)
-	}
-	if err := <-hedge.greeted; err == nil {
-		t.Error("a hedge that had waited too long was greeted")
-	}
-	if p.backlog.takes(dial{hedge: true}) {
-		t.Error("hedges still go by a backlog that is over")
-	}
-}
-
-func TestABacklogTakesWhatNewPhonesLeaveOfTheShare(t *testing.T) {
-	const handshake = 400 * time.Microsecond
-	// The share is 1,500 handshakes a second, and a hundred are let in whatever it has left.
-	for fresh, want := range map[int]int{0: 1500, 800: 700, 3000: 100} {
-		s := share{cores: 0.6}
-		began := time.Now()
-		admitted := 0
-		for elapsed := time.Duration(0); elapsed < time.Second; admitted++ {
-			spent := time.Duration(admitted+int(elapsed.Seconds()*float64(fresh))) * handshake
-			elapsed += s.wait(began.Add(elapsed), spent)
-		}
-		if admitted < want || admitted > want+30 {
-			t.Errorf("beside %d new phones %d were let in, want %d", fresh, admitted, want)
-		}
 	}
 }
 
@@ -117,10 +75,10 @@ func TestHedgesAndLateDialsAreRedials(t *testing.T) {
 		k := p.knock(1, name, 0)
 		defer k.socket.Close()
 		hello, _ := peek(k.socket, make([]byte, ordinaryHelloBytes))
-		if got := p.judge(hello, 0).redial(); got != want {
+		if got := p.judge(hello, 0).redial; got != want {
 			t.Errorf("a prompt dial of %s: redial is %v", name, got)
 		}
-		if !p.judge(hello, lateDial+time.Millisecond).redial() {
+		if !p.judge(hello, lateDial+time.Millisecond).redial {
 			t.Errorf("a late dial of %s is a first one", name)
 		}
 	}
