@@ -135,6 +135,11 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		o.ID = pick(a.dice, o.ID, earlier.ID)
 		body = copyOf(earlier.Body)
 		a.mutate(body)
+	case a.role == Trustees && a.chance(0.05):
+		// A reconciliation has too many fields for the dice to get them all right.
+		gift := order.Correction{Account: pick(a.dice, a.members...).Account, Amount: 1}
+		body = copyOf(to.View.Replacing(order.Reconcile{Corrections: []order.Correction{gift}, Reason: "a gift"}))
+		a.mutate(body)
 	case a.chance(0.03):
 		body = copyOf(lastRefund(to, o.Account))
 	case a.chance(0.2):
