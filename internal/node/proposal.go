@@ -48,7 +48,11 @@ func ProposeOrders(orders ...*order.Signed) []byte {
 
 // ProposeSlices returns a proposal whose result is one Imported for each slice.
 func ProposeSlices(slices ...[]byte) []byte {
-	proposal := []byte{kindSlices}
+	room := 1
+	for _, raw := range slices {
+		room += binary.MaxVarintLen32 + len(raw)
+	}
+	proposal := append(make([]byte, 0, room), kindSlices)
 	for _, raw := range slices {
 		proposal = wire.AppendBytes(proposal, raw)
 	}
