@@ -64,7 +64,7 @@ func (b *books) row(key, buffer []byte) []byte {
 	switch {
 	case !known:
 		value = b.rows.get(key, buffer[:0])
-		if b.applying { // Other callers share the lock.
+		if b.applying {
 			b.cache.keep(key, value)
 		}
 		return value

@@ -89,9 +89,23 @@ func scan(in rows, from, to []byte) iter.Seq2[[]byte, []byte] {
 }
 
 // openRows is the database with the uncommitted batch on top.
-type openRows struct{ batch *pebble.Batch }
+type openRows struct {
+	batch *pebble.Batch
+	// applying is set while the store's lock is held for entries. At other times readers
+	// share that lock, and so nothing may be kept from one read for the next.
+	applying bool
+	// idle has the cursors that those entries have used. To move one costs far less than to make one.
+	idle []*pebble.Iterator
+}
 
-func (o openRows) get(key, buffer []byte) []byte {
+func (o *openRows) endApplying() {
+	for _, cursor := range o.idle {
+		cursor.Close() // Its error has been met by a scan already.
+	}
+	o.applying, o.idle = false, nil
+}
+
+func (o *openRows) get(key, buffer []byte) []byte {
 	value, closer, err := o.batch.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -102,13 +116,26 @@ func (o openRows) get(key, buffer []byte) []byte {
 	return buffer
 }
 
-func (o openRows) borrow(from, to []byte) *pebble.Iterator {
-	cursor, err := o.batch.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+func (o *openRows) borrow(from, to []byte) *pebble.Iterator {
+	bounds := &pebble.IterOptions{LowerBound: from, UpperBound: to}
+	if last := len(o.idle) - 1; last >= 0 {
+		cursor := o.idle[last]
+		o.idle = o.idle[:last]
+		cursor.SetOptions(bounds) // This also shows it what the batch has gained.
+		return cursor
+	}
+	cursor, err := o.batch.NewIter(bounds)
 	must(err)
 	return cursor
 }
 
-func (o openRows) giveBack(cursor *pebble.Iterator) { cursor.Close() }
+func (o *openRows) giveBack(cursor *pebble.Iterator) {
+	if !o.applying {
+		cursor.Close()
+		return
+	}
+	o.idle = append(o.idle, cursor)
+}
 
 // frozenRows is the database as it was when the first cursor was made. Unlike one of
 // Pebble's snapshots, a cursor takes no lock and outlives an Install.
