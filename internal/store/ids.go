@@ -2,7 +2,6 @@ package store
 
 import (
 	"iter"
-	"runtime"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -44,7 +43,8 @@ func (r idRows) Replace(key, old, value []byte) { r.replace(idKey(key), old, val
 // surelyNew holds for an id that is dated later than any that its account has used.
 // Our own clients' ids nearly always are, and so cost no look-up at all.
 func (b *books) surelyNew(account charter.AccountID, id order.ID) bool {
-	return id.Date() > b.chain(account).newestID
+	date := id.Date()
+	return date != 0 && date > b.chain(account).newestID
 }
 
 // noteDate is called for every receipt, when it is written and when it is played.
@@ -128,16 +128,6 @@ func (s *Store) Expect(orders []*order.Signed) error {
 		return s.disk.stop(diagnose(err))
 	}
 	return nil
-}
-
-// Expect brings the chains that the orders will touch into the processor's cache.
-func (b *books) Expect(orders []*order.Signed) {
-	var seen uint64
-	for _, signed := range orders {
-		pay, _ := signed.Body.(order.Pay)
-		seen += b.chain(signed.Account).count + b.chain(pay.To.Account).count
-	}
-	runtime.KeepAlive(seen)
 }
 
 // lookUp is how a view finds receipts. The index has moved on since the view was made,

@@ -259,6 +259,3 @@ func (b *Books) Digest() [32]byte {
 	}
 	return sha256.Sum256(all)
 }
-
-// Expect implements ledger.Books.
-func (b *Books) Expect([]*order.Signed) {}
