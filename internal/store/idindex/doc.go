@@ -5,7 +5,7 @@
 // history which holds the order's receipt. It is a log-structured merge tree,
 // cut by hash into shards that take turns:
 //
-//   - A new key waits in its shard's map, and is appended to a journal. The
+//   - A new key waits in its shard's table, and is appended to a journal. The
 //     journal lies in the store's rows, so it is exactly as durable as the ledger.
 //   - Each time that a fixed number of keys has been added, the next shard takes
 //     a step. It merges its waiting keys and its newest runs into one run, a sorted

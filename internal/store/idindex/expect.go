@@ -33,6 +33,9 @@ func (x *Index) Expect(keys []Key) error {
 
 // findAll first takes what is in memory, which asks the disk for the rest, and then waits.
 func (x *Index) findAll(keys []Key, pages []Page, block []byte) (err error) {
+	for _, key := range keys {
+		x.fetch(key)
+	}
 	var uncached []int
 	for i, key := range keys {
 		if pages[i] = x.Recent(key); pages[i] != 0 {
@@ -48,4 +51,13 @@ func (x *Index) findAll(keys []Key, pages []Page, block []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+// fetch brings what Recent will read into the processor's cache.
+func (x *Index) fetch(key Key) {
+	shard := x.sizes.shardOf(key.head())
+	x.waiting[shard].fetch(key)
+	if m := x.merging[shard]; m != nil {
+		m.fresh.fetch(key)
+	}
 }

@@ -69,9 +69,9 @@ func (x *Index) Find(key Key) (Page, error) {
 // Recent is Find for the keys that are in no run yet. It reads no file.
 func (x *Index) Recent(key Key) Page {
 	shard := x.sizes.shardOf(key.head())
-	page := x.waiting[shard].pages[key]
+	page := x.waiting[shard].find(key)
 	if m := x.merging[shard]; page == 0 && m != nil {
-		return m.fresh.pages[key]
+		return m.fresh.find(key)
 	}
 	return page
 }
@@ -108,7 +108,7 @@ func (x *Index) Add(key Key, page Page) error {
 func (x *Index) beginMerge(step uint64) *merge {
 	shard := step % x.sizes.shards()
 	x.merging[shard] = newMerge(x.sizes, step, x.waiting[shard], x.current.shards[shard])
-	x.waiting[shard] = table{pages: make(map[Key]Page, len(x.waiting[shard].pages))}
+	x.waiting[shard] = table{cells: make([]entry, len(x.waiting[shard].cells))}
 	return x.merging[shard]
 }
 

@@ -1,7 +1,6 @@
 package idindex
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,43 +8,8 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"kestrelsound.coop/islandline/internal/store/chunked"
 )
-
-// A table is the keys that a shard has gained since its last step.
-type table struct {
-	pages map[Key]Page
-	sum   uint64 // of a hash of each entry
-}
-
-func (t *table) add(stored []byte) {
-	if t.pages == nil {
-		t.pages = map[Key]Page{}
-	}
-	t.pages[Key(stored)] = readEntry(stored).page
-	t.sum += xxhash.Sum64(stored)
-}
-
-// sorted returns the entries as they are stored.
-func (t *table) sorted() []byte {
-	entries := make([]entry, 0, len(t.pages))
-	for key, page := range t.pages {
-		entries = append(entries, newEntry(key, page))
-	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		if a.head != b.head {
-			return cmp.Compare(a.head, b.head)
-		}
-		return cmp.Compare(a.tail, b.tail)
-	})
-	stored := make([]byte, 0, len(entries)*entryBytes)
-	for _, e := range entries {
-		stored = e.append(stored)
-	}
-	return stored
-}
 
 // A merge is one step of a shard: it makes one run of a table and some runs.
 type merge struct {
@@ -62,7 +26,7 @@ type merge struct {
 // right one, whether it is left from before a restart or came from another node.
 func newMerge(s *sizes, step uint64, fresh table, runs []*run) *merge {
 	m := &merge{fresh: fresh, done: make(chan struct{})}
-	m.wanted = listing{level: s.level(step), keys: len(fresh.pages)}
+	m.wanted = listing{level: s.level(step), keys: fresh.count}
 	recipe := binary.BigEndian.AppendUint64(nil, fresh.sum)
 	for _, r := range runs {
 		if r.level <= m.wanted.level {
@@ -133,7 +97,7 @@ func (x *Index) write(m *merge) (chunked.File, error) {
 // interleave writes the entries of all a merge's inputs, in order. There are few
 // inputs, so the least is found by looking at each.
 func (x *Index) interleave(m *merge, to *runWriter) error {
-	sources := []*source{{left: len(m.fresh.pages), entries: m.fresh.sorted()}}
+	sources := []*source{{left: m.fresh.count, entries: m.fresh.sorted()}}
 	for _, r := range m.inputs {
 		sources = append(sources, &source{left: r.keys, blocks: blockReader{from: &r.blocks}})
 	}

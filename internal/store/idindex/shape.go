@@ -30,7 +30,7 @@ type sizes struct {
 	stripeBlocks, parityBlocks int
 }
 
-// With Full, a million keys are in maps and 32 million under filters, on average.
+// With Full, a million keys are in tables and 32 million under filters, on average.
 // A key is written four times before it reaches the base, and again for every 64
 // million that follow it.
 var shapes = map[Shape]*sizes{
