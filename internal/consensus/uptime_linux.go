@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// uptime counts the time that the machine spent suspended, which Go's monotonic
+// Uptime counts the time that the machine spent suspended, which Go's monotonic
 // clock leaves out. A region that slept for a week must know that it did.
-func uptime() time.Duration {
+func Uptime() time.Duration {
 	now := time.Now()
 	return systemUptime.at(now.Sub(processBegan), time.Duration(now.UnixNano()))
 }

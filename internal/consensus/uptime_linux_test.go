@@ -13,7 +13,7 @@ import (
 func TestUptimeCountsTheTimeSpentSuspended(t *testing.T) {
 	const variable, slept = "ISLANDLINE_TEST_SUSPENDED", 20 * 365 * 24 * time.Hour
 	if os.Getenv(variable) != "" {
-		if up := uptime(); up < slept {
+		if up := Uptime(); up < slept {
 			t.Errorf("after sleeping for %v the machine has been up for %v", slept, up)
 		}
 		return
@@ -36,7 +36,7 @@ func TestARegionThatWasSuspendedTellsOfTheOutageBeforeItsNextPayment(t *testing.
 	var slept, told atomic.Int64
 	f := newFleet(t, 5, func(c *Config) {
 		c.Clock = func() int64 { return time.Now().UnixMilli() + slept.Load() }
-		c.Uptime = func() time.Duration { return uptime() + time.Duration(slept.Load())*time.Millisecond }
+		c.Uptime = func() time.Duration { return Uptime() + time.Duration(slept.Load())*time.Millisecond }
 	})
 	f.commit(f.runners[1], "before", Urgent)
 	watched := f.configs[1].Machine.(*diary)

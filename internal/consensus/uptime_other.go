@@ -6,4 +6,5 @@ import "time"
 
 var processBegan = time.Now()
 
-func uptime() time.Duration { return time.Since(processBegan) }
+// Uptime is the monotonic clock, for want of one that counts the time spent suspended.
+func Uptime() time.Duration { return time.Since(processBegan) }

@@ -62,6 +62,8 @@ type Config struct {
 	DiskUsage func(dir string) (vfs.DiskUsage, error)
 	// ClockSkew sets the node's clock wrong from the start, for a rehearsal.
 	ClockSkew time.Duration
+	// Uptime, if set, stands in for [consensus.Uptime].
+	Uptime func() time.Duration
 	// Processor, if set, lets imports be paced by what this node can spare. The node fills in Serving.
 	Processor consensus.Processor
 	// Patience is how long a leader may leave this node unanswered. Zero is the default.
@@ -291,4 +293,11 @@ func (c Config) moveAside(prefix string, names ...string) (aside string, err err
 		}
 	}
 	return aside, nil
+}
+
+func (c *Config) uptime() time.Duration {
+	if c.Uptime != nil {
+		return c.Uptime()
+	}
+	return consensus.Uptime()
 }

@@ -33,7 +33,7 @@ func stalledNode(t *testing.T, replica *Replica) stalled {
 		Cores: schedule.NewCores(), queue: newOrderQueue(), window: schedule.NewTurns(fullLoad),
 		toLog: func(first *request, _ []byte, done func(any, error)) { log <- proposed{first, done} },
 	}
-	n.currentAt.Store(new(time.Now()))
+	n.currentAt.Store(new(n.config.uptime()))
 	return stalled{n, log}
 }
 

@@ -21,17 +21,17 @@ const maxStaleness = time.Second
 // stayCurrent is a chore. To hear from a leader would not do: a node that was paused
 // finds old heartbeats waiting for it.
 func (n *Node) stayCurrent(ctx context.Context) {
-	asked := time.Now()
+	asked := n.config.uptime()
 	if n.CatchUp(ctx) == nil {
 		n.currentAt.Store(&asked)
 	}
 }
 
 // CurrentWithin reports whether the node holds all that any node had acknowledged so long ago.
-// It asks nobody, and may say no for a quarter of a second more than it need.
+// It asks nobody, and may say no for a quarter of a second more than it need. Time spent suspended counts.
 func (n *Node) CurrentWithin(age time.Duration) bool {
 	at := n.currentAt.Load()
-	return at != nil && time.Since(*at) <= age && !n.Disputed()
+	return at != nil && n.config.uptime()-*at <= age && !n.Disputed()
 }
 
 func (n *Node) isStale() bool { return !n.CurrentWithin(maxStaleness) }
