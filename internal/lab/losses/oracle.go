@@ -140,7 +140,9 @@ func lastStep(orders []told) int {
 func (w *world) judgeSale() {
 	kept, lastRefund := w.kept(), lastStep(w.all("part", "whole"))
 	if w.spares { // The treasury bore those refunds for him.
-		kept -= treasuryFunds - w.region(w.cai.Region).Treasury().Balance()
+		borne := treasuryFunds - w.region(w.cai.Region).Treasury().Balance()
+		demand(borne >= 0 && borne <= sumOf(w.all("part", "whole")), "sale: the treasury bore more than he ever refunded", borne)
+		kept -= borne
 	}
 	demand(kept <= min(price, sumOf(w.all("sale"))), "sale: the trader keeps more than the price", kept)
 	demand(kept >= 0, "sale: the trader is out of pocket", kept)
