@@ -26,6 +26,9 @@ const (
 	// Each of its keys has room besides for revocations, so that a thief who fills
 	// that share cannot keep out the order that stops him.
 	revocationsInFlight = 16
+	// A new key or limit is sent to each of a member's purses, with that purse's deed. With one in every
+	// region it takes as long to apply as thousands of payments, so those orders have a small share apart.
+	changesInFlight = 4
 	// No payment is longer than paymentBytes. A longer order that is wasted counts as several.
 	paymentBytes = 512
 )
@@ -37,6 +40,8 @@ type payer struct {
 	// signer is the start of an officer's key, or of a member's that is revoking.
 	signer   [8]byte
 	revoking bool
+	// changing is set for a new key or limit.
+	changing bool
 	// joint orders have a share apart, which one officer alone cannot fill.
 	joint bool
 }
@@ -44,7 +49,12 @@ type payer struct {
 // payerOf puts the orders of all who have left office in one share.
 func payerOf(l *ledger.Ledger, signed *order.Signed) payer {
 	who := payer{account: signed.Account}
-	who.revoking = signed.Body.Kind() == order.KindRevokeKey
+	switch signed.Body.(type) {
+	case order.RevokeKey:
+		who.revoking = true
+	case order.AddKey, order.SetLimit:
+		who.changing = signed.Account != charter.Treasury
+	}
 	if signed.Account != charter.Treasury && !who.revoking {
 		return who
 	}
@@ -57,8 +67,11 @@ func payerOf(l *ledger.Ledger, signed *order.Signed) payer {
 
 // mostOrders is how many of its orders may be in flight.
 func (p payer) mostOrders() int {
-	if p.revoking {
+	switch {
+	case p.revoking:
 		return revocationsInFlight
+	case p.changing:
+		return changesInFlight
 	}
 	return payerOrdersInFlight
 }

@@ -148,3 +148,23 @@ func listBarredKeys(v *victim) {
 	word := v.word(v.deedOf(1, revokers), certificate.VisitorChange{Home: 1, Keys: barred})
 	v.allow(costOfAStep, func() { v.sendControls(abroad, slices.Repeat([]certificate.Control{word}, 512)...) })
 }
+
+// fillDeeds adds keys until every purse is founded anew. A link is read twice, written and sent.
+func fillDeeds(v *victim) {
+	for device := range byte(certificate.MaxKeys - 2) {
+		v.as(mallory, order.AddKey{Key: keyOf(mallory, device+1)})
+	}
+	for _, region := range v.network.Charter.Regions[1:] {
+		v.as(mallory, order.LoadPurse{Region: region.ID, Amount: 1})
+	}
+	perPurse := costPerPeer
+	if v.switched() {
+		perPurse += 4 * certificate.MaxLinks * certificate.MaxLinkBytes
+	}
+	v.allow(40*perPurse, func() {
+		for device := range byte(certificate.MaxLinks + 1) {
+			v.as(mallory, order.AddKey{Key: keyOf(mallory, 100+device)})
+			v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 100+device)})
+		}
+	})
+}

@@ -33,6 +33,7 @@ var attacks = map[string]func(*victim){
 	"small loads of a full purse":     loadFullPurses,
 	"purses without number":           openPurses,
 	"purses in succession":            succeedPurses,
+	"a full deed in every region":     fillDeeds,
 	"standing allowances":             askForTopUps,
 	"exports wait one by one":         waitOneByOne,
 	"cancels hop between slices":      cancelBetweenSlices,
