@@ -320,3 +320,20 @@ func TestABusyRegionSoonReplacesALeaderThatFallsSilentWithAFollower(t *testing.T
 	}
 	t.Logf("gap: median %d ms, p90 %d, longest %d", percentile(gaps, 50), percentile(gaps, 90), percentile(gaps, 100))
 }
+
+// A starved leader gets to each message only after a long wait, so it must not need another to leave.
+func TestASlowLeaderThatHandsOverWaitsForNoReply(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := newRegion(t, seed, func(r *region) { r.networkMs = 0; r.tuning.PatienceMs = 100 })
+		leader, _, _, _, _ := r.settle()
+		r.run(warmUpMs)
+		r.payEvery(1)
+		leader.extraApplyMs = 50
+		r.await("the decision", func() bool { return leader.core.counts.SlowHandOvers > 0 })
+		freeze(leader)
+		if !r.within(20, func() bool { return r.leader() != leader && r.leader() != nil }) {
+			t.Errorf("seed %d: no other leads:\n%s", seed, r)
+		}
+	}
+}

@@ -1,6 +1,10 @@
 package consensus
 
-import pb "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 const (
 	// A leader that is mildly slow stands aside for ten minutes once it has handed over.
@@ -50,6 +54,7 @@ func (c *Core) makeWay() bool {
 		c.HandOver() // It is stuck or far behind, so any other will do.
 	case g.plainlySlow && c.now >= l.retryAt && c.handOverAmong(c.plainlyOutdoes):
 		l.retryAt = c.now + 2*quorumTicks // Raft holds proposals up for quorumTicks, should it fail.
+		c.hurryHandOver()
 		c.noteSlowHandOver(c.self.recentMicros)
 	case !c.reportDue():
 		return false // The other reasons can wait a second.
@@ -115,6 +120,20 @@ func (c *Core) handOverAmong(eligible func(*peer) bool) bool {
 		c.raft.TransferLeader(best.id)
 	}
 	return best != nil
+}
+
+// hurryHandOver tells the successor to stand as soon as it has the entries that are on their way to it.
+// Raft would first wait to hear that it has, and a starved leader may not get to that reply for long.
+func (c *Core) hurryHandOver() {
+	c.drain()
+	to := c.raft.BasicStatus().LeadTransferee
+	var underWay bool
+	c.raft.WithProgress(func(of uint64, _ raft.ProgressType, progress tracker.Progress) {
+		underWay = underWay || of == to && progress.State == tracker.StateReplicate && progress.Match < c.last && progress.Next > c.last
+	})
+	if underWay && c.isFit(c.peer(to)) {
+		c.send(c.envelop(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: &to, Term: new(c.term)}))
+	}
 }
 
 func (c *Core) betterPlaced(p, than *peer) bool {
