@@ -94,6 +94,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A flood on slow disks](slow-disks.md) | The disk had time to spare, and the store wrote in bursts |
 | [Payments go first](payments-first.md) | What a payment waited for behind batches, cancels and outcomes |
 | [The peak](peak.md) | Where a payment's microseconds go |
+| [A beat for the log](beat.md) | Fewer, fuller rounds under load; elections with two nodes silent, or a starved leader |
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
