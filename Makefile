@@ -4,7 +4,7 @@ GO ?= go
 
 # Programs that tests and linters need, as command:debian-package.
 TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium firefox-esr:firefox-esr \
-	certutil:libnss3-tools mcopy:mtools taskset:util-linux
+	certutil:libnss3-tools haproxy:haproxy mcopy:mtools taskset:util-linux
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
 .PHONY: build test lint lint-go lint-js tools demo clean

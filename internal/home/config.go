@@ -2,9 +2,12 @@ package home
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 )
@@ -22,6 +25,11 @@ type Config struct {
 	Listen Addresses `json:"listen,omitzero"`
 	// Via maps an address in the charter to the one to dial in its place.
 	Via map[string]string `json:"via,omitempty"`
+	// Proxies lets other machines end members' TLS for this node.
+	// GAIN It is off since a proxy sees passes and can forge
+	// answers, and its link to the node is in the clear. Set it when handshakes are what limits a region, and
+	// its nodes can be given no more cores. See journal/phone-cost.md.
+	Proxies Proxies `json:"proxies,omitzero"`
 
 	// DataDir holds the ledger. The default is "data".
 	DataDir string `json:"data_dir,omitempty"`
@@ -84,6 +92,22 @@ type Addresses struct {
 	API  string `json:"api,omitempty"`
 	Peer string `json:"peer,omitempty"`
 	Link string `json:"link,omitempty"`
+}
+
+// Proxies says where a node listens for proxies, and which it believes about their clients.
+type Proxies struct {
+	Listen string       `json:"listen"`
+	From   []netip.Addr `json:"from"`
+}
+
+func (p Proxies) check() error {
+	if (p.Listen == "") != (len(p.From) == 0) {
+		return errors.New(`"proxies" needs both "listen" and "from"`)
+	}
+	if slices.ContainsFunc(p.From, func(a netip.Addr) bool { return !a.IsValid() || a.IsUnspecified() || a.Is4In6() }) {
+		return errors.New(`each of the proxies' "from" must be one machine's address, such as 10.1.0.21`)
+	}
+	return nil
 }
 
 // Listen returns the addresses to bind.

@@ -87,6 +87,9 @@ func Open(dir string) (*Home, error) {
 	if err := readJSON(h.path(configFile), &h.Config); err != nil {
 		return nil, err
 	}
+	if err := h.Config.Proxies.check(); err != nil {
+		return nil, fmt.Errorf("%s: %w", h.path(configFile), err)
+	}
 	if err := h.readKeys(); err != nil {
 		return nil, err
 	}

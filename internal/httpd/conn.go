@@ -2,7 +2,6 @@ package httpd
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"runtime/debug"
@@ -16,7 +15,7 @@ import (
 type conn struct {
 	net.Conn
 	server *Server
-	tls    *tls.Conn
+	tls    session
 	host   lobby.Host
 	seat   *lobby.Seat[lobby.Host]
 
@@ -42,7 +41,7 @@ type connKey struct{}
 
 func (s *Server) newConn(socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s, host: lobby.HostOf(socket)}
-	c.tls = tls.Server(c, s.tls)
+	c.tls = c.newSession()
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	c.seat = s.connections.Enter(c.host, 1, c.drop)
 	c.ignoreShutdown = context.AfterFunc(s.closing, func() { socket.SetReadDeadline(longAgo) })
