@@ -232,3 +232,20 @@ func TestJoinTakesTheFilesSignaturesForAnAmendmentThatItHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestProxiesNeedAnAddressToListenOnAndTheirOwn(t *testing.T) {
+	f := newFounding(t)
+	for settings, sound := range map[string]bool{
+		`{"listen": ":7410", "from": ["10.1.0.21", "fd00::21"]}`: true,
+		`{"listen": ":7410"}`:                          false,
+		`{"from": ["10.1.0.21"]}`:                      false,
+		`{"listen": ":7410", "from": ["0.0.0.0"]}`:     false,
+		`{"listen": ":7410", "from": [""]}`:            false,
+		`{"listen": ":7410", "from": ["10.1.0.0/24"]}`: false,
+	} {
+		os.WriteFile(filepath.Join(f.home.Dir, "config.json"), []byte(`{"proxies": `+settings+`}`), 0o600)
+		if _, err := home.Open(f.home.Dir); (err == nil) != sound {
+			t.Errorf("%s: %v", settings, err)
+		}
+	}
+}
