@@ -26,7 +26,7 @@ type Config struct {
 	// Via maps an address in the charter to the one to dial in its place.
 	Via map[string]string `json:"via,omitempty"`
 	// Proxies lets other machines end members' TLS for this node.
-	// GAIN It is off since a proxy sees passes and can forge
+	// That saved the nodes a fifth of what a phone costs them. It is off since a proxy sees passes and can forge
 	// answers, and its link to the node is in the clear. Set it when handshakes are what limits a region, and
 	// its nodes can be given no more cores. See journal/phone-cost.md.
 	Proxies Proxies `json:"proxies,omitzero"`
