@@ -19,7 +19,15 @@ const proxyHeaderTime = 250 * time.Millisecond
 // connections, each of which must begin by naming its client in the PROXY protocol.
 // A Server adds no TLS to those, and holds each client to the usual limits.
 func FromProxies(listener net.Listener, proxies []netip.Addr) net.Listener {
-	return proxyListener{listener, proxies}
+	q, several := listener.(queues)
+	if !several {
+		return proxyListener{listener, proxies}
+	}
+	var all []net.Listener
+	for _, queue := range q.all {
+		all = append(all, proxyListener{queue, proxies})
+	}
+	return queues{all[0], all}
 }
 
 type proxyListener struct {
