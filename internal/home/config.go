@@ -26,9 +26,9 @@ type Config struct {
 	// Via maps an address in the charter to the one to dial in its place.
 	Via map[string]string `json:"via,omitempty"`
 	// Proxies lets other machines end members' TLS for this node.
-	// That saved the nodes a fifth of what a phone costs them. It is off since a proxy sees passes and can forge
-	// answers, and its link to the node is in the clear. Set it when handshakes are what limits a region, and
-	// its nodes can be given no more cores. See journal/phone-cost.md.
+	// Handshakes are a third of what a phone costs the nodes, though trials on one busy machine saved only 0 to 22%.
+	// It is off since a proxy sees passes and can forge answers, and its link to the node is in the clear. Set it
+	// when handshakes limit a region whose nodes can be given no more cores. See journal/phone-cost.md.
 	Proxies Proxies `json:"proxies,omitzero"`
 
 	// DataDir holds the ledger. The default is "data".
