@@ -23,10 +23,10 @@ The drill could not tell. On a busy machine, at 700 a second and in turn, it gav
 | ms for a payment | |
 |---|---|
 | Before | 3.32, 3.78, 3.64 |
-| The node's changes, with the old wallet | 3.42, 3.80 |
-| And the wallet's scan and pass | 3.56, 3.75 |
+| The node's changes, with the old wallet | 3.42, 3.80, 4.10 |
+| And the wallet's scan and pass | 3.56, 3.75, 3.92 |
 
-At such rates Raft makes as many rounds as it has time for, and spends what is saved. So the figures below are from one profile before and one after, at 1,200 and 1,600 a second.
+The noise is larger than any gain, and we suppose that at such rates Raft spends what is saved. So the figures below are from one profile before and one after, at 1,200 and 1,600 a second.
 Their unit is the time that the same profile gave to X25519, which does not change: about 100 µs.
 
 | Change | Before | After | |
@@ -52,7 +52,7 @@ a second way in would have needed its own copy of the checks. Browsers and the d
 | A ticket that a node gives, checked by HMAC | It needs a secret shared by five nodes, and a bearer token kept on the phone. Only a member who returns gains. Not built |
 | **The same pass again** | Chosen. Ed25519 is deterministic, so a pass whose end moves in steps of five minutes is the same bytes on each page load, with nothing stored |
 
-It gives one check only to a member who pays at the same node within those minutes. In a short drill that is about one in five. A browser that randomises its signatures gains nothing.
+It gives one check only to a member who pays at the same node within those minutes. In the profile of a short drill it spared about one check in five. A browser that randomises its signatures gains nothing.
 
 ## What failed
 
