@@ -117,6 +117,7 @@ export class Region {
         if (declined(problem)) throw problem;
         turnedAway = performance.now() - began < patientAsk.atOnce ? turnedAway + 1 : 0;
         const pause = backoff.after(problem);
+        if (patient && turnedAway > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
         if (performance.now() + pause > deadline || (patient && turnedAway === patientAsk.attempts)) throw this.#silence();
         await sleep(pause);
       }
