@@ -113,7 +113,7 @@ func (h *hedge) step(ifUrgent time.Duration) time.Duration {
 	case h.stepsLeft < 0:
 		return max(leastWait, usual) + h.backoff.pause()
 	case h.isUrgent:
-		return ifUrgent
+		return max(ifUrgent, usual)
 	}
 	return max(leastWait, usual)
 }

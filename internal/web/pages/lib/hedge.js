@@ -7,7 +7,7 @@ import { declined, inconclusive } from "/lib/problem.js";
 // asked by name. The front door does not count while it is anonymous, since any of them may be the same node.
 const nodesAsked = 3;
 // In a scan or a tap the last step is taken by 200 ms, which leaves 100 for the answers. Other requests are in less of a hurry.
-const urgentSteps = { lastBy: 0, apart: 0 };
+const urgentSteps = { lastBy: 200, apart: 40 };
 const leastWait = 250;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
@@ -66,8 +66,7 @@ export class Hedge {
   #awaitStep(ifUrgent) {
     const isQuick = this.#stepsLeft-- > 0;
     const least = isQuick && this.#isUrgent ? ifUrgent : leastWait;
-    const usual = isQuick && this.#isUrgent ? 0 : margin * this.#doors.usualWait;
-    const delay = Math.max(least, usual) + (isQuick ? 0 : this.#backoff.pause());
+    const delay = Math.max(least, margin * this.#doors.usualWait) + (isQuick ? 0 : this.#backoff.pause());
     this.#timer = setTimeout(() => this.#hedge(), delay);
   }
 
