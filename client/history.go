@@ -75,7 +75,7 @@ const Heartbeat = 300 * time.Millisecond
 // These describe the route that screens use, /v1/accounts/{address}/live.
 const (
 	// LiveHeartbeat is its Heartbeat.
-	LiveHeartbeat = 200 * time.Millisecond
+	LiveHeartbeat = time.Second
 	// StandbyHeartbeat is that of one which is opened as a standby.
 	StandbyHeartbeat = 10 * time.Second
 	// Screenful is how many lines it begins with, unless it is given a cursor. A phone shows about half as many.

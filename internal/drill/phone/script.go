@@ -83,10 +83,10 @@ const (
 	waitsKept             = 5
 	firstPause            = 50 * time.Millisecond // backoff.js
 	longestPause          = 3 * time.Second
-	longestSilence        = 350 * time.Millisecond // feed.js
+	longestSilence        = 2500 * time.Millisecond // feed.js
 	longestOpening        = 8 * time.Second
 	longestStandbySilence = 25 * time.Second
-	standbys              = 0 // standbys.js
+	standbys              = 2 // standbys.js
 	longestStandbyPause   = 10 * time.Second
 	soundAfter            = 5 * time.Second // account.js
 	refreshEvery          = time.Second

@@ -6,7 +6,7 @@ import { shuffled } from "/lib/doors.js";
 import { sleep } from "/lib/wait.js";
 
 // With the main feed these are at three nodes, of which no more than two can be down while the region takes payments.
-const standbys = 0;
+const standbys = 2;
 // Nobody is waiting for a standby, so those that a node loses together come back over many seconds.
 const longestPause = 10000;
 
