@@ -80,12 +80,6 @@ export class Doors {
     }
   }
 
-  prefer(node) {
-    if (!this.#ofNode.has(node)) return;
-    this.demote(this.#front);
-    this.#promote(this.#ofNode.get(node));
-  }
-
   wasBusy(door) {
     this.#busyAnswers++;
     if (this.#busyAnswers <= busyAnswersBorne) return;

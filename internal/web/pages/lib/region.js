@@ -148,11 +148,6 @@ export class Region {
     return response;
   }
 
-  /** Makes a node the first to be asked, if there is such a node. */
-  beginAt(node) {
-    this.#doors.prefer(node);
-  }
-
   /** Leaves the door in favour for the next. */
   moveOn() {
     this.#doors.demote(this.#doors.inOrder()[0]);

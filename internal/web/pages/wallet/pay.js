@@ -55,7 +55,6 @@ export async function confirm(wallet, query, signal) {
   if (!query.to || !query.amount) return newPayment(wallet, query, signal);
   const amount = money.parse(query.amount);
   const to = await wallet.network.find(query.to);
-  to.region.beginAt(Number(query.via));
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
   const returned = sale && (await returnedFor(wallet, sale).catch(console.debug));
   const given = sale && (givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned) ?? givenOtherWay(wallet.outbox, to, amount, query));
