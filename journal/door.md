@@ -65,7 +65,16 @@ Tolls bound what an old connection can start. But a new one has a free allowance
 
 A handshake now begins its turn by yielding, as a toll does. The slowest payment in `check/run siege`, in seconds, on the busy machine:
 
-SIEGE
+| | Worst attack alone | All nine at once |
+|---|---|---|
+| Before the door, with the seed that had 13.6 s | 2.8, 3.5 | 9.4, 6.8 |
+| The door, without yielding; fresh seeds | 4.2, 5.1 | 1.9, 4.0 |
+| With yielding; a fresh seed | 1.1 | 1.1 |
+| **As it stands,** with the first row's seed, and in turn with it | 0.7, 0.7 | 1.1, 0.4 |
+
+A siege beside a flood was not run.
+
+We could see no cost. On three crowded cores `make cost OF=Payment/phone` gave 2.8 to 4.2 ms before the door and 2.6 to 5.4 with it, in six runs each. That is too noisy to show a few percent.
 
 ## Imports by the members' wait
 
@@ -75,6 +84,8 @@ and with two nodes down the floor took time that the other three did not have.
 Headroom is now 12%, and grows with the members' mean wait for a turn, to all of the cores at 20 ms. The floor of 50 holds against a few followers, and for a node whose cores are full while no member waits, as under
 strangers' reads. Otherwise it is 10. A node that has sent its members elsewhere for being slow sets no limit. The messages between nodes are unchanged.
 
-These numbers come from reasoning and the tests' model of a region. **What the change gains by itself in a full flood was not measured.**
+These numbers come from reasoning and the tests' model of a region. **What the change gains by itself was not measured.** With it and much else, *quiet*, one run each:
+`flood --phones --scale 0.3 --rate 4000` drained in 31.5 s, with 137 ms in the worst window. At `--scale 0.2` with `--down 2 --down-for 20s`, p99 was 8 s and **614 went unanswered**. That was not traced.
+The three nodes were at 1.65 cores. Two phones in five then come in as redials, which a node that is short of time sheds first, and which it cannot tell from needless hedges.
 
 [Lulls](lulls.md) stay. Half of a phone's garbage is made inside `crypto/tls`, so collections remain, and we had no run to show that the pacer now answers them in time.
