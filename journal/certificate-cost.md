@@ -44,12 +44,24 @@ Each row is old and new in turn, three times, unless it says otherwise.
 The row cache's gain is within the noise of that benchmark. It stayed because it replaced another cache, and because point reads were 3% of a real flood's profile.
 Three small changes were not measured alone. A standby feed's account is not looked at for imports, a memo is copied only for a till that will be sent it, and two buffers are sized once.
 
-All but the last two changes together, `make cost OF=Certificate` gave these microseconds for a certificate, summed over five nodes:
+`make cost OF=Certificate` gave these microseconds for a certificate, summed over five nodes. That is a third less, and not the half that was wanted.
 
-| | Before | After |
-|---|---|---|
-| Plain | 7.0, 7.3, 6.8 | 4.8, 5.7, 4.9 |
-| With memos and tills | 10.7, 9.8, 9.5 | 6.6, 6.3, 7.6 |
+| | Before | Without the last two rows | Before, again | With all |
+|---|---|---|---|---|
+| Plain | 7.0, 7.3, 6.8 | 4.8, 5.7, 4.9 | 7.2, 7.1, 7.6 | 5.0, 4.0, 4.5 |
+| With memos and tills | 10.7, 9.8, 9.5 | 6.6, 6.3, 7.6 | 10.0, 10.6, 10.5 | 7.9, 11.4, 5.9 |
+
+## On a quiet machine
+
+These are one run each, at 9aba65c2, with marks and a backup's follower. No older build ran beside them.
+
+| `drill flood --lines 0` | `drain_s` | Worst window, ms | Nodes' cores, of two |
+|---|---|---|---|
+| Full size | 31.1 | 41 | 1.4 to 1.6 |
+| The same, with three bulk entries in the log at once, in place of two | 32.4 | 43 | 1.4 to 1.6 |
+| `--phones --scale 0.3 --rate 4000` | 31.5 | 137 | 1.4 to 1.5 |
+
+The aim was 20 s at 25 ms. A wider window did not help, so the limit seems to be the processor and the headroom that the pacer keeps, and not the log's round trips.
 
 ## Ninety days
 

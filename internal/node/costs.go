@@ -19,7 +19,7 @@ const (
 	checkpointWork = 512
 
 	shortOrderBytes, bytesPerWork = 512, 32
-	// An import costs half as much, unless its memo is long. So two full slices share
+	// An import costs about half as much, unless its memo is long. So two full slices share
 	// an entry, and a round of Raft, which costs a node as much as a thousand imports.
 	importsPerWork, sliceBytesPerWork = 2, 64
 
