@@ -2,7 +2,7 @@
 
 With two of five nodes silent, the worst ten seconds had a p99 of 1,072 ms at only 200 phones a second, and 2,021 ms for tills. An election takes about 70 ms. All the rest was the pages' own timers.
 
-**Every figure here is from a busy machine, with nodes and load on the same few cores. Nothing was run at 4,000 phones a second.** A run whose load fell behind is marked †.
+**At 4,000 phones a second the target is [still missed](#at-the-full-rate).** Every other figure here is from a busy machine, with nodes and load on the same few cores. A run whose load fell behind is marked †.
 
 ## What the sums allow
 
@@ -46,7 +46,15 @@ That does not make them free on cores that are already too few. These are `flood
 | 120, 160, 200 | 2,170, 141 | 2.24, 2.30 | 2,068, 273 |
 | 300, 400, 500 | 15, 0 | 1.92, 1.95 | 462, 42 |
 
-The later steps cannot meet 300 ms with two nodes down, so we kept the early ones. Whether they narrow a region's margin at full load is still to be measured.
+The later steps cannot meet 300 ms with two nodes down, so we kept the early ones.
+
+## At the full rate
+
+On a quiet machine at 9aba65c2, one run of `flood --phones --scale 0.3 --rate 4000` had a worst window of 137 ms, with everyone answered.
+One at `--scale 0.2` with `--down 2 --down-for 20s` **left 614 unanswered, with a p99 of 8.0 s.** The three nodes used 1.65 of their two cores, and a payment took 4.85 round trips.
+
+That was not traced. The likely cause is that two fifths of all phones then come in by a hedge, which is what a crowded node sheds first.
+Next to try: a node that knows of a silent peer gives hedges their full share, and the later steps at this rate.
 
 ## A slow network
 
