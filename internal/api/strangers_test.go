@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
@@ -27,12 +28,16 @@ func (r *region) takeAllCores() {
 	r.t.Cleanup(turn.Release)
 }
 
+// forgedPass is well formed, so that it takes a turn to refuse, each time.
+func (r *region) forgedPass() string { return client.Pass{Key: r.Member(alice).Key()}.String() }
+
 func TestOnlyANewConnectionAsksForPayeesAheadOfHandshakes(t *testing.T) {
 	r := start(t)
 	c := r.till(r.client.Nodes()[0])
+	forged := r.forgedPass()
 	urgent := r.turnsFor(schedule.Payment, func() {
 		for range 100 {
-			c.send("GET /v1/payees/" + r.address(bob) + "?pass=false HTTP/1.1\r\nHost: r1\r\n\r\n")
+			c.send("GET /v1/payees/" + r.address(bob) + "?pass=" + forged + " HTTP/1.1\r\nHost: r1\r\n\r\n")
 			c.hear()
 		}
 	})
@@ -58,7 +63,7 @@ func TestAProgramsPaymentsWaitBehindNoReader(t *testing.T) {
 func TestWhatStrangersSendWaitsForACoreAndNotForEver(t *testing.T) {
 	r := start(t)
 	const withBody = "POST %s HTTP/1.1\r\nHost: r1\r\nContent-Length: 4\r\n\r\n\x00\x00\x00\x00"
-	const withPass = "GET /v1/accounts/%s HTTP/1.1\r\nHost: r1\r\nAuthorization: Bearer false\r\n\r\n"
+	withPass := "GET /v1/accounts/%s HTTP/1.1\r\nHost: r1\r\nAuthorization: Bearer " + r.forgedPass() + "\r\n\r\n"
 	waiting := map[string]till{}
 	for _, request := range []string{
 		fmt.Sprintf(withBody, "/v1/batches"), fmt.Sprintf(withBody, "/v1/notices"),

@@ -17,9 +17,10 @@ By a tester who wrote none of it. The two fixes are the tester's own, and nobody
 | The beat | A heartbeat's reply is only delayed, so reads stay linearizable. A quiet round sets no beat. No order is left in the queue without a wake-up |
 | The door and the pacer | No turn is held while a read can wait. Imports never stop |
 | Columns, the row cache, shared cursors and the tables of ids | The cache would make replicas differ if a row could be empty. A trap for that caught none in the cost test, which gives every kind of order and record |
+| Proxies | Nothing is read from an address that is not listed, and limits go by the client that is named |
 | The wallet's hedges and the till's standbys | Each copy that is hung up on leaves its order in doubt. A skip by one feed hides no sale from another |
 
-`drill flood --old --scale 0.03` upgraded a region from the previous release in mid-flood, with two slices to an entry. No replica differed.
+`drill flood --old --scale 0.03` upgraded a region from the previous release in mid-flood, with two slices to an entry. `drill upgrade --old` ran at the same scale. No replica differed in either.
 
 ## Tests and drills that changed
 
@@ -30,6 +31,7 @@ By a tester who wrote none of it. The two fixes are the tester's own, and nobody
 | Its allowance for a waived refund | **Too loose:** the trader could gain whatever the treasury lost. That is now bounded by what he refunded |
 | Copies in flight when every node is silent | **Looser,** by design: four, where it was three. It now tests an ordinary read, so no test bounds a scan's copies over its 30 seconds |
 | The drill's phone | It knows only what the wallet stores. A scan now waits 30 seconds, where it waited about 8, so `unanswered` cannot be compared with the previous release's |
+| Two tests of strangers' passes, which had been left failing | A pass that cannot be parsed is now refused with no turn at a core. They send a well-formed forgery, and assert the same |
 | The lobby's ranking, hedges at the door, the leader's rest and the client's pool | As strict, by their authors' lists |
 
 ## Not settled
