@@ -9,7 +9,7 @@ however little it carries. Besides, each order was checked alone and forwarded a
 - **Longer rests.** After a busy round the leader rests for up to 20 ms, in step with the busiest processor, where it rested for up to 10.
 - **Orders gather to the beat.** Every node sees the rounds come, and knows the leader's rule. So it holds its own orders until 4 ms before the next
   round, or until it has 24. They then share one check of signatures and one message. No message has changed, so it works beside the first release.
-  Nothing waits after a round of fewer than three batches, or while rounds are less than 8 ms apart, as imports can make them.
+  Nothing waits after a round of fewer than three batches, or if the rest is under 8 ms, or while imports bring rounds sooner than the rest would.
 - **A read's heartbeat is answered with the round's acknowledgement,** and so the leader confirms the read with the commit. That is five messages for each follower in place of seven.
 - **The uptime needs no system call.** It was 0.8 to 1.4% of a node. A suspension also moves the wall clock, so the kernel is asked only when that strays, and once a second.
 - A message's envelope no longer escapes to the heap. It was half of what receiving allocated.
@@ -30,6 +30,9 @@ The last two rows ran side by side, at the start of one of those turns. The vari
 So those four fell from about 18% of the nodes' time to 12%, and the median wait rose by some 9 ms. On eleven cores of a very busy machine, at 1,800 a second and in turn, the old build
 took 2.04, 2.24 and 1.77 ms, and the new 1.64, 1.68 and 1.59. Longer rests without gathering took 3.25, 1.69 and 3.48. The load was starved in six of those nine runs, so they rank nothing,
 and **what each change gains by itself is not known.** Two of the three new runs held two elections, and none of the old. A rest does use up some of a follower's patience.
+
+At first orders also gathered to whatever rhythm imports gave the rounds. In `flood --scale 0.1 --rate 4000`, in turn on the busy machine, the median wait was then 40, 26 and 23 ms,
+against 15, 18 and 22 with the old rests and no gathering. So they no longer do. That was not measured again, and the longer rest may be part of the loss.
 
 ## What else consensus costs
 

@@ -46,10 +46,11 @@ type rhythm struct {
 func (c *Core) noteRound(entries []*pb.Entry) {
 	r, now := &c.rhythm, c.config.Steady()
 	gapMs := now - r.last
-	// Bulk does not wait for a rest, so rounds may be coming sooner.
-	periodMs := min(c.restMs(), gapMs, r.lastGapMs)
+	// Bulk does not wait for a rest. While it brings rounds sooner, nobody can tell when the next is due.
+	periodMs := c.restMs()
+	regular := min(gapMs, r.lastGapMs) >= periodMs-aheadMs
 	r.last, r.lastGapMs, r.beat = now, gapMs, beat{}
-	if periodMs >= 2*aheadMs && isBusy(entries) {
+	if regular && periodMs >= 2*aheadMs && isBusy(entries) {
 		next := now + periodMs - aheadMs
 		r.beat = beat{next, next + periodMs}
 	}
