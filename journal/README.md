@@ -96,6 +96,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The peak](peak.md) | Where a payment's microseconds go |
 | [A beat for the log](beat.md) | Fewer, fuller rounds under load; elections with two nodes silent, or a starved leader |
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
+| [What the pooled path lost](pooled-rate.md) | A second signature, a dearer request, and batches that share a core with reads |
 | [What a phone costs at the front](phone-cost.md) | Scans from memory, passes that repeat, proxies, and why a millisecond was missed |
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
