@@ -193,6 +193,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [A hostile review of the threat model, the first of two](reviews/hostile-first.md)
 - [The second hostile review](reviews/hostile-second.md)
 - [Review: kept ledgers, machines' ids, relays' files and the runbook](reviews/kept-ledgers-and-the-runbook.md)
+- [Review: the daily limit, the PIN, and paying by code](reviews/limits-pins-and-codes.md)
 - [Review: long purses, and sales that were paid twice](reviews/long-purses-and-sales.md)
 - [Review: old disks, marks, two histories and leavers](reviews/old-disks.md)
 - [Review: named revocations, through restores, rotations and cures](reviews/named-revocations.md)

@@ -23,7 +23,8 @@ A typed code cannot carry what the sale is for, so its memo differs from the sca
 | | |
 |---|---|
 | Make the id of the reference alone, as the first design did | A code that was paid just before an upgrade of the pages would have another id after it, and could be paid again |
-| **Keep the ids, and let the till take either memo** | Chosen. A device finds the one payment from the other in its outbox. Two devices could pay twice, and the till then says that it was overpaid |
+| Keep the ids, and let the till take either memo | Built first. Two devices [paid one sale twice](bugs/a-scanned-and-a-typed-code-paid-one-sale-twice.md) |
+| **Give the link the typed code's memo, and the item apart** | Chosen. The rule for ids is unchanged, and both ways come to one id |
 
 ## What a payment costs
 

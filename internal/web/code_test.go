@@ -175,3 +175,27 @@ func TestABuyerWhoseNetworkSwallowsAllNeedNotWaitForItToGiveUp(t *testing.T) {
 	till.see("Paid 5.00")
 	ada.has(95_00)
 }
+
+func TestTheTillsCameraReadsACodeAgainWhenItIsShownAgain(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.flakyNetwork()
+	till.reload()
+	till.onAPhone()
+	link := till.charge("5", "Oars")
+	ada.flightMode(true)
+	ada.showCode(link)
+	till.setNetwork("down")
+	till.pointCameraAt(ada.tab)
+	till.press("The buyer has no signal")
+	till.see("scan the same code again")
+	till.look("camera")
+	till.setNetwork("")
+	// The buyer takes the phone away for as long as the till takes to look twenty times.
+	till.await(`const { prototype } = (await import("/third_party/qr.js")).BarcodeDetector, { detect } = prototype;
+		let looks = 0;
+		return (prototype.detect = function (view) { return looks++ < 20 ? [] : detect.call(this, view) })`)
+	till.see("Paid 5.00")
+	ada.has(95_00)
+}

@@ -3,6 +3,10 @@ package web_test
 import (
 	"testing"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -103,4 +107,49 @@ func TestALimitThatCouldNotBeSentAtEnrolmentIsSentLater(t *testing.T) {
 		return (window.fetch = (url, options) => url.includes("/v1/accounts/") ? Promise.reject(new TypeError()) : real(url, options))`)
 	phone.press("Open my account")
 	phone.see("History", "Daily limit 35.00 KSD")
+}
+
+func TestATabThatIsStillSettingUpCannotReplaceAPIN(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.open(ada.origin + "/wallet#forgotten-pin")
+	ada.see("A forgotten PIN")
+	ada.look("forgotten")
+	ada.press("Set this device up again")
+	ada.see("I have a wallet on another device")
+	other := ada.anotherTab()
+	other.open(ada.origin + "/wallet")
+	other.press("Go back to")
+	other.see("History")
+
+	must(chromedp.Call(ada.ctx, page.BringToFront, cdp.Empty{}))(t)
+	ada.press("I have a wallet on another device")
+	ada.fill("Your account's address", ada.address)
+	ada.fill("Choose a PIN", "7391")
+	ada.fill("The same PIN again", "7391")
+	ada.press("Yes, use this account")
+	ada.await(`return /History|not the PIN/.test(document.body.innerText)`)
+	ada.open(ada.origin + "/wallet#limit")
+	ada.fill("PIN", "7391")
+	ada.press("Set the limit")
+	ada.await(`return /Limit set|not the PIN/.test(document.body.innerText)`)
+	ada.lacks("Limit set")
+}
+
+func TestAChangedPINTakesTheOldOnesPlace(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.press("Safety")
+	ada.press("Change the PIN")
+	ada.fill("Choose a PIN", "7391")
+	ada.fill("The same PIN again", "7391")
+	ada.look("change-pin")
+	ada.press("Save the PIN")
+	ada.see("PIN set")
+	ada.open(ada.origin + "/wallet#limit")
+	ada.press("Set the limit")
+	ada.see("That is not the PIN")
+	ada.fill("PIN", "7391")
+	ada.press("Set the limit")
+	ada.see("Limit set")
 }

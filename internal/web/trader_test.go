@@ -124,3 +124,37 @@ func TestAShortCodePaysItsSaleOnce(t *testing.T) {
 	ada.see("Paid 12.40")
 	ada.has(87_60)
 }
+
+func TestASaleThatOneDeviceScansAndAnotherTypesIsPaidOnce(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := ada.anotherDevice()
+	till := bram.till()
+	link := till.charge("12.40", "Oars")
+	ada.open(link)
+	ada.see("Memo Oars #")
+	tablet.review(till.await(`return document.querySelector(".short").innerText`), "12.40", "")
+	tablet.see("Check and pay")
+	ada.press("Pay 12.40")
+	till.see("Paid 12.40", "Oars")
+	tablet.press("Pay 12.40")
+	tablet.see("Paid 12.40")
+	ada.has(87_60)
+	tablet.see("It was not paid again")
+}
+
+// What a sale is for is no part of its id, so a link that misstates it must still settle the sale.
+func TestATillKnowsASaleByItsReferenceAndSaysWhenTwoBuyersPaidIt(t *testing.T) {
+	w := calm(t)
+	ada, bram, cai := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Cai")
+	till := bram.till()
+	till.onAPhone()
+	link := till.charge("12.40", "Oars")
+	cai.review(till.await(`return document.querySelector(".short").innerText`), "12.40", "")
+	ada.open(strings.Replace(link, "Oars", "Wool", 1))
+	ada.press("Pay 12.40")
+	till.see("Paid 12.40")
+	till.lacks("overpaid")
+	cai.press("Pay 12.40")
+	till.see("overpaid by 12.40")
+}

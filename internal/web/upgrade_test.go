@@ -104,6 +104,44 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	cora.has(120_00)
 }
 
+func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
+	w := must(newWorldOf(releasetest.Program(t)))(t)
+	t.Cleanup(func() { w.Close() })
+	w.Binary = must(localnet.Build(t.Context(), t.TempDir()))(t)
+	upgrade := func(nodes []*localnet.Node) {
+		for _, node := range nodes {
+			check(t, node.Stop())
+		}
+		check(t, w.Start(t.Context()))
+	}
+	upgrade(w.skerry.Nodes[:1]) // The one that serves the pages.
+	ada, bram := w.enrolOn(w.newDevice(t), w.skerry, w.front(w.skerry), "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	ada.open(till.charge("5", "Oars"))
+	ada.press("Pay 5.00")
+	till.see("Paid 5.00")
+	ada.open(ada.origin + "/wallet#safety")
+	ada.see("Daily limit None")
+	ada.look("level-1")
+	if text := ada.text(); !strings.Contains(text, "You chose 1,000.00 KSD, which is not in force yet") {
+		t.Errorf("the page says %s", text)
+	}
+	ada.press("Set a limit")
+	ada.press("Set the limit")
+	ada.see("Nothing changed")
+	ada.look("level-1-limit")
+
+	upgrade(w.skerry.Nodes[1:])
+	console := w.console(t, "skerry-operator")
+	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2")
+	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
+	ada.open(ada.origin + "/wallet")
+	ada.see("History", "Daily limit 1000.00 KSD")
+	ada.press("Safety")
+	ada.see("Left for now 1,000.00 KSD")
+	ada.lacks("not in force")
+}
+
 func TestWalletStorageOfTheLastReleaseOpensWhole(t *testing.T) {
 	server := httptest.NewServer(pages) // It has no API, so the wallet has nothing but its storage.
 	t.Cleanup(server.Close)

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 100 | 0 | 4 |
+| Money or keys lost, doubled or taken | 101 | 0 | 4 |
 | Wrong answers | 184 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 92 | 7 | 0 |
-| Security | 73 | 3 | 0 |
+| Crashes, hangs, and what stays stuck | 93 | 7 | 0 |
+| Security | 74 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -67,6 +67,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
+- [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
@@ -414,6 +415,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
+- [The till asked for a code again, and its camera ignored it](the-tills-camera-ignored-a-code-shown-again.md)
 - [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
@@ -458,6 +460,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
 - [A stranger's swollen certificates could take gigabytes at the peer and link ports](a-swollen-certificate-took-gigabytes-at-the-peer-and-link-ports.md)

@@ -4,11 +4,13 @@ import { h } from "/lib/dom.js";
 import { poll } from "/lib/wait.js";
 
 const betweenFrames = 100;
+// A code that is held still may be missed in a few frames.
+const framesUntilGone = 10;
 
 export const viewfinder = () => /** @type {HTMLVideoElement} */ (h("video.viewfinder", { playsinline: true, "aria-label": "Camera" }));
 
 /**
- * Calls `found` whenever a different code comes into view. The camera is on until the signal aborts.
+ * Calls `found` whenever a code comes into view. The camera is on until the signal aborts.
  *
  * @param {HTMLVideoElement} view
  * @param {(text: string) => void} found
@@ -24,9 +26,11 @@ export async function readCodes(view, found, signal) {
   view.srcObject = stream;
   view.play().catch(console.debug);
   const detector = new BarcodeDetector({ formats: ["qr_code"] });
-  let last = "";
+  let [last, missed] = ["", 0];
   await poll(signal, betweenFrames, async () => {
     const [seen] = await detector.detect(view);
+    missed = seen ? 0 : missed + 1;
+    if (missed === framesUntilGone) last = "";
     if (seen && seen.rawValue !== last && !signal.aborted) found((last = seen.rawValue));
   });
 }

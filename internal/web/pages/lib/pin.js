@@ -61,8 +61,13 @@ export class Pin {
     throw new Error(`That is not the PIN. The device locks after ${plural(mostTries - (this.#kept?.wrong ?? 0), "more mistake")}.`);
   }
 
-  /** @param {string} digits from `chosenPin` */
-  async set(digits) {
+  /**
+   * Only the `present` PIN can replace itself. A tab that is still setting up may be given a key that has one.
+   *
+   * @param {string} digits from `chosenPin`
+   */
+  async set(digits, present = digits) {
+    await this.check(present);
     const salt = randomHex(16);
     this.#kept = await this.#shelf.put(this.#name, { salt, digest: await digestOf(digits, salt), wrong: 0 });
   }

@@ -12,6 +12,14 @@ const checkOf = (reference, amount) => (reference + (amount % modulus)) % modulu
 /** The memo of a sale that is paid by its short code, which does not say what the sale is for. @param {string} sale */
 export const bareMemo = (sale) => `#${sale}`;
 
+/**
+ * The memo with which a link is paid. A link's own `memo` is part of its sale's id, and a short code must come to the same
+ * id. So a till's link has the bare memo, and says apart what the sale is for.
+ *
+ * @param {Record<string, string>} query
+ */
+export const memoToPay = ({ memo, sale, item }) => (item && memo === bareMemo(sale) ? `${item} ${memo}` : memo);
+
 /** @param {string} address @param {number} amount @param {string} sale */
 export function shortCode(address, amount, sale) {
   const reference = parseInt(sale, 16);

@@ -74,7 +74,7 @@ export function sale(till, query, signal) {
   const { day } = till;
   const amount = money.parse(query.amount);
   const memo = memoOf(query.item, query.sale);
-  const request = link("pay", { to: day.account.address, amount: query.amount, memo, sale: query.sale });
+  const request = link("pay", { to: day.account.address, amount: query.amount, memo: bareMemo(query.sale), sale: query.sale, item: query.item });
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
   const typed = /^[0-9a-f]{8}$/.test(query.sale) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
   const shown = placeOf(query);

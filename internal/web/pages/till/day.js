@@ -2,6 +2,8 @@ import { largestPage } from "/lib/account.js";
 import { poll } from "/lib/wait.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
+/** A sale is known by the reference that ends its memo. A buyer who types its short code gives no more. */
+const saleOf = (memo) => /#[0-9a-f]{8}$/.exec(memo)?.[0] ?? memo;
 const mayBeRefund = ({ kind, refunds }) => refunds || kind === "exported" || kind === "returned";
 /** A correction of an export, or an adjustment, may charge for a refund, or take a payment back. It does not say which, nor for what sale. */
 const isCharge = ({ kind, amount, memo }) => kind === "corrected" && amount <= 0 && /^(export |adjusted by the trustees)/.test(memo);
@@ -83,10 +85,8 @@ export class Day extends EventTarget {
     return given;
   }
 
-  /** A buyer who types a sale's short code gives only the reference that ends its memo. */
   paymentsOf(memo, amount) {
-    const memos = new Set([memo, /#[0-9a-f]{8}$/.exec(memo)?.[0]]);
-    return [...memos].flatMap((memo) => this.#bySale.get(memo) ?? []).filter((line) => line.amount === amount);
+    return (this.#bySale.get(saleOf(memo)) ?? []).filter((line) => line.amount === amount);
   }
 
   /**
@@ -174,9 +174,9 @@ export class Day extends EventTarget {
       if (line.kind === "corrected" && line.amount > 0) this.#corrections.push(line);
       if (isCharge(line)) this.#charges.push(line);
       if (!line.memo || !this.#cameIn(line)) continue;
-      const others = this.#bySale.get(line.memo);
+      const others = this.#bySale.get(saleOf(line.memo));
       if (others) others.push(line);
-      else this.#bySale.set(line.memo, [line]);
+      else this.#bySale.set(saleOf(line.memo), [line]);
     }
   }
 

@@ -11,6 +11,7 @@ import { usedUp } from "/lib/outbox.js";
 import { facts, figure, form, heading, note, qrImage } from "/lib/parts.js";
 import { orderScreen } from "/lib/progress.js";
 import { replace, trouble } from "/lib/router.js";
+import { memoToPay } from "/lib/short-code.js";
 import { sleep } from "/lib/wait.js";
 import { clock } from "/lib/words.js";
 import { confirm } from "/wallet/pay.js";
@@ -70,7 +71,7 @@ async function confirmByCode(wallet, account, query, signal) {
     ["To", names.learnt(address)],
     ["Your contact", names.contact(address)],
     ["Address", address],
-    ["Memo", query.memo],
+    ["Memo", memoToPay(query)],
     ["From", wallet.describe(region)],
   ];
   // Only the ledger can say that a later id is safe.
@@ -81,7 +82,7 @@ async function confirmByCode(wallet, account, query, signal) {
     await recent.loaded;
     const until = (region.clock.reliable ? region.clock.now() : Date.now() + recent.skew) + codeLife;
     const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until };
-    return [account, orders.pay(to, amount, query.memo), about, id];
+    return [account, orders.pay(to, amount, memoToPay(query)), about, id];
   }
   return [
     heading("Pay by code"),

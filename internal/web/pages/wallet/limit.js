@@ -21,7 +21,7 @@ export const limitField = (daily) =>
   field(
     `Daily limit in ${money.code()}`,
     { name: "daily", inputmode: "decimal", required: true, value: money.plain(daily ?? money.parse(suggested)) },
-    "The most that you, or a thief with this phone, can spend in 24 hours. Raising it later takes a day.",
+    "The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day.",
   );
 
 /** @param {Limit} [limit] */
@@ -72,6 +72,12 @@ export async function changeLimit(wallet, { none }, signal) {
 
 /** Keeps the limit that a new member chose, until `setFirstLimit` has had it decided. @param {any} network @param {string} address @param {number} daily */
 export const chooseFirstLimit = (network, address, daily) => network.shelf.put(`limit/${address}`, { id: orders.newID(), daily });
+
+/** Says so if the account still lacks that limit. @param {any} network @param {any} home */
+export async function notYetInForce(network, { address, summary, region }) {
+  const chosen = summary && !summary.limit && (await network.shelf.get(`limit/${address}`));
+  return chosen && note("wait", `You chose ${money.format(chosen.daily)}, which is not in force yet. The wallet sets it when you next open it after ${region.title} has turned limits on.`);
+}
 
 /**
  * Sends that limit, if it is still to be sent. The phone may have lost its network, or the region be at level 1.

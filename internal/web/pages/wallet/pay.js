@@ -5,7 +5,7 @@ import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
 import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
-import { bareMemo, readShortCode } from "/lib/short-code.js";
+import { bareMemo, memoToPay, readShortCode } from "/lib/short-code.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { removedScreen, unlessRemoved } from "/wallet/rights.js";
@@ -142,7 +142,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
 
 function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, twin, returned, passedOver }) {
   const { outbox, home } = wallet;
-  const { memo } = query;
+  const memo = memoToPay(query);
   const abroad = to.region !== account.region;
   const body = orders.pay(to, amount, memo);
   const known = account.balance(outbox);

@@ -6,10 +6,10 @@ import { h } from "/lib/dom.js";
 import { form, heading, note, verdict } from "/lib/parts.js";
 import { chosenPin, lockedOut, newPinFields } from "/lib/pin.js";
 import { keeping } from "/wallet/keeping.js";
-import { limitFacts } from "/wallet/limit.js";
+import { limitFacts, notYetInForce } from "/wallet/limit.js";
 
 /** @param {any} wallet */
-export async function safety({ home, pin }) {
+export async function safety({ home, pin, network }) {
   await home.refresh().catch(console.debug);
   const mayChange = home.spends && !pin.isLocked;
   return [
@@ -25,7 +25,8 @@ export async function safety({ home, pin }) {
       "section.card.stack",
       h("h2", "Daily limit"),
       home.summary && limitFacts(home.summary.limit),
-      h("p.aside", "It counts all that leaves the account, from any device. Each travel purse has the same limit of its own."),
+      await notYetInForce(network, home),
+      h("p.aside", "It counts all that leaves the account, from any device. Money in a travel purse can be spent besides, so keep little there."),
       mayChange && h("a.button.quiet", { href: "#limit" }, home.summary?.limit ? "Change the limit" : "Set a limit"),
     ),
     await keeping(),
@@ -37,9 +38,7 @@ export function changePin({ pin }) {
   const card = h("section.card", { role: "status" });
   /** @param {Record<string, string>} fields */
   async function change(fields) {
-    const digits = chosenPin(fields);
-    await pin.check(fields.pin);
-    await pin.set(digits);
+    await pin.set(chosenPin(fields), fields.pin);
     card.replaceChildren(verdict("good", "PIN set"));
   }
   card.append(form(change, pin.field("Present PIN"), newPinFields(), h("button", "Save the PIN")));

@@ -76,7 +76,7 @@ export function givenFor({ entries }, sale, returned) {
   return entries.filter(mayHavePaid).sort((a, b) => b.made - a.made)[0];
 }
 
-/** A sale that is scanned and one that is typed have different memos, and so different ids. This finds the one from the other. */
+/** An older till's link had the whole memo, and so another id than the same sale has now. This finds the one from the other. */
 export function givenOtherWay({ entries }, to, amount, { sale, memo = "" }) {
   const bare = bareMemo(sale);
   const isTwin = (other) => other !== memo && [other, memo].includes(bare) && other.endsWith(bare) && memo.endsWith(bare);
