@@ -32,7 +32,7 @@ By a tester who wrote none of it. The two fixes are the tester's own, and nobody
 | Copies in flight when every node is silent | **Looser,** by design: four, where it was three. It now tests an ordinary read, so no test bounds a scan's copies over its 30 seconds |
 | The drill's phone | It knows only what the wallet stores. A scan now waits 30 seconds, where it waited about 8, so `unanswered` cannot be compared with the previous release's |
 | Two tests of strangers' passes, which had been left failing | A pass that cannot be parsed is now refused with no turn at a core. They send a well-formed forgery, and assert the same |
-| The lobby's ranking, hedges at the door, the leader's rest and the client's pool | As strict, by their authors' lists |
+| The lobby's ranking, hedges at the door and the leader's rest | As strict, by their authors' lists |
 
 ## Not settled
 
