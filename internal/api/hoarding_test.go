@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -76,6 +79,20 @@ func (r *region) awaitEnd(feed io.Reader) string {
 	}()
 	nodetest.Eventually(r.t, "the feed to end", func(context.Context) bool { return len(ended) > 0 })
 	return string(<-ended)
+}
+
+// stillOpen pays the account, and keeps those of its feeds that tell of it.
+func (r *region) stillOpen(account charter.AccountID, feeds []io.Reader) []io.Reader {
+	memo := rand.Text()
+	r.give(dave, order.Pay{To: r.at(account), Amount: 1, Memo: memo})
+	return slices.DeleteFunc(feeds, func(feed io.Reader) (ended bool) {
+		for lines := bufio.NewScanner(feed); lines.Scan(); {
+			if strings.Contains(lines.Text(), memo) {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 func TestAnswersThatAreNeverReadAreDropped(t *testing.T) {
@@ -160,12 +177,23 @@ func TestAHostWithManyConnectionsCannotEvictAnotherHostsBusiest(t *testing.T) {
 
 func TestOneAccountsKeysShareItsFeeds(t *testing.T) {
 	r := start(t)
-	hoarder, held := r.hoarder(1<<16), 0
+	hoarder := r.hoarder(1 << 16)
+	var keys []*charter.Secret
 	for range 5 {
-		held += len(hoarder.follow(alice, r.addReader(alice), 32))
+		keys = append(keys, r.addReader(alice))
 	}
-	if held != 128 {
-		t.Errorf("one account holds %d feeds", held)
+	// A starved node loses touch with its region and ends its feeds, so those are opened again.
+	var held []io.Reader
+	nodetest.Eventually(t, "the feeds to last until they are counted", func(context.Context) bool {
+		for _, key := range keys {
+			held = append(held, hoarder.follow(alice, key, 32)...)
+		}
+		opened := len(held)
+		held = r.stillOpen(alice, held)
+		return len(held) == opened || len(held) > 128
+	})
+	if len(held) != 128 {
+		t.Errorf("one account holds %d feeds", len(held))
 	}
 	if len(hoarder.follow(bob, r.Member(bob), 1)) == 0 {
 		t.Error("another account gets no feed")

@@ -1,12 +1,16 @@
 package api_test
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -20,9 +24,21 @@ func TestAMemberCannotListNamesByCountingNorByPayingEveryone(t *testing.T) {
 		alms.Shares = append(alms.Shares, order.Share{To: id, Amount: 1})
 	}
 	r.decree(crowd, r.officers.Registrars[0])
-	namesTold := func(asker *client.Client) (told int) {
+	// A client gives up on a slow attempt, which may yet reach the node and use up a name. These requests wait.
+	namesTold := func(asker *charter.Secret) (told int) {
+		pass := r.pass(asker)
 		for _, share := range alms.Shares {
-			payee := must(asker.Pin(0).Payee(r.ctx, share.To))(t)
+			var payee client.Payee
+			nodetest.Eventually(t, "the node to look up a payee", func(context.Context) bool {
+				got := r.request("GET /v1/payees/"+r.address(share.To), pass, nil)
+				if got.StatusCode == http.StatusTooManyRequests || got.StatusCode == http.StatusServiceUnavailable {
+					return false
+				}
+				if got.StatusCode != http.StatusOK || json.Unmarshal(got.body, &payee) != nil {
+					t.Fatalf("got %s: %s", got.Status, got.body)
+				}
+				return true
+			})
 			if payee.NameWithheld == (payee.Name != "") || payee.State != "open" {
 				t.Fatalf("got %+v", payee)
 			}
@@ -34,7 +50,7 @@ func TestAMemberCannotListNamesByCountingNorByPayingEveryone(t *testing.T) {
 	}
 	newKey := charter.NewSecret()
 	r.give(alice, order.AddKey{Key: newKey.Key()})
-	got := [...]int{namesTold(r.as(alice)), namesTold(r.client.As(newKey)), namesTold(r.as(bob)), namesTold(r.client.As(r.officers.Registrars[0]))}
+	got := [...]int{namesTold(r.Member(alice)), namesTold(newKey), namesTold(r.Member(bob)), namesTold(r.officers.Registrars[0])}
 	if want := [...]int{100, 1, 100, count}; got != want {
 		t.Errorf("a member, her new key, another member and a registrar were told %v names, want %v", got, want)
 	}
