@@ -39,3 +39,17 @@ func TestAnOpenWalletPaysWhateverBecomesOfTheRegionsClocks(t *testing.T) {
 	}
 	ada.has(70_00)
 }
+
+func TestAPhoneWithNoSignalPaysAfterTheRegionsTimeWasPutBack(t *testing.T) {
+	w := rough(t)
+	w.restartWithClocks(t, w.skerry, 400*24*time.Hour)
+	w.enrol(t, w.skerry, "Cai") // The log reaches that date.
+	w.restartWithClocks(t, w.skerry, 0)
+	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	link := till.charge("5", "Oars")
+	ada.flightMode(true)
+	till.takeCode(ada.showCode(link))
+	till.see("Paid 5.00")
+	ada.has(95_00)
+}

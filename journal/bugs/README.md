@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 101 | 0 | 4 |
 | Wrong answers | 184 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 93 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 94 | 7 | 0 |
 | Security | 74 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
@@ -135,7 +135,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
@@ -202,6 +201,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
+- [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
 - [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
@@ -360,6 +360,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
+- [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
@@ -517,7 +518,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
@@ -525,6 +525,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
+- [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)

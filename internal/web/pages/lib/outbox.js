@@ -82,7 +82,7 @@ export class Outbox extends EventTarget {
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (about.until ?? (await account.region.time()) + orderLife);
-    const era = about.lasting ? 0 : account.region.clock.era;
+    const era = about.lasting ? 0 : await account.region.era();
     if (!about.lasting && !about.until) await this.#network.mustAgreeWith(account.region);
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.

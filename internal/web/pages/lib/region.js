@@ -41,10 +41,17 @@ export class Region {
   onCharter;
   #doors;
   #passes = new Map();
+  #shelf;
 
-  constructor(networkID, restores) {
+  constructor(networkID, restores, shelf) {
     this.networkID = networkID;
     this.restores = restores;
+    this.#shelf = shelf;
+  }
+
+  /** The era that the region last named. A device with no signal must name it too, once the region's time has gone back. */
+  async era() {
+    return this.clock.era ?? this.#shelf.get(`era/${this.id}`);
   }
 
   /** Takes the region's entry in a charter, and its doors: the front one, and then each node's. */
@@ -166,7 +173,9 @@ export class Region {
       if (this.restores.isNews({ id: this.id, generation })) this.learnCharter();
       const time = response.headers.get("Region-Time");
       if (time && inTouch(response) && !request.evenIfOld) {
-        this.clock.set(Number(time), Number(response.headers.get("Region-Era")));
+        const era = Number(response.headers.get("Region-Era"));
+        if (era > 1 && era !== this.clock.era) this.#shelf.put(`era/${this.id}`, era).catch(console.warn);
+        this.clock.set(Number(time), era);
         this.version = servedBy(response).version;
       }
       if (response.ok) return { response, node: servedBy(response).node };
