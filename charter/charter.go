@@ -58,6 +58,8 @@ type Charter struct {
 	// journal/bugs/a-first-day-rollback-gives-out-a-number-again.md.
 	NumberedInOrder uint32   `json:"numbered_in_order,omitempty"`
 	Regions         []Region `json:"regions"`
+	// Openings has, in a network that was migrated from an earlier release, the hash of the books that each region began with.
+	Openings map[RegionID]Hash `json:"openings,omitempty"`
 	// Number counts the amendments applied.
 	Number uint64 `json:"-"`
 	// Mended is the number of the last amendment that ended a fork.

@@ -38,7 +38,7 @@ func (a Amendment) NeedsLevel() Level {
 
 // needsLevel is [Amendment.NeedsLevel] for a charter.
 func (c *Charter) needsLevel() Level {
-	if c.Level != 0 || c.InflowCap != 0 {
+	if c.Level != 0 || c.InflowCap != 0 || c.Openings != nil {
 		return Level2
 	}
 	return Level1

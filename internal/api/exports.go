@@ -96,6 +96,9 @@ func (s *Server) getExport(ctx context.Context, in *exportPath) (out client.Expo
 
 func (s *Server) getRefusal(ctx context.Context, in *exportPath) (proof []byte, err error) {
 	err = s.readExport(ctx, in, func(view *store.View, export ledger.Export) error {
+		if view.PredatesOpening(export.Destination, export.Index) {
+			return refuse(client.CodeNotFound, "it was settled under an earlier release, whose proofs only that release can read")
+		}
 		var refused bool
 		if proof, refused = view.RefusalProof(export.Destination, export.Index); !refused {
 			return refuse(client.CodeNotFound, "no refusal has come: %s", s.export(export, view.Held(export.Destination)).Words)

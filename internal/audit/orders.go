@@ -139,7 +139,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 	case order.Cancel:
 		e, found := d.view.Export(body.Destination, body.Index)
 		d.forbid(r, !found || e.Record.Payer != r.Account || e.Record.Purpose == certificate.Adjustment, "the account made no such export")
-		once(&d.tradeWith(body.Destination).cancelled, body.Index)
+		once(&d.tradeWith(body.Destination).cancelled, e.Index)
 	case order.LoadPurse:
 		d.loadPurse(r, body)
 	case order.SendHome:

@@ -78,6 +78,7 @@ type commands struct {
 	Recover  recoverRegionCommand `cmd:"" group:"Operators" help:"Lead a lost region from empty machines to members paying, or rehearse that."`
 	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Upgrade  upgradeCommand       `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
+	Migrate  migrateCommand       `cmd:"" group:"Operators" help:"Carry a whole network over from a release whose store this program cannot read."`
 	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	Evidence evidenceCommand      `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`

@@ -80,6 +80,11 @@ func describeCharter(c *charter.Charter) string {
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
 	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
 	p.line("A region that was off for more than %v waits for its operator, and a restored one waits as long before it spends.", c.MaxOutage())
+	for _, region := range c.Regions {
+		if hash, migrated := c.Openings[region.ID]; migrated {
+			p.line("%s begins from the books of an earlier release, whose opening has the SHA-256 %x.", region.Name, hash[:])
+		}
+	}
 	if c.NumberedInOrder > 0 {
 		p.line("It is FOR A REHEARSAL: each region numbers %s in order, and would give those addresses to others after a rollback.", count(int(c.NumberedInOrder), "account"))
 	}

@@ -96,7 +96,11 @@ func (s *session) pin(c *charter.Charter) error {
 	path := s.path("fingerprint")
 	err := home.Pin(path, c.Fingerprint())
 	if errors.Is(err, home.ErrOtherCharter) {
-		return failf("%v", err).hinting("it may be a counterfeit. Put the true one back, and give any other network a --dir of its own")
+		hint := "it may be a counterfeit. Put the true one back, and give any other network a --dir of its own"
+		if c.Openings != nil {
+			hint = "it may be a counterfeit. Only if the trustees say that they migrated the network to that fingerprint, delete " + path
+		}
+		return failf("%v", err).hinting("%s", hint)
 	}
 	// A directory that cannot be written, and was never pinned, is as fixed as its pin would be.
 	if _, absent := os.Stat(path); absent != nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {

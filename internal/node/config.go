@@ -100,6 +100,9 @@ const (
 // get a vote without catching up, so nothing calls it but an operator's command.
 // The region opens once all its founders but the absent have met, with the same amendments.
 func Found(config Config, absent ...charter.NodeID) error {
+	if _, migrated := config.Charter.Openings[config.Region]; migrated {
+		return ErrMigrated
+	}
 	return config.fill(func() error { return found(config, absent) })
 }
 

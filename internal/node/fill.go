@@ -61,11 +61,15 @@ func (c Config) SetAside() (aside string, err error) {
 		return "", err
 	}
 	for _, entry := range entries { // They are of the same history, and would raise alarms in the next.
-		if name := entry.Name(); strings.HasPrefix(name, asidePrefix) || strings.HasPrefix(name, keptPrefix) || strings.HasPrefix(name, keptLogPrefix) {
+		if name := entry.Name(); isKeptCopy(name) {
 			names = append(names, name)
 		}
 	}
 	return c.moveAside(foreignPrefix, names...)
+}
+
+func isKeptCopy(name string) bool {
+	return strings.HasPrefix(name, asidePrefix) || strings.HasPrefix(name, keptPrefix) || strings.HasPrefix(name, keptLogPrefix)
 }
 
 // clearUnfinished empties DataDir, unless the last step was taken, which is to write the log.

@@ -52,7 +52,7 @@ func parseHead(row []byte) (h head, err error) {
 	case written > format.StoreLevel2:
 		return h, fmt.Errorf("%w: its format is %d, and this version reads none after %d", ErrNewerFormat, written, format.StoreLevel2)
 	case written < format.StoreLevel1 && written > 0:
-		return h, fmt.Errorf("%w: its format is %d, and this version reads none before %d", ErrOlderFormat, written, format.StoreLevel1)
+		return h, fmt.Errorf("%w: its format is %d, and this version reads none before %d. For formats 1 and 2, see docs/migration.md", ErrOlderFormat, written, format.StoreLevel1)
 	default:
 		h.activated = written == format.StoreLevel2
 	}

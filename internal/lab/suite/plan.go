@@ -37,6 +37,7 @@ var plan = []rule{
 	{pkg: "internal/mutants", cores: 2},
 	{pkg: "internal/cli", cores: 4, each: 30, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
 	{pkg: "internal/localnet", race: true, cores: 3},
+	{pkg: "internal/migrate", cores: 4},
 	{pkg: "internal/audit", cores: 2},
 	{pkg: "internal/httpd", race: true, cores: 2},
 	// The detector changes what a program allocates, and some of these tests weigh that.

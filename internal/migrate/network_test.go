@@ -1,0 +1,180 @@
+package migrate_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		check(t, err)
+		return value
+	}
+}
+
+// A network has lived through exporter/_common/cmd/story under an earlier release.
+type network struct {
+	*testing.T
+	*localnet.Network // once it has been migrated
+	ctx               context.Context
+	dir, bin, out     string
+
+	Members map[string]*member
+	Secrets map[string]*charter.Secret
+	Exports map[string]client.ExportID
+	Orders  []struct {
+		Signed  []byte
+		Receipt client.Receipt
+	}
+}
+
+type member struct {
+	Address charter.Address
+	Secret  *charter.Secret
+	Lines   []client.Line
+}
+
+func oldNetwork(t *testing.T, release string) *network {
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+	t.Cleanup(cancel)
+	n := &network{T: t, ctx: ctx, dir: filepath.Join(t.TempDir(), "network"), bin: t.TempDir(), out: t.TempDir()}
+	n.run("exporter/build", release, n.bin, "./cmd/export", "./cmd/story", "./cmd/islandline")
+	port, claim, err := localnet.ClaimPorts()
+	check(t, err)
+	t.Cleanup(func() { claim.Close() })
+	check(t, json.Unmarshal([]byte(n.run(n.bin+"/story", n.dir, n.bin+"/islandline", strconv.Itoa(port))), n))
+	return n
+}
+
+func (n *network) try(program string, args ...string) (stdout string, err error) {
+	var complaint strings.Builder
+	command := exec.CommandContext(n.ctx, program, args...)
+	command.Stderr = &complaint
+	out, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s %q: %w\n%s%s", filepath.Base(program), args, err, out, complaint.String())
+	}
+	return string(out), err
+}
+
+func (n *network) run(program string, args ...string) string {
+	n.Helper()
+	return must(n.try(program, args...))(n.T)
+}
+
+func (n *network) fails(saying, program string, args ...string) {
+	n.Helper()
+	if _, err := n.try(program, args...); err == nil || !strings.Contains(err.Error(), saying) {
+		n.Fatalf("%s should have failed, saying %q: %v", args, saying, err)
+	}
+}
+
+func (n *network) home(region string, node int) string {
+	return filepath.Join(n.dir, region, fmt.Sprint("node", node))
+}
+
+// migrate follows the manual, with a mistake at each step, and starts the nodes.
+func (n *network) migrate() {
+	program := must(localnet.Build(n.ctx, n.TempDir()))(n.T)
+	office, draft := n.TempDir(), filepath.Join(n.TempDir(), "charter")
+	prepare := []string{"--dir", office, "migrate", "prepare", n.out, "--inflow-cap", "1000", "-o", draft}
+	regions := []string{"skerry", "holm"}
+	for _, node := range []int{1, 3, 5} {
+		n.fails("books", program, prepare...)
+		for _, region := range regions {
+			n.run(n.bin+"/export", "--home", n.home(region, node), "--out", n.out)
+		}
+	}
+	n.fails("log", n.bin+"/islandline", "node", "--home", n.home("skerry", 1))
+	plan := n.run(program, prepare...)
+	for _, trustee := range []string{"trustee-1", "trustee-2"} {
+		n.run(program, "--dir", office, "sign", draft, "--yes", "--as", filepath.Join(n.dir, "keys", trustee+".key"))
+	}
+
+	importing := func(region string, node int, history string) []string {
+		return []string{
+			"--dir", office, "migrate", "import", "--home", n.home(region, node), "--charter", draft,
+			"--opening", filepath.Join(n.out, region+".opening"), "--history", history,
+		}
+	}
+	for _, region := range regions {
+		for _, history := range must(filepath.Glob(filepath.Join(n.out, region+"-*.history")))(n.T) {
+			if !strings.Contains(plan, filepath.Base(history)) {
+				n.fails("Nothing was changed", program, importing(region, 1, history)...)
+				continue
+			}
+			for _, node := range []int{1, 1, 2, 3, 4, 5} { // The first is run twice.
+				n.run(program, importing(region, node, history)...)
+			}
+			defer n.fails("already helped to found", program, importing(region, 2, history)...)
+		}
+	}
+
+	check(n.T, os.Rename(draft, filepath.Join(n.dir, "charter")))
+	check(n.T, os.RemoveAll(filepath.Join(n.dir, "fingerprint")))
+	signed := must(os.ReadFile(filepath.Join(n.dir, "charter")))(n.T)
+	check(n.T, os.WriteFile(draft, signed, 0o644))
+	n.Network = must(localnet.Open(n.dir))(n.T)
+	n.Binary = program
+	n.Cleanup(func() { n.Close() })
+	check(n.T, n.Start(n.ctx))
+}
+
+func (n *network) as(name string) (*client.Client, charter.AccountID) {
+	m := n.Members[name]
+	return n.Regions[m.Address.Region-1].Client().As(m.Secret), m.Address.Account
+}
+
+func (n *network) send(name string, body order.Body) (client.Receipt, error) {
+	c, account := n.as(name)
+	return c.Send(n.ctx, account, order.NewID(), body)
+}
+
+func (n *network) refused(code client.Code, name string, body order.Body) {
+	n.Helper()
+	if _, err := n.send(name, body); client.CodeOf(err) != code {
+		n.Errorf("%s's %s: got %v, want %s", name, body.Kind(), err, code)
+	}
+}
+
+// await waits for some balances, with nothing pending.
+func (n *network) await(want map[string]charter.Amount) {
+	n.Helper()
+	ctx, cancel := context.WithTimeout(n.ctx, 2*time.Minute)
+	defer cancel()
+	for name, balance := range want {
+		c, id := n.as(name)
+		for {
+			account := must(c.Account(n.ctx, id))(n.T)
+			if account.Balance == balance && account.PendingCount == 0 {
+				break
+			}
+			select {
+			case <-time.After(50 * time.Millisecond):
+			case <-ctx.Done():
+				n.Fatalf("%s has %d with %d exports pending, and should have %d", name, account.Balance, account.PendingCount, balance)
+			}
+		}
+	}
+}
