@@ -11,7 +11,7 @@ The first three were sized or tried in a prototype against e1dfa224, on each old
 | Replay the old orders under today's rules | Over 4,000 | Only 3 of 185 receipts came out the same, and all 16 slices were refused |
 | Convert the rows | 4,000 to 6,000 | Signed slices cannot be converted, so three stream formats would stay in the ledger and the audit for ever |
 | Export by a small new reader | About 4,000 | The newest payments are only in the log, which needs the old rules. One copied store held entry 27 when its region was at 223 |
-| **Export by the old release itself** | About 1,900 as built | Each exporter is its own commit with a few files laid over it |
+| **Export by the old release itself** | About 2,100 as built | Each exporter is its own commit with a few files laid over it |
 
 The prototype moved the money exactly. It failed the deep audit with 45 and 48 findings, and a refund of an old import stopped four nodes.
 

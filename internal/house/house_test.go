@@ -28,6 +28,8 @@ var floors = [][]string{
 	{"internal/store"},
 	{"internal/consensus"},
 	{"internal/ledger", "internal/budget"},
+	{"internal/migrate"},
+	{"internal/opening"},
 	{"client"},
 	{"cargo"},
 	{"certificate"},
