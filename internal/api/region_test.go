@@ -22,6 +22,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/api"
 	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -126,7 +127,7 @@ func (r *region) serve(id charter.NodeID) {
 		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
-	go server.Serve(must(net.Listen("tcp", r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t))
+	go server.Serve(must(httpd.Listen(context.Background(), r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t))
 	r.stops[id] = func() {
 		abruptly, cancel := context.WithCancel(context.Background())
 		cancel()

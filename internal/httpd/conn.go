@@ -8,12 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/httpd/poller"
 	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 // A conn is one client's connection. As a net.Conn it is the socket, beneath TLS.
 type conn struct {
 	net.Conn
+	parker poller.Parker // the socket again, if it is one
 	server *Server
 	tls    session
 	host   lobby.Host
@@ -41,6 +43,7 @@ type connKey struct{}
 
 func (s *Server) newConn(socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s, host: lobby.HostOf(socket)}
+	c.parker, _ = socket.(poller.Parker)
 	c.tls = c.newSession()
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	c.seat = s.connections.Enter(c.host, 1, c.drop)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/internal/httpd/poller"
 )
 
 // A phone that waits dials other nodes, and a browser never cancels a dial. So a node that is
@@ -48,7 +50,11 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return queues{first, append(moreQueues(ctx, config, first), first)}, nil
+	all := append(moreQueues(ctx, config, first), first)
+	for i := range all {
+		all[i] = poller.Take(all[i])
+	}
+	return queues{all[0], all}, nil
 }
 
 // Serve adds TLS to a listener and serves it. It returns nil after Shutdown.

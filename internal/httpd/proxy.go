@@ -41,15 +41,21 @@ func (l proxyListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if taken, ok := l.take(socket.(*net.TCPConn)); ok {
+		if taken, ok := l.take(socket.(tcpSocket)); ok {
 			return taken, nil
 		}
 		socket.Close()
 	}
 }
 
+type tcpSocket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
 // take reads nothing from a stranger.
-func (l proxyListener) take(socket *net.TCPConn) (p proxied, ok bool) {
+func (l proxyListener) take(socket tcpSocket) (p proxied, ok bool) {
 	from := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	if !slices.Contains(l.proxies, from) {
 		return p, false
@@ -63,7 +69,7 @@ func (l proxyListener) take(socket *net.TCPConn) (p proxied, ok bool) {
 // A proxied socket gives its client's address as the remote one.
 type proxied struct {
 	*proxyproto.Conn
-	socket *net.TCPConn
+	socket tcpSocket
 }
 
 func (p proxied) SyscallConn() (syscall.RawConn, error) { return p.socket.SyscallConn() }

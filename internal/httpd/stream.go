@@ -66,6 +66,9 @@ func (s *stream) follow() {
 		}
 	}()
 	s.conn.server.connections.Pin(s.conn.seat, s.conn.server.mostPinned)
+	if parker := s.conn.parker; parker != nil {
+		parker.OnHangUp(s.conn.drop) // Otherwise it takes two writes to find out.
+	}
 	s.detached(s.conn.ctx, func(data []byte, patience time.Duration) error {
 		s.conn.SetWriteDeadline(time.Now().Add(patience))
 		return s.send(data)

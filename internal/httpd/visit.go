@@ -1,7 +1,9 @@
 package httpd
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"kestrelsound.coop/islandline/internal/httpd/poller"
 	"kestrelsound.coop/islandline/internal/lobby"
 )
 
@@ -75,7 +78,7 @@ func (c *conn) serveHTTP1() {
 	c.hold(0)
 	switch {
 	case v.parked:
-		go c.park()
+		c.park()
 	case v.stream != nil && v.stream.detached != nil:
 		go v.stream.follow()
 	default:
@@ -83,24 +86,54 @@ func (c *conn) serveHTTP1() {
 	}
 }
 
-// park waits for another request, on a new goroutine, whose stack is still small.
+// park waits for another request. If that takes a goroutine it is a new one, whose stack is still small.
 func (c *conn) park() {
-	v := &c.visit
 	wait := Stall
-	if v.finished {
+	if c.visit.finished {
 		wait = lastCall
 		c.server.connections.Retire(c.seat)
 	}
-	if c.allowRead(wait) {
-		n, _ := c.readData(c.tls, v.first[:])
-		v.hasFirst = n > 0
-	}
-	if !v.hasFirst {
+	switch {
+	case !c.allowRead(wait):
 		c.Close()
-		return
+	case c.parker != nil:
+		c.resume() // TLS may hold a request already.
+	default:
+		go func() {
+			if err := c.readFirst(); err != nil {
+				c.Close()
+				return
+			}
+			c.server.workers.run(c.serveHTTP1)
+		}()
 	}
+}
+
+// resume serves a parked connection if it has a request, and never waits for one.
+func (c *conn) resume() {
+	c.parker.SetImpatient(true)
+	err := c.readFirst()
+	c.parker.SetImpatient(false)
+	switch {
+	case err == nil:
+		c.serveHTTP1()
+	case errors.Is(err, poller.ErrWouldWait):
+		c.parker.WhenReadable(func() { c.server.workers.run(c.resume) })
+	default:
+		c.Close()
+	}
+}
+
+// readFirst reads the byte that begins a visit.
+func (c *conn) readFirst() error {
+	v := &c.visit
+	n, err := c.readData(c.tls, v.first[:])
+	if n == 0 {
+		return cmp.Or(err, io.ErrNoProgress)
+	}
+	v.hasFirst = true
 	v.finished = false
-	c.server.workers.run(c.serveHTTP1)
+	return nil
 }
 
 // part closes a connection that has just been answered. To close it with some of the

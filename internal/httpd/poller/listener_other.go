@@ -1,0 +1,8 @@
+//go:build !linux
+
+package poller
+
+import "net"
+
+// Take returns the listener that it was given.
+func Take(from net.Listener) net.Listener { return from }
