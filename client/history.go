@@ -76,6 +76,8 @@ const Heartbeat = 300 * time.Millisecond
 const (
 	// LiveHeartbeat is its Heartbeat.
 	LiveHeartbeat = time.Second
+	// QuietHeartbeat is that of one which is opened as quiet.
+	QuietHeartbeat = 2 * LiveHeartbeat
 	// StandbyHeartbeat is that of one which is opened as a standby.
 	StandbyHeartbeat = 10 * time.Second
 	// Screenful is how many lines it begins with, unless it is given a cursor. A phone shows about half as many.

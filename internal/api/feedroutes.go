@@ -66,9 +66,12 @@ func (s *Server) addFeedRoutes() {
 		pattern: "GET /v1/accounts/{address}/live", name: "live", summary: "Keep a screen up to date: the account, its newest lines, and each line as it commits",
 		access: member, reads: true, gives: eventsType,
 	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true, standby: r.URL.Query().Get("standby") == "true"})
+		standby := queryOf(r, "standby") == "true"
+		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true, standby: standby, quiet: !standby && queryOf(r, "quiet") == "true"})
 	}, append(parameters, &huma.Param{
 		Name: "standby", In: "query", Description: "Skip all imports, and beat seldom", Schema: &huma.Schema{Type: huma.TypeBoolean},
+	}, &huma.Param{
+		Name: "quiet", In: "query", Description: "Stay silent for up to two seconds, and not one", Schema: &huma.Schema{Type: huma.TypeBoolean},
 	})...)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 const (
@@ -36,12 +35,12 @@ type wheel struct {
 	last  int // the one that was last woken
 }
 
-type slot map[*store.Watch]struct{}
+type slot map[*feed]struct{}
 
-// A place is where a watch is in a wheel.
+// A place is where a feed is in a wheel.
 type place struct {
-	slot  slot
-	watch *store.Watch
+	slot slot
+	feed *feed
 }
 
 func newHeartbeats(currentWithin func(time.Duration) bool) *heartbeats {
@@ -68,33 +67,36 @@ func (h *heartbeats) run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			h.step()
+			h.step(!h.inTouch())
 		case <-ctx.Done():
 			for range h.standbys.slots { // The slowest wheel.
-				h.step()
+				h.step(true)
 			}
 			return
 		}
 	}
 }
 
-func (h *heartbeats) step() {
+// step wakes even quiet feeds if they are ending.
+func (h *heartbeats) step(ending bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.programs.step()
-	h.screens.step()
-	h.standbys.step()
+	h.programs.step(ending)
+	h.screens.step(ending)
+	h.standbys.step(ending)
 }
 
-func (w *wheel) step() {
+func (w *wheel) step(ending bool) {
 	w.last = (w.last + 1) % len(w.slots)
-	for watch := range w.slots[w.last] {
-		watch.NextRound()
-		watch.Wake()
+	for f := range w.slots[w.last] {
+		f.watch.NextRound()
+		if f.isDue(ending) {
+			f.watch.Wake()
+		}
 	}
 }
 
-// join puts a feed's watch in the slot that will be woken last. If a crowd has just joined that,
+// join puts a feed in the slot that will be woken last. If a crowd has just joined that,
 // it takes an emptier one, or tills that came back together would beat together for ever.
 func (h *heartbeats) join(f *feed) place {
 	h.mu.Lock()
@@ -111,14 +113,14 @@ func (h *heartbeats) join(f *feed) place {
 			chosen = other
 		}
 	}
-	chosen[f.watch] = struct{}{}
-	return place{chosen, f.watch}
+	chosen[f] = struct{}{}
+	return place{chosen, f}
 }
 
 func (h *heartbeats) leave(p place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	delete(p.slot, p.watch)
+	delete(p.slot, p.feed)
 }
 
 // confirm notes that a quorum has just found the node up to date.

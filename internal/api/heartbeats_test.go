@@ -3,6 +3,8 @@ package api
 import (
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // A check that meets a change of leader can take a second.
@@ -11,6 +13,21 @@ func TestFeedsOutlastOneLateCheckButNotALostQuorum(t *testing.T) {
 		h := newHeartbeats(func(age time.Duration) bool { return silence <= age })
 		if got := h.inTouch(); got != want {
 			t.Errorf("%v after the last check that passed, feeds go on: %t", silence, got)
+		}
+	}
+}
+
+func TestAQuietFeedIsWokenOnlyIfItHasBeenSilentOrMustEnd(t *testing.T) {
+	for _, c := range []struct{ quiet, spoke, ending, woken bool }{
+		{quiet: true, spoke: true},
+		{quiet: true, woken: true},
+		{quiet: true, spoke: true, ending: true, woken: true},
+		{spoke: true, woken: true},
+	} {
+		f := &feed{quiet: c.quiet, watch: new(store.Watch)}
+		f.spoke.Store(c.spoke)
+		if got := f.isDue(c.ending); got != c.woken || !f.isDue(false) {
+			t.Errorf("%+v: woken is %t, or it missed the next beat too", c, got)
 		}
 	}
 }

@@ -108,6 +108,16 @@ func (r *region) flood(account charter.AccountID, count uint64) {
 	must(r.client.HandIn(r.ctx, source.Slice(0, count)))(r.t)
 }
 
+func TestAQuietFeedStillBeatsAndBringsImports(t *testing.T) {
+	r := start(t)
+	s := r.liveWith(0, bob, r.Member(bob), 0, "?quiet=true")
+	if !s.readPiece() {
+		t.Fatal("it ended before its first heartbeat")
+	}
+	r.flood(bob, 3)
+	s.readUpTo(4)
+}
+
 func TestOneRequestGivesAScreenItsAccountItsNewestLinesAndEachThatFollows(t *testing.T) {
 	r := start(t)
 	r.flood(bob, 40)

@@ -246,8 +246,8 @@ func TestAFeedThatEndsIsTakenUpAfterTheLastLineThatWasInTurn(t *testing.T) {
 			fmt.Fprint(w, "data: {\"seq\": 2}\n\ndata: {\"seq\": 4}\n\n")
 		})
 		s.device.Home(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A/live", "line 2", "line 4", "dropped by 0",
-			"0 GET /v1/accounts/A/live?after=2&history=")
+		s.mustHave(t, "0 GET /v1/accounts/A/live?quiet=true", "line 2", "line 4", "dropped by 0",
+			"0 GET /v1/accounts/A/live?quiet=true&after=2&history=")
 	})
 }
 
@@ -271,7 +271,7 @@ func TestLinesThatAFeedSkipsAreReadAndToldInOrder(t *testing.T) {
 			}
 		}
 		s.device.Home(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A/live",
+		s.mustHave(t, "0 GET /v1/accounts/A/live?quiet=true",
 			"0 GET /v1/accounts/A/history?newest_first=true&limit=3&before=4&history=", "line 1", "line 2", "line 3")
 	})
 }
@@ -290,7 +290,7 @@ func TestAFeedThatBreaksOffIsTakenUpAtAnotherNode(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		})
 		s.device.Home(ctx, func() {})
-		if last := s.log[len(s.log)-1]; !strings.HasPrefix(last, "1 GET /v1/accounts/A/live?after=1") {
+		if last := s.log[len(s.log)-1]; !strings.HasPrefix(last, "1 GET /v1/accounts/A/live?quiet=true&after=1") {
 			t.Errorf("it went on with %q", last)
 		}
 	})
@@ -312,7 +312,7 @@ func TestATillWhoseNodeOnlyBeatsIsToldOfASaleByAnother(t *testing.T) {
 		})
 		s.onLine = func(client.Line) { leave() }
 		s.device.Till(ctx, func() {})
-		s.mustHave(t, "0 GET /v1/accounts/A/live", "1 GET /v1/accounts/A/live?standby=true&after=0&history=&pass", "line 1")
+		s.mustHave(t, "0 GET /v1/accounts/A/live?quiet=true", "1 GET /v1/accounts/A/live?standby=true&after=0&history=&pass", "line 1")
 	})
 }
 

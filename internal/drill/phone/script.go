@@ -59,7 +59,7 @@ var (
 )
 
 const (
-	livePath    = "/v1/accounts/{account}/live?after={seq}&history={history}"
+	livePath    = "/v1/accounts/{account}/live?quiet=true&after={seq}&history={history}"
 	standbyPath = "/v1/accounts/{account}/live?standby=true&after={seq}&history={history}"
 	historyPath = "/v1/accounts/{account}/history?newest_first=true&limit={limit}&before={seq}&history={history}"
 )
@@ -83,7 +83,7 @@ const (
 	waitsKept             = 5
 	firstPause            = 50 * time.Millisecond // backoff.js
 	longestPause          = 3 * time.Second
-	longestSilence        = 2500 * time.Millisecond // feed.js
+	longestSilence        = 3500 * time.Millisecond // feed.js
 	longestOpening        = 8 * time.Second
 	longestStandbySilence = 25 * time.Second
 	standbys              = 2 // standbys.js

@@ -75,7 +75,7 @@ func (w *watch) follow(screen context.Context, retries *backoff) (spoke bool, er
 	feed := opening{sent: heard, at: after.Seq, afresh: after.Seq == 0}
 	path := w.path(Live, blanks{cursor: after})
 	if feed.afresh {
-		path, _, _ = strings.Cut(path, "?") // With no cursor the feed begins at the newest lines.
+		path, _, _ = strings.Cut(path, "&") // With no cursor the feed begins at the newest lines.
 	}
 	response, node, err := w.open(ctx, Live, path, nil, retries)
 	if err == nil {

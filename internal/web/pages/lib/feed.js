@@ -1,6 +1,6 @@
 import { servedBy } from "/lib/region.js";
 
-const longestSilence = 2500; // a healthy feed speaks once a second
+const longestSilence = 3500; // a healthy feed speaks once in two seconds
 const longestStandbySilence = 25000; // and a standby once in ten
 const longestOpening = 8000;
 
