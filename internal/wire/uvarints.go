@@ -6,18 +6,10 @@ import (
 	"slices"
 )
 
-// eightBytes is the room that putEight needs.
-const eightBytes = 64
-
 // AppendUvarints appends some numbers as varints. It does not branch on their lengths, which in
 // a flood cannot be predicted. Instead it writes whole words, and so may spoil what lies past the end.
 func AppendUvarints(to []byte, numbers ...uint64) []byte {
 	end := len(to)
-	if canPutEight && 0 < len(numbers) && len(numbers) <= 8 && cap(to)-end >= eightBytes {
-		if length := putEight((*[eightBytes]byte)(to[end:cap(to)]), &numbers[0], len(numbers)); length > 0 {
-			return to[:end+length]
-		}
-	}
 	to = slices.Grow(to, binary.MaxVarintLen64*len(numbers))
 	to = to[:cap(to)]
 	for _, n := range numbers {
