@@ -53,10 +53,15 @@ func unpack(block []uint64, packed []byte, width uint) (canonical bool) {
 	copy(padded[:], packed)
 	var at uint
 	var all uint64
+	mask := uint64(1)<<width - 1
 	for i := range block {
-		number := binary.LittleEndian.Uint64(padded[at/8:])>>(at%8) | uint64(padded[at/8+8])<<(64-at%8)
-		block[i] = number & (1<<width - 1)
-		all |= block[i]
+		first := at / 8 % (8 * blockLen) // The remainder changes nothing, and spares a check of bounds.
+		number := binary.LittleEndian.Uint64(padded[first:first+8]) >> (at % 8)
+		if width > 64-7 { // It may reach into a ninth byte.
+			number |= uint64(padded[first+8]) << (64 - at%8)
+		}
+		block[i] = number & mask
+		all |= number & mask
 		at += width
 	}
 	return bits.Len64(all) == int(width) && padded[at/8]>>(at%8) == 0

@@ -32,8 +32,15 @@ type queue struct {
 	sums   [queueLength]*[sha256.Size]byte
 }
 
-// Add arranges for sum to be the hash of message once Flush has returned. It
-// copies the message.
+// Draft returns room for two blocks, empty, for the next message, which Add then need not copy if it is short.
+// The buffer lasts until that call.
+func (b *Batch) Draft() []byte {
+	q := &b.queues[0]
+	return q.padded[q.length][:0]
+}
+
+// Add arranges for sum to be the hash of message once Flush has returned. The
+// caller may then reuse the message.
 func (b *Batch) Add(sum *[sha256.Size]byte, message []byte) {
 	blocks := (len(message) + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize
 	if !canHashTwo || blocks > maxBlocks {
@@ -42,8 +49,15 @@ func (b *Batch) Add(sum *[sha256.Size]byte, message []byte) {
 	}
 	q := &b.queues[blocks-1]
 	padded := &q.padded[q.length]
-	*padded = [len(padded)]byte{}
-	padded[copy(padded[:], message)] = 0x80
+	if len(message) > 0 && &message[0] != &padded[0] {
+		copy(padded[:], message)
+	}
+	if tail := padded[len(message):]; blocks == 1 {
+		*(*[sha256.BlockSize]byte)(tail) = [sha256.BlockSize]byte{} // A fixed length needs no call.
+	} else {
+		clear(tail)
+	}
+	padded[len(message)] = 0x80
 	binary.BigEndian.PutUint64(padded[blocks*sha256.BlockSize-8:], 8*uint64(len(message)))
 	q.sums[q.length] = sum
 	if q.length++; q.length == queueLength {

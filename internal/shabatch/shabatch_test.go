@@ -15,6 +15,9 @@ func agrees(t *testing.T, data, lengths []byte) {
 	for i, length := range lengths {
 		message := data[:min(int(length), len(data))]
 		data, want[i] = data[len(message):], sha256.Sum256(message)
+		if (i+len(data))%2 == 0 {
+			message = append(batch.Draft(), message...)
+		}
 		batch.Add(&got[i], message)
 	}
 	batch.Flush()
