@@ -252,6 +252,23 @@ func TestHeavyControlRecordsAreWeighedIntoBites(t *testing.T) {
 	}
 }
 
+func TestABiteOfPlainCancelsIsAsLongAsAnEntryMayTake(t *testing.T) {
+	s := tell(t)
+	rich := s.skerry.Member("rich", 1100)
+	for index := range uint64(1100) {
+		rich.Pay(s.cai, 1)
+		s.accepted(s.cancel(rich, index))
+	}
+	cancels, _ := certificate.Verify(s.Charter, s.skerry.Slice(s.holm, control, 0, 1100))
+	want := []certificate.Interval{{End: 512}, {First: 512, End: 1024}, {First: 1024, End: 1100}}
+	if _, bites, _ := s.holm.View.Weigh(cancels); !slices.Equal(bites, want) {
+		t.Fatalf("the bites are %v, want %v", bites, want)
+	}
+	for _, bite := range want {
+		s.takes(s.holm, s.skerry.Slice(s.holm, control, bite.First, bite.End), nil)
+	}
+}
+
 func TestALongSliceIsAnsweredByOutcomesThatSettleOneAtATime(t *testing.T) {
 	s := tell(t)
 	rich := s.skerry.Member("rich", 1100)

@@ -75,7 +75,13 @@ func IsOneBite(s *certificate.Slice, run certificate.Interval) bool {
 type estimate struct {
 	records  uint64
 	reopened reopening
+	// plainCancels are the requests that can reopen nothing.
+	plainCancels uint64
 }
+
+// bite is the total, with a plain cancel at what it really costs: no more than to settle
+// an export. The total is the ledger's rule, and stays within workPerEntry for any bite.
+func (e *estimate) bite() uint64 { return e.total() - (workPerRecord-1)*e.plainCancels }
 
 func (e *estimate) total() uint64 { return e.records + e.reopened.work }
 
@@ -85,7 +91,11 @@ func (e *estimate) add(v View, from *Peer, s *certificate.Slice, at uint64) {
 		return
 	}
 	request, cancels := s.Controls()[at-s.Records().First].(certificate.CancelRequest)
-	if !cancels || request.Index >= from.floor() && from.Waiting == 0 {
+	if !cancels {
+		return
+	}
+	if request.Index >= from.floor() && from.Waiting == 0 {
+		e.plainCancels++
 		return
 	}
 	if held, arrived := v.pieceWith(from.Region, certificate.Exports, request.Index); arrived {
@@ -100,7 +110,7 @@ func (v View) appendBites(bites []certificate.Interval, from *Peer, s *certifica
 	var work estimate
 	for at := run.First; at < run.End; at++ {
 		work.add(v, from, s, at)
-		if work.total() >= workPerBite || at+1 == run.End {
+		if work.bite() >= workPerBite || at+1 == run.End {
 			bites = append(bites, certificate.Interval{First: run.First, End: at + 1})
 			run.First = at + 1
 			work = estimate{}

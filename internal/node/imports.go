@@ -12,9 +12,14 @@ import (
 	"kestrelsound.coop/islandline/internal/schedule"
 )
 
-// porters is how many proposals of slices a node has under way at once. It is twice
-// what the leader lets into the log. With more, slices would seldom queue and share one.
-const porters = 4
+const (
+	// porters is how many proposals of slices a node has under way at once. It is twice
+	// what the leader lets into the log.
+	porters = 4
+	// Only eagerPorters leave with a load that is not full, since the leader
+	// paces entries, however little they hold.
+	eagerPorters = 1
+)
 
 // loadingWindow has a load ready for each porter, beside the one that it carries.
 // Slices wait for room in it by source, so no region can keep the porters to itself.
@@ -105,44 +110,79 @@ func (n *Node) enqueue(ctx context.Context, part Part) Imported {
 	}
 }
 
-// carry proposes queued slices until the node stops. When all the porters are
-// busy, small slices queue, and then share a proposal.
-func (n *Node) carry() {
-	for {
+// A cargoLoad is slices that share a proposal.
+type cargoLoad struct {
+	slices []queuedSlice
+	weight uint64
+}
+
+func (l *cargoLoad) add(slice queuedSlice) {
+	l.slices, l.weight = append(l.slices, slice), l.weight+slice.weight+checkpointWork
+}
+
+func (l *cargoLoad) full() bool { return l.weight >= fullLoad }
+
+// fill adds what has queued, while there is room.
+func (l *cargoLoad) fill(queue <-chan queuedSlice) {
+	for !l.full() {
 		select {
-		case first := <-n.importing:
-			n.proposeLoad(n.loadUp(first))
+		case next := <-queue:
+			l.add(next)
+		default:
+			return
+		}
+	}
+}
+
+// mayLeave reports whether the load should be proposed, beside so many that are under way.
+func (l *cargoLoad) mayLeave(underWay int) bool {
+	return len(l.slices) > 0 && underWay < eagerPorters || l.full() && underWay < porters
+}
+
+// carry gives queued slices to submit, a load at a time, until the node stops.
+func (n *Node) carry(submit func(proposal []byte, lane consensus.Lane, done func(result any, err error))) {
+	var load cargoLoad
+	ended := make(chan struct{}, porters)
+	for underWay := 0; ; {
+		if load.fill(n.importing); load.mayLeave(underWay) {
+			carried := load
+			load, underWay = cargoLoad{}, underWay+1
+			submit(n.WithEntropy(carried.proposal()), consensus.Bulk, func(result any, err error) {
+				ended <- struct{}{}
+				carried.answer(result, err)
+			})
+			continue
+		}
+		queue := n.importing
+		if load.full() {
+			queue = nil
+		}
+		select {
+		case next := <-queue:
+			load.add(next)
+		case <-ended:
+			underWay--
 		case <-n.life.Done():
 			return
 		}
 	}
 }
 
-func (n *Node) loadUp(first queuedSlice) []queuedSlice {
-	load := []queuedSlice{first}
-	for weight := first.weight + checkpointWork; weight < fullLoad; {
-		select {
-		case next := <-n.importing:
-			load, weight = append(load, next), weight+next.weight+checkpointWork
-		default:
-			return load
-		}
+func (l *cargoLoad) proposal() []byte {
+	raws := make([][]byte, len(l.slices))
+	for i := range l.slices {
+		raws[i] = l.slices[i].Raw
 	}
-	return load
+	return ProposeSlices(raws...)
 }
 
-func (n *Node) proposeLoad(load []queuedSlice) {
-	raws := make([][]byte, len(load))
-	for i := range load {
-		raws[i] = load[i].Raw
-	}
-	result, err := n.runner.Propose(n.life, n.WithEntropy(ProposeSlices(raws...)), consensus.Bulk)
-	for i := range load {
-		if err != nil {
-			load[i].done <- Imported{Err: ErrUnknown}
-			continue
+func (l *cargoLoad) answer(result any, err error) {
+	for i, slice := range l.slices {
+		if consensus.Failure(err) != nil {
+			slice.done <- Imported{Err: ErrUnknown}
+		} else {
+			slice.done <- result.([]Imported)[i]
 		}
-		load[i].done <- result.([]Imported)[i]
 	}
 }
 

@@ -3,10 +3,23 @@ package node
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/internal/consensus"
 )
+
+// sharing returns how many of three such parts go in one proposal.
+func sharing(part Part) int {
+	queue := make(chan queuedSlice, 3)
+	for range cap(queue) {
+		queue <- queuedSlice{Part: part}
+	}
+	var load cargoLoad
+	load.fill(queue)
+	return len(load.slices)
+}
 
 func TestOutcomesShareAProposalOnlyIfTheySettleLittle(t *testing.T) {
 	for settled, want := range map[uint64]int{10: 3, certificate.MaxJudged: 1} {
@@ -16,10 +29,7 @@ func TestOutcomesShareAProposalOnlyIfTheySettleLittle(t *testing.T) {
 		if err != nil || len(parts) != 1 {
 			t.Fatalf("%d parts, and %v", len(parts), err)
 		}
-		n, slice := &Node{importing: make(chan queuedSlice, 2)}, queuedSlice{Part: parts[0]}
-		n.importing <- slice
-		n.importing <- slice
-		if got := len(n.loadUp(slice)); got != want {
+		if got := sharing(parts[0]); got != want {
 			t.Errorf("%d outcomes of %d exports each share a proposal, and not %d", got, settled, want)
 		}
 	}
@@ -36,11 +46,40 @@ func TestTwoFullSlicesShareAProposalUnlessTheirMemosAreLong(t *testing.T) {
 		if err != nil || len(parts) != 1 {
 			t.Fatalf("%d parts, and %v", len(parts), err)
 		}
-		n, slice := &Node{importing: make(chan queuedSlice, 2)}, queuedSlice{Part: parts[0]}
-		n.importing <- slice
-		n.importing <- slice
-		if got := len(n.loadUp(slice)); got != want {
+		if got := sharing(parts[0]); got != want {
 			t.Errorf("%d slices with memos of %d bytes share a proposal, and not %d", got, memo, want)
 		}
 	}
+}
+
+func TestASliceWaitsForCompanyOnlyWhileAnotherIsUnderWay(t *testing.T) {
+	replica := loneReplica(t)
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{Replica: replica, life: t.Context(), importing: make(chan queuedSlice)}
+		proposed := make(chan func(any, error), 2*porters)
+		go n.carry(func(_ []byte, _ consensus.Lane, done func(any, error)) { proposed <- done })
+		answers := make(chan Imported, 100)
+		offer := func(slices, wantUnderWay int) {
+			t.Helper()
+			for range slices {
+				n.importing <- queuedSlice{Part{weight: fullLoad / 2}, answers}
+			}
+			if synctest.Wait(); len(proposed) != wantUnderWay {
+				t.Fatalf("%d proposals are under way, and not %d", len(proposed), wantUnderWay)
+			}
+		}
+		offer(1, 1)
+		offer(1, 1) // It waits,
+		offer(1, 2) // until its load is full,
+		offer(1, 2)
+		(<-proposed)(nil, consensus.ErrBusy)
+		(<-proposed)([]Imported{{}, {}}, consensus.ErrResent)
+		offer(0, 1) // or nothing is ahead of it.
+		offer(2*porters, porters)
+		for _, want := range []error{ErrUnknown, nil, nil} {
+			if answer := <-answers; answer.Err != want {
+				t.Errorf("a slice was answered %v, and not %v", answer.Err, want)
+			}
+		}
+	})
 }
