@@ -17,9 +17,10 @@ const (
 	headroomFactor = 2
 	// mostHeadroom is the largest share of the cores that is kept idle while members do not wait.
 	mostHeadroom = 0.12
-	// Once they do, more is, and all of it when their mean wait for a turn reaches longestWaitSeconds.
-	// That also covers what the processor's clock cannot see, such as time that a host withholds.
-	longestWaitSeconds = 0.02
+	// Once they do, more is, by the square of their wait for a turn: little for the few milliseconds that
+	// any busy node has, and all of it at longestWaitSeconds. That also covers what the processor's
+	// clock cannot see, such as time that a host withholds.
+	longestWaitSeconds = 0.025
 	// A node that serves members for less of each second than this sets no limit.
 	idleSeconds = 0.001
 	// bulkSeconds is a guess at the processor time of one bulk entry. It sets how quickly
@@ -38,8 +39,8 @@ type Processor struct {
 	Used func() time.Duration
 	// Serving returns the time that members' own requests have taken so far.
 	Serving func() time.Duration
-	// Waited, if set, returns how long those have waited for a core so far, and in how many turns.
-	Waited func() (time.Duration, uint64)
+	// Wait, if set, returns how long those have usually waited for a core since it was last called.
+	Wait func() time.Duration
 	// Collecting, if set, reports whether the node is collecting its garbage, or about to.
 	Collecting func() bool
 	// Lull, if set, is called at each tick while bulk is held back. It must not wait.
@@ -81,20 +82,18 @@ func readLoad(r *wire.Reader) load {
 type activity struct {
 	processorSeconds float64
 	servingSeconds   float64
-	waitedSeconds    float64
-	turns            float64
 	bulk             float64 // entries applied
 }
 
 // loadOf judges a second's activity. The node can spare the bulk that it is applying now,
 // and as much more, or less, as would leave just its headroom idle. Since that starts from what was
 // applied and not from what was allowed, no credit builds up before a flood.
-func loadOf(rate activity, cores float64) load {
+func loadOf(rate activity, waitSeconds, cores float64) load {
 	l := load{busyPercent: uint8(min(100*rate.processorSeconds/cores, 100))}
 	if rate.servingSeconds < idleSeconds {
 		return l
 	}
-	pressure := min(rate.waitedSeconds/max(rate.turns, 1)/longestWaitSeconds, 1)
+	pressure := math.Pow(min(waitSeconds/longestWaitSeconds, 1), 2)
 	headroom := min(rate.servingSeconds*headroomFactor, cores*mostHeadroom) + cores*pressure
 	unused := cores - headroom - rate.processorSeconds
 	l.limited = true
@@ -109,9 +108,10 @@ type meter struct {
 	total, earlier activity
 	readAt         int64 // by the steady clock
 	rate           activity
+	waitSeconds    float64
 }
 
-func (m *meter) read(now int64) {
+func (m *meter) read(now int64, wait time.Duration) {
 	elapsedMs := float64(now - m.readAt)
 	if elapsedMs <= 0 {
 		return
@@ -120,9 +120,8 @@ func (m *meter) read(now int64) {
 	smooth := func(rate *float64, change float64) { *rate += weight * (1000*change/elapsedMs - *rate) }
 	smooth(&m.rate.processorSeconds, m.total.processorSeconds-m.earlier.processorSeconds)
 	smooth(&m.rate.servingSeconds, m.total.servingSeconds-m.earlier.servingSeconds)
-	smooth(&m.rate.waitedSeconds, m.total.waitedSeconds-m.earlier.waitedSeconds)
-	smooth(&m.rate.turns, m.total.turns-m.earlier.turns)
 	smooth(&m.rate.bulk, m.total.bulk-m.earlier.bulk)
+	m.waitSeconds += weight * (wait.Seconds() - m.waitSeconds)
 	m.earlier = m.total
 	m.readAt = now
 }
@@ -134,13 +133,12 @@ func (c *Core) tickLoad() {
 	}
 	c.meter.total.processorSeconds = processor.Used().Seconds()
 	c.meter.total.servingSeconds = processor.Serving().Seconds()
-	if processor.Waited != nil {
-		waited, turns := processor.Waited()
-		c.meter.total.waitedSeconds = waited.Seconds()
-		c.meter.total.turns = float64(turns)
+	var wait time.Duration
+	if processor.Wait != nil {
+		wait = processor.Wait()
 	}
-	c.meter.read(c.config.Steady())
-	c.self.load = loadOf(c.meter.rate, processor.Cores)
+	c.meter.read(c.config.Steady(), wait)
+	c.self.load = loadOf(c.meter.rate, c.meter.waitSeconds, processor.Cores)
 	c.self.load.wantsLull = processor.Collecting != nil && processor.Collecting()
 	if c.lagging() {
 		c.self.load = load{} // It has sent its members elsewhere.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -68,11 +69,7 @@ func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
 
 // withWait has the node's members wait so long for each turn, from now on.
 func (n *member) withWait(wait time.Duration) {
-	began := n.now
-	n.core.config.Processor.Waited = func() (time.Duration, uint64) {
-		turns := n.now - began
-		return time.Duration(turns) * wait, uint64(turns)
-	}
+	n.core.config.Processor.Wait = func() time.Duration { return wait }
 }
 
 func TestBulkGivesWayToMembersWhoWaitThoughTheCoresSeemIdle(t *testing.T) {
@@ -105,9 +102,9 @@ func TestBulkGivesWayToMembersWhoWaitThoughTheCoresSeemIdle(t *testing.T) {
 func TestHeadroomGrowsWithTheMembersWait(t *testing.T) {
 	_, a, b, _, _ := newRegion(t, 18, quick).settle()
 	b.withProcessor(1, 3)
-	b.withWait(4 * time.Millisecond)
+	b.withWait(10 * time.Millisecond)
 	busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2
-	if want := 1 - mostHeadroom - 0.004/longestWaitSeconds; busy < want-0.03 || busy > want+0.03 {
+	if want := 1 - mostHeadroom - math.Pow(0.010/longestWaitSeconds, 2); busy < want-0.03 || busy > want+0.03 {
 		t.Errorf("the follower is %.2f busy, want %.2f", busy, want)
 	}
 }

@@ -18,13 +18,23 @@ func (n *Node) processor() consensus.Processor {
 		}
 		return serving
 	}
-	processor.Waited = func() (waited time.Duration, turns uint64) {
-		for class := range schedule.Read {
-			totals := n.Cores.Totals(class)
-			waited += totals.Waited
-			turns += totals.Done
-		}
-		return waited, turns
-	}
+	var waits memberWaits
+	processor.Wait = func() time.Duration { return waits.longestMean(n.Cores.Totals) }
 	return processor
+}
+
+// memberWaits are the totals of the classes that a payment needs, as they were last read.
+type memberWaits [schedule.Read]schedule.Totals
+
+// longestMean returns the mean wait since the last call, in the class where that is longest. One
+// mean for all would hide a queue of handshakes among the many turns that go ahead of it.
+func (w *memberWaits) longestMean(totalsOf func(schedule.Class) schedule.Totals) (longest time.Duration) {
+	for class := range schedule.Read {
+		earlier := w[class]
+		w[class] = totalsOf(class)
+		if turns := w[class].Done - earlier.Done; turns > 0 {
+			longest = max(longest, (w[class].Waited-earlier.Waited)/time.Duration(turns))
+		}
+	}
+	return longest
 }
