@@ -3,8 +3,8 @@
 GO ?= go
 
 # Programs that tests and linters need, as command:debian-package.
-TOOLS = hledger:hledger promtool:prometheus gcc:gcc chromium:chromium firefox-esr:firefox-esr \
-	certutil:libnss3-tools haproxy:haproxy mcopy:mtools taskset:util-linux
+TOOLS = hledger:hledger promtool:prometheus prometheus:prometheus gcc:gcc chromium:chromium firefox-esr:firefox-esr \
+	certutil:libnss3-tools haproxy:haproxy mcopy:mtools taskset:util-linux dpkg-deb:dpkg systemd-sysusers:systemd
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
 .PHONY: build test lint lint-go lint-js tools demo clean
@@ -39,7 +39,16 @@ demo:
 	$(GO) run ./cmd/islandline demo
 
 clean:
-	rm -rf bin
+	rm -rf bin dist
+
+# make release builds HEAD for every system into dist/, from a fresh clone. See docs/install.md.
+SYSTEMS ?= linux/amd64 linux/arm64 windows/amd64 darwin/amd64 darwin/arm64 exporters/amd64 exporters/arm64
+.PHONY: release
+release:
+	@git diff --quiet HEAD || { echo "commit first: a release is built from HEAD"; exit 1; }
+	@.ci/install-tools dpkg-deb:dpkg $(if $(filter linux/amd64,$(SYSTEMS)),x86_64-linux-gnu-gcc:crossbuild-essential-amd64) \
+		$(if $(filter linux/arm64,$(SYSTEMS)),aarch64-linux-gnu-gcc:crossbuild-essential-arm64)
+	clone=$$(mktemp -d) && trap 'rm -rf "$$clone"' EXIT && git clone --quiet --no-tags . "$$clone" && GO=$(GO) "$$clone/deploy/build" dist $(SYSTEMS)
 
 # make soak FOR=8h simulates fresh seeds on every core for that long. Then a region
 # with valid keys attacks running nodes over their links, and thieves of every kind of

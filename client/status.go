@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -40,6 +41,8 @@ type Status struct {
 	MaxLevel     charter.Level `json:"max_level,omitempty" doc:"The highest level that the program knows"`
 	Level        charter.Level `json:"level,omitempty" doc:"The level that the region has activated"`
 	NetworkLevel charter.Level `json:"network_level,omitempty" doc:"The level to which the network has switched, as far as the region has heard"`
+
+	Overview *Overview `json:"overview,omitempty" doc:"For the pass of another region's operator or treasurer"`
 
 	Full         bool         `json:"full,omitempty" doc:"The pass may see what follows. Without this, having no alarms means nothing"`
 	Site         string       `json:"site,omitempty" doc:"The building that the node stands in"`
@@ -146,6 +149,31 @@ type PeerStatus struct {
 type Alarm struct {
 	Code   string `json:"code"`
 	Detail string `json:"detail"`
+	// A node of level 1 sends neither of these.
+	Urgency Urgency `json:"urgency,omitempty" enum:"now,today,soon"`
+	Next    string  `json:"next,omitempty" doc:"What the operator does first"`
+}
+
+// An Urgency says when an operator should act.
+type Urgency string
+
+const (
+	// Now is for when payments have stopped or are about to, or money is at risk.
+	Now   Urgency = "now"
+	Today Urgency = "today"
+	// Soon is within the week.
+	Soon Urgency = "soon"
+)
+
+// Compare puts the more urgent first, and an unknown one before all.
+func (u Urgency) Compare(other Urgency) int {
+	inOrder := []Urgency{Now, Today, Soon}
+	return slices.Index(inOrder, u) - slices.Index(inOrder, other)
+}
+
+// An Overview is what a node tells another region's operator or treasurer.
+type Overview struct {
+	Alarms []Alarm `json:"alarms" doc:"Each code once, with no detail"`
 }
 
 // Ready returns once a node can answer for the region.

@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/alarm"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
@@ -34,6 +35,9 @@ func (s *Server) addStatusRoutes() {
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
 	if overseer.judge(s.region(), bearer(ctx)) == nil {
 		return s.fullStatus(), nil
+	}
+	if s.overseesAnyRegion(bearer(ctx)) {
+		return s.overviewStatus(), nil
 	}
 	return s.publicStatus(s.node.Consensus()), nil
 }
@@ -109,10 +113,7 @@ func (s *Server) fullStatus() client.Status {
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
 	status.Backups, status.Fence = s.node.BackupStatus(), s.node.FenceStatus()
-	for _, alarm := range own.Alarms {
-		status.Alarms = append(status.Alarms, client.Alarm{Code: alarm.Code, Detail: alarm.Text})
-	}
-	status.Alarms = append(status.Alarms, s.certificateAlarms()...)
+	status.Alarms = s.alarmsOf(own)
 	for _, warning := range own.Warnings {
 		status.Warnings = append(status.Warnings, client.Alarm{Code: warning.Code, Detail: warning.Text})
 	}
@@ -132,7 +133,17 @@ func (s *Server) fullStatus() client.Status {
 		return nil
 	})
 	s.addLinks(&status)
+	alarm.AdviseAll(status.Warnings)
 	return status
+}
+
+func (s *Server) alarmsOf(own node.Status) (alarms []client.Alarm) {
+	for _, raised := range own.Alarms {
+		alarms = append(alarms, client.Alarm{Code: raised.Code, Detail: raised.Text})
+	}
+	alarms = append(alarms, s.certificateAlarms()...)
+	alarm.AdviseAll(alarms)
+	return alarms
 }
 
 // renewalTime lets a card go to the secretary, and a certificate come back, by boats that are weeks apart.

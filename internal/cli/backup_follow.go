@@ -26,6 +26,9 @@ func (followBackupCommand) Help() string {
 }
 
 func (c followBackupCommand) Run(s *session) error {
+	if err := checkNodesRunHere(); err != nil {
+		return err
+	}
 	by, err := s.follower()
 	if err != nil {
 		return err

@@ -11,17 +11,26 @@ import (
 
 type charterCommand struct {
 	Update bool   `xor:"source" help:"First fetch the amendments that a region holds: --region, or that of your keys."`
-	From   string `xor:"source" placeholder:"FILE" help:"First take the amendments in someone else's charter file."`
+	From   string `xor:"source" placeholder:"FILE" help:"First take the amendments in someone else's charter file. If you have no charter, take that one, or that of a founding file."`
+
+	Fingerprint charter.Hash `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee."`
 	// Switch lets a signer follow the other branch of a fork; there is no gain to measure. It is off since a rival
 	// chain must never replace one's own unasked. Use it only while mending a fork. See journal/root-of-trust.md.
 	Switch bool `help:"If the charter has forked, leave your branch for theirs."`
 }
 
 func (c charterCommand) Run(s *session) error {
+	theirs, err := c.readTheirs(s)
+	if err != nil {
+		return err
+	}
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	amendments, err := c.offered(s)
+	if err := checkFingerprint(s.path("charter"), s.papers, c.Fingerprint); err != nil {
+		return err
+	}
+	amendments, err := c.offered(s, theirs)
 	if err != nil {
 		return err
 	}
@@ -39,16 +48,23 @@ func (c charterCommand) Run(s *session) error {
 		"%s\n%s\nAs it stands, its hash is %s.", describeCharter(held), describeFingerprint(held), held.Hash())
 }
 
-// offered returns another's amendments. Their founding charter is never taken.
-func (c charterCommand) offered(s *session) ([][]byte, error) {
+func (c charterCommand) readTheirs(s *session) (*home.Papers, error) {
+	if c.From == "" {
+		return nil, nil
+	}
+	theirs, _, err := readPapers(c.From)
+	if err != nil {
+		return nil, err
+	}
+	return theirs, s.takeFirstCharter(c.From, theirs, c.Fingerprint)
+}
+
+// offered returns another's amendments. Their founding charter never replaces ours.
+func (c charterCommand) offered(s *session, theirs *home.Papers) ([][]byte, error) {
 	if c.Update {
 		return s.regionsAmendments()
 	} else if c.From == "" {
 		return nil, nil
-	}
-	theirs, err := home.ReadPapers(c.From)
-	if err != nil {
-		return nil, err
 	}
 	if !theirs.SameFounding(s.papers) {
 		return nil, failf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)

@@ -77,6 +77,7 @@ type commands struct {
 	Backup   backupCommand        `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
 	Recover  recoverRegionCommand `cmd:"" group:"Operators" help:"Lead a lost region from empty machines to members paying, or rehearse that."`
 	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
+	Doctor   doctorCommand        `cmd:"" group:"Operators" help:"Check this machine, and write a bundle for support."`
 	Upgrade  upgradeCommand       `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
 	Migrate  migrateCommand       `cmd:"" group:"Operators" help:"Carry a whole network over from a release whose store this program cannot read."`
 	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`

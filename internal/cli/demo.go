@@ -29,6 +29,9 @@ type demoCommand struct {
 type startDemoCommand struct{}
 
 func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
+	if err := checkNodesRunHere(); err != nil {
+		return err
+	}
 	if c.Regions < 1 || c.Regions > 100 || c.Tour && c.Regions < 2 {
 		return usagef("a demo has 1 to 100 regions, and a tour at least 2")
 	}

@@ -72,6 +72,15 @@ func describeFingerprint(c *charter.Charter) string {
 
 func describeCharter(c *charter.Charter) string {
 	var p page
+	describeTerms(&p, c)
+	for _, region := range c.Regions {
+		describeRegion(&p, &charter.Region{}, &region)
+	}
+	return strings.TrimSuffix(p.String(), "\n")
+}
+
+// describeTerms says all that a charter does but for its regions.
+func describeTerms(p *page, c *charter.Charter) {
 	p.line("%q, network %s, with %s.", c.Name, c.Network, count(c.Number, "amendment"))
 	p.line("It is at level %d.", c.NetworkLevel())
 	if c.InflowCap != 0 {
@@ -88,11 +97,7 @@ func describeCharter(c *charter.Charter) string {
 	if c.NumberedInOrder > 0 {
 		p.line("It is FOR A REHEARSAL: each region numbers %s in order, and would give those addresses to others after a rollback.", count(int(c.NumberedInOrder), "account"))
 	}
-	describeTrustees(&p, c.Trustees)
-	for _, region := range c.Regions {
-		describeRegion(&p, &charter.Region{}, &region)
-	}
-	return strings.TrimSuffix(p.String(), "\n")
+	describeTrustees(p, c.Trustees)
 }
 
 func describeAmendment(before *charter.Charter, amendment charter.Amendment) string {

@@ -4,7 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"syscall"
+
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 // sameDevice reports whether two paths are, or once made would be, on one file system.
@@ -21,11 +22,15 @@ func (s *session) onOwnDisk(path string) bool {
 var lostAtReboot = func(path string) bool { return runtime.GOOS == "linux" && inMemory(path) }
 
 func deviceOf(path string) uint64 {
+	device, _ := osfile.Device(nearestExisting(path))
+	return device
+}
+
+// nearestExisting returns a path, or else the directory under which it would be made.
+func nearestExisting(path string) string {
 	for path, _ = filepath.Abs(path); ; path = filepath.Dir(path) {
-		if info, err := os.Stat(path); err == nil {
-			return uint64(info.Sys().(*syscall.Stat_t).Dev)
-		} else if path == filepath.Dir(path) {
-			return 0
+		if _, err := os.Stat(path); err == nil || path == filepath.Dir(path) {
+			return path
 		}
 	}
 }
@@ -42,7 +47,7 @@ func isMountPoint(dir string) bool {
 // ownerOf returns a file's user, or root if there is no such file.
 func ownerOf(path string) uint32 {
 	if info, err := os.Stat(path); err == nil {
-		return info.Sys().(*syscall.Stat_t).Uid
+		return osfile.Owner(info)
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -54,4 +55,15 @@ func disksUnder(device string) (disks []string) {
 		disks = append(disks, disksUnder(part)...)
 	}
 	return disks
+}
+
+// isEncrypted reports whether all that holds a path lies on dm-crypt, as under LUKS.
+func isEncrypted(path string) bool { return liesOnCrypt(blockDevice(path)) }
+
+func liesOnCrypt(device string) bool {
+	if uuid, _ := os.ReadFile(filepath.Join(device, "dm", "uuid")); bytes.HasPrefix(uuid, []byte("CRYPT-")) {
+		return true
+	}
+	parts, _ := filepath.Glob(filepath.Join(device, "slaves", "*"))
+	return len(parts) > 0 && !slices.ContainsFunc(parts, func(part string) bool { return !liesOnCrypt(part) })
 }

@@ -47,3 +47,22 @@ func TestAMarkIsKeptOnlyOnAMountedSecondDeviceOrInMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestAVolumeIsEncryptedOnlyIfAllThatItLiesOnIs(t *testing.T) {
+	block := t.TempDir()
+	in := func(name string) string { return filepath.Join(block, name) }
+	var err error
+	for _, dir := range []string{"luks/dm", "plain", "whole/slaves", "half/slaves"} {
+		err = errors.Join(err, os.MkdirAll(in(dir), 0o700))
+	}
+	err = errors.Join(err, os.WriteFile(in("luks/dm/uuid"), []byte("CRYPT-LUKS2-1f"), 0o600), os.Symlink(in("luks"), in("whole/slaves/a")),
+		os.Symlink(in("luks"), in("half/slaves/a")), os.Symlink(in("plain"), in("half/slaves/b")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for device, want := range map[string]bool{"luks": true, "whole": true, "half": false, "plain": false, "unknown": false} {
+		if got := liesOnCrypt(in(device)); got != want {
+			t.Errorf("%s is encrypted: %t", device, got)
+		}
+	}
+}

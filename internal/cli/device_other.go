@@ -6,3 +6,5 @@ package cli
 func inMemory(string) bool { return true }
 
 func sameDisk(a, b string) bool { return sameDevice(a, b) }
+
+func isEncrypted(string) bool { return false }

@@ -15,17 +15,22 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
 )
 
-// The steps of a founding, in order. docs/runbook.md tells who takes each.
+// The steps of a founding, in order, and then those that they are made of. docs/install.md tells who takes each.
 type initCommand struct {
-	Node        initNodeCommand        `cmd:"" help:"1. On each node: make its secrets, and a card for the roll."`
-	Authority   initAuthorityCommand   `cmd:"" help:"2. Offline: make the authority that certifies the nodes' APIs."`
-	Charter     initCharterCommand     `cmd:"" help:"3. Draft the charter from the roll, for the trustees to sign."`
-	Certificate initCertificateCommand `cmd:"" help:"4. Offline: make a certificate beside each card."`
-	Join        initJoinCommand        `cmd:"" help:"5. On each node: install the charter and its certificate."`
-	Found       initFoundCommand       `cmd:"" help:"6. On each node of a new region, once: found it."`
+	Region    initRegionCommand    `cmd:"" name:"region" help:"1. Each operator: have the region's machines make their secrets, and gather their cards."`
+	Authority initAuthorityCommand `cmd:"" help:"2. The secretary, offline: make the authority that certifies the nodes' APIs."`
+	Network   initNetworkCommand   `cmd:"" help:"3. The secretary, offline: draft the charter, certificates and first issues, as one file to sign."`
+	Start     initStartCommand     `cmd:"" help:"4. Each operator: install that file on the region's machines, and start them."`
+
+	Node        initNodeCommand        `cmd:"" help:"On one node: make its secrets, and a card for the roll."`
+	Charter     initCharterCommand     `cmd:"" help:"Draft only the charter from the roll."`
+	Certificate initCertificateCommand `cmd:"" help:"Offline: make a certificate beside each card."`
+	Join        initJoinCommand        `cmd:"" help:"On one node: install the charter and its certificate."`
+	Found       initFoundCommand       `cmd:"" help:"On one node of a new region, once: found it."`
 	Rejoin      initRejoinCommand      `cmd:"" help:"On a stopped node that is shut out, or refuses its disk: set aside what is not its region's."`
 }
 
@@ -204,8 +209,8 @@ func checkFiledUnderItsRegion(path string, card home.Card) error {
 }
 
 type initJoinCommand struct {
-	Charter     string            `arg:"" help:"The signed charter, with any amendments."`
-	Certificate string            `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has."`
+	Charter     string            `arg:"" help:"The signed charter, with any amendments, or the founding file. - is the standard input."`
+	Certificate string            `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has, or else that in the founding file."`
 	Fingerprint charter.Hash      `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
 	Lineage     consensus.Lineage `placeholder:"LINEAGE" help:"For a node that joins a running region: the region's, as its last backup names it. Default: the one that its nodes agree on, unless they are fenced."`
 	Where       homeFlag          `embed:""`
@@ -216,18 +221,16 @@ func (c initJoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	papers, err := home.ReadPapers(c.Charter)
+	papers, file, err := readPapers(c.Charter)
 	if err != nil {
 		return err
 	}
 	fingerprint := papers.Current.Fingerprint()
-	if c.Fingerprint != (charter.Hash{}) && c.Fingerprint != fingerprint {
-		return failf("the fingerprint of %s is %s, so it is a counterfeit or another network's", c.Charter, fingerprint)
+	if err := checkFingerprint(c.Charter, papers, c.Fingerprint); err != nil {
+		return err
 	}
-	certificate, err := home.ReadDocument(cmp.Or(c.Certificate, h.CertificateFile()))
-	if c.Certificate == "" && errors.Is(err, os.ErrNotExist) {
-		return usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
-	} else if err != nil {
+	certificate, err := c.certificate(h, file)
+	if err != nil {
 		return err
 	}
 	if err := h.Join(papers, certificate); errors.Is(err, charter.ErrForked) {
@@ -242,6 +245,18 @@ func (c initJoinCommand) Run(s *session) error {
 	}
 	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint, "lineage": lineage},
 		"This is node %d of %s, in %q.\n%s\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, describeLineage(lineage), describeFingerprint(papers.Current))
+}
+
+// certificate keeps the one that a node has, which may be newer than its founding's.
+func (c initJoinCommand) certificate(h *home.Home, file *founding.File) ([]byte, error) {
+	certificate, err := home.ReadDocument(cmp.Or(c.Certificate, h.CertificateFile()))
+	switch {
+	case c.Certificate != "" || !errors.Is(err, os.ErrNotExist):
+		return certificate, err
+	case file != nil:
+		return h.OwnCertificate(file.Certificates)
+	}
+	return nil, usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
 }
 
 type initFoundCommand struct {

@@ -24,15 +24,23 @@ type initCharterCommand struct {
 }
 
 func (c initCharterCommand) Run(s *session) error {
+	founding, err := c.draft(s)
+	if err != nil {
+		return err
+	}
+	return c.write(s, founding)
+}
+
+func (c initCharterCommand) draft(s *session) (*charter.Charter, error) {
 	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
-		return usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
+		return nil, usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
 	}
 	if isBlank(c.Name) || oneLine(c.Name) != c.Name {
-		return usagef("--name is blank, or has a line break or another control character")
+		return nil, usagef("--name is blank, or has a line break or another control character")
 	}
 	authority, err := s.roll().Authority(c.Roll)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	founding := &charter.Charter{
 		Network: charter.NewNetworkID(), Name: c.Name, Authority: string(authority),
@@ -41,23 +49,23 @@ func (c initCharterCommand) Run(s *session) error {
 		Level:            charter.NewestLevel,
 	}
 	if founding.InflowCap, err = parseInflowCap(founding.Currency, c.InflowCap); err != nil {
-		return err
+		return nil, err
 	}
 	if founding.Trustees, err = s.roll().Trustees(c.Roll, c.Quorum); err != nil {
-		return err
+		return nil, err
 	}
 	if founding.Regions, err = s.roll().Regions(c.Roll, authority); err != nil {
-		return err
+		return nil, err
 	}
 	if err := founding.Check(); err != nil {
-		return err
+		return nil, err
 	}
 	for _, region := range founding.Regions {
 		if err := home.CheckAddresses(&region, founding.Regions); err != nil {
-			return failf("%v", err).hinting(readdress)
+			return nil, failf("%v", err).hinting(readdress)
 		}
 	}
-	return c.write(s, founding)
+	return founding, nil
 }
 
 const readdress = `run "islandline init node" again with the right address, or once the node has joined change "public" in its config.json and run "islandline rotate". Then copy its card to the roll`
@@ -73,8 +81,7 @@ func (c initCharterCommand) write(s *session, founding *charter.Charter) error {
 	same.Network = earlier.Network
 	switch {
 	case bytes.Equal(same.Draft(), earlier.Draft()):
-		return s.report(fields{"file": c.Draft.Out, "meaning": describeCharter(earlier)},
-			"%s\n%s says this already, and is kept with any signatures. For another network, name another file.", describeCharter(earlier), c.Draft.Out)
+		return c.Draft.reportKept(s, describeCharter(earlier))
 	case !bytes.Equal(document, earlier.Draft()):
 		return usagef("%s exists, and holds signatures", c.Draft.Out).hinting("name another file")
 	}
@@ -82,6 +89,11 @@ func (c initCharterCommand) write(s *session, founding *charter.Charter) error {
 		return err
 	}
 	return c.Draft.reportDraft(s, describeCharter(founding))
+}
+
+func (f draftFlags) reportKept(s *session, meaning string) error {
+	return s.report(fields{"file": f.Out, "meaning": meaning},
+		"%s\n%s says this already, and is kept with any signatures. For another network, name another file.", meaning, f.Out)
 }
 
 func (s *session) roll() home.Roll {

@@ -21,9 +21,13 @@ type heldKey struct {
 	name, path string
 }
 
+func looksLikeAPath(text string) bool {
+	return strings.ContainsAny(text, "./"+string(filepath.Separator))
+}
+
 // keyPath takes a bare word for the name of a key in the session's directory.
 func (s *session) keyPath(name string) string {
-	if strings.ContainsAny(name, "./") {
+	if looksLikeAPath(name) {
 		return name
 	}
 	return s.path("keys", name+".key")
@@ -98,7 +102,7 @@ func (s *session) parsePublicKey(text string) (key charter.Key, err error) {
 		path = home.PublicKeyFile(held)
 	}
 	key, err = home.ReadPublicKey(path)
-	if !exists(path) && len(text) > len(key) && !strings.ContainsAny(text, "./") {
+	if !exists(path) && len(text) > len(key) && !looksLikeAPath(text) {
 		err = mistyped
 	}
 	if err != nil {
@@ -287,7 +291,7 @@ func (s *session) checkPurse(key heldKey, purse client.Account) error {
 // that was named as one of this machine's, and has no other use.
 func (s *session) rememberAccount(name, address string) error {
 	key, err := s.readKey(name)
-	if err != nil || strings.ContainsAny(name, "./") || len(s.usesOf(key)) > 0 {
+	if err != nil || looksLikeAPath(name) || len(s.usesOf(key)) > 0 {
 		return nil
 	}
 	key.Account = address

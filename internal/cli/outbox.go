@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -69,7 +69,7 @@ func (s *session) saveFresh(signed *order.Signed) (savedOrder, error) {
 	if err := durable.MakeDir(durable.Local, s.path("orders"), 0o700); err != nil {
 		return savedOrder{}, notSaved(err)
 	}
-	dir, err := os.Open(s.path("orders"))
+	dir, err := osfile.OpenToLock(s.path("orders"), os.O_RDONLY, 0)
 	if err != nil {
 		return savedOrder{}, notSaved(err)
 	}
@@ -135,13 +135,13 @@ func (s *session) openLocked(path string) (*os.File, []byte, error) {
 		return nil, nil, err
 	}
 	for {
-		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		file, err := osfile.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return nil, nil, err
 		}
 		var text []byte
 		if err = s.awaitLock(file); err == nil {
-			text, err = lockAndRead(file, syscall.LOCK_EX)
+			text, err = readIfStillNamed(file)
 		}
 		if err == nil {
 			return file, text, nil
@@ -162,8 +162,8 @@ const lockRetry = 10 * time.Millisecond
 func (s *session) awaitLock(file *os.File) error {
 	deadline := time.Now().Add(s.Timeout)
 	for {
-		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
+		err := osfile.TryLock(file, osfile.Exclusive)
+		if !errors.Is(err, osfile.ErrLocked) {
 			return err
 		}
 		if s.ctx.Err() != nil || time.Now().After(deadline) {
@@ -174,10 +174,14 @@ func (s *session) awaitLock(file *os.File) error {
 }
 
 // lockAndRead fails with fs.ErrNotExist if, once locked, the file is no longer under its name.
-func lockAndRead(file *os.File, how int) ([]byte, error) {
-	if err := syscall.Flock(int(file.Fd()), how); err != nil {
+func lockAndRead(file *os.File, kind osfile.LockKind) ([]byte, error) {
+	if err := osfile.TryLock(file, kind); err != nil {
 		return nil, err
 	}
+	return readIfStillNamed(file)
+}
+
+func readIfStillNamed(file *os.File) ([]byte, error) {
 	locked, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -230,13 +234,13 @@ func (box *outbox) addUnreadable(path string, err error) {
 }
 
 func readSaved(path string) (signed *order.Signed, locked bool, err error) {
-	file, err := os.Open(path)
+	file, err := osfile.Open(path)
 	if err != nil {
 		return nil, false, err
 	}
 	defer file.Close()
-	text, err := lockAndRead(file, syscall.LOCK_SH|syscall.LOCK_NB)
-	locked = errors.Is(err, syscall.EWOULDBLOCK)
+	text, err := lockAndRead(file, osfile.Shared)
+	locked = errors.Is(err, osfile.ErrLocked)
 	if locked {
 		text, err = io.ReadAll(file)
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,7 +39,7 @@ func TestTheLockOfARemovedOrderIsNotTakenForASavedOne(t *testing.T) {
 	}
 	defer second.Close()
 	first.discard()
-	if _, err := lockAndRead(second, syscall.LOCK_EX); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := lockAndRead(second, osfile.Exclusive); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("with the file gone: %v", err)
 	}
 	third, err := s.save(first.order)
@@ -47,7 +47,7 @@ func TestTheLockOfARemovedOrderIsNotTakenForASavedOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer third.Close()
-	if _, err := lockAndRead(second, syscall.LOCK_EX); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := lockAndRead(second, osfile.Exclusive); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("with another file under its name: %v", err)
 	}
 }

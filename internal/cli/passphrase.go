@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"unicode/utf8"
 
@@ -11,6 +10,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 const (
@@ -85,12 +85,13 @@ func (s *session) passphraseFrom(file, prompt string) (string, error) {
 
 // askUnseen uses the terminal itself, since the standard input may hold a file or a "yes".
 func (s *session) askUnseen(prompt string) (string, error) {
-	terminal, err := os.OpenFile("/dev/tty", os.O_RDWR, 0)
+	keyboard, terminal, err := osfile.Terminal()
 	if err != nil {
 		return "", errNoTerminal
 	}
 	defer terminal.Close()
-	fd := int(terminal.Fd())
+	defer keyboard.Close()
+	fd := int(keyboard.Fd())
 	before, err := term.GetState(fd)
 	if err != nil {
 		return "", errNoTerminal

@@ -74,7 +74,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
-			"rewind": rewind, "address": address, "mount": mount,
+			"dns": dns, "unzip": unzip, "rewind": rewind, "address": address, "mount": mount,
 			"clocks": clocks, "ahead": ahead, "interrupt": interrupt,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),

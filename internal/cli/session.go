@@ -83,7 +83,7 @@ func (s *session) readCharter() (err error) {
 	s.papers, err = home.ReadPapers(s.path("charter"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return usagef("there is no charter at %s", s.path("charter")).
-			hinting(`copy your network's charter there, name its directory with --dir, or try "islandline demo"`)
+			hinting(`take your network's with "islandline charter --from FILE", name its directory with --dir, or try "islandline demo"`)
 	} else if err != nil {
 		return err
 	}

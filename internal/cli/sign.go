@@ -10,16 +10,17 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 
 type signCommand struct {
-	File string `arg:"" help:"A draft order, amendment or charter. The signature is added to it."`
+	File string `arg:"" help:"A draft order, amendment, charter, founding file or release. The signature is added to it."`
 	Yes  bool   `short:"y" help:"Do not ask."`
 
 	// CapsChecked saves signing caps again; there is no gain to measure. It is off since a restore may have forgotten
@@ -48,7 +49,7 @@ func (c signCommand) Run(s *session) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	draft, err := s.readDraft(document)
+	draft, err := s.readDraftFile(c.File, document)
 	if errors.Is(err, charter.ErrAmendmentEarly) {
 		return failf("%s: %v", c.File, err).hinting(`your charter is out of date: "islandline charter --from FILE" takes the amendments from the drafter's`)
 	} else if err != nil {
@@ -95,19 +96,32 @@ func (c signCommand) Run(s *session) error {
 // lockUnchanged keeps other signers from a file, and fails unless it still holds what was shown.
 func lockUnchanged(path string, shown []byte) (io.Closer, error) {
 	located := durable.Locate(path)
-	file, err := os.Open(located)
+	file, err := osfile.OpenToLock(located, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
-	text, err := lockAndRead(file, syscall.LOCK_EX|syscall.LOCK_NB)
+	text, err := lockAndRead(file, osfile.Exclusive)
+	if err == nil {
+		text, err = os.ReadFile(located) // The lock's file may be a stand-in.
+	}
 	if err == nil && bytes.Equal(text, shown) && durable.Locate(path) == located {
 		return file, nil
 	}
 	file.Close()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EWOULDBLOCK) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, osfile.ErrLocked) {
 		return nil, err
 	}
 	return nil, failf("%s has changed since it was shown, as when another signs it. Nothing was signed", path).hinting("sign it again")
+}
+
+func (s *session) readDraftFile(path string, document []byte) (draft, error) {
+	if charter.IsRelease(document) {
+		return s.readDraftRelease(path, document)
+	}
+	if founding.IsFile(document) {
+		return s.readDraftFounding(document)
+	}
+	return s.readDraft(document)
 }
 
 func (s *session) readDraft(document []byte) (draft, error) {
@@ -135,10 +149,7 @@ func (s *session) readDraftCharter(document []byte) (draft, error) {
 		meaning:  describeCharter(founding) + "\n" + describeFingerprint(founding),
 		entitled: founding.Trustees.Keys,
 		sign: func(secret *charter.Secret) ([]byte, error) {
-			if err := durable.MakeDir(durable.Local, s.path(), 0o700); err != nil {
-				return nil, err
-			}
-			if err := s.pin(founding); err != nil {
+			if err := s.pinInNewDir(founding); err != nil {
 				return nil, err
 			}
 			return charter.Sign(document, secret)

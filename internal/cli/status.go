@@ -13,8 +13,9 @@ import (
 )
 
 type statusCommand struct {
-	Wait    bool `help:"Wait, for as long as --timeout, until it is healthy but for no_cap."`
-	Writers bool `help:"Also show the accounts whose orders have lately taken the most disk."`
+	All     bool `xor:"wait,writers" help:"Show every region on one line each. One that is out of reach is shown as it last answered."`
+	Wait    bool `xor:"wait" help:"Wait, for as long as --timeout, until it is healthy but for no_cap."`
+	Writers bool `xor:"writers" help:"Also show the accounts whose orders have lately taken the most disk."`
 }
 
 func (statusCommand) Help() string {
@@ -38,6 +39,9 @@ type regionStatus struct {
 }
 
 func (c statusCommand) Run(s *session) error {
+	if c.All {
+		return s.showAll()
+	}
 	regions, err := s.watchers(operator, treasurer)
 	if err != nil {
 		return err
@@ -208,34 +212,6 @@ func everNamed(held *charter.Charter, region string, node charter.NodeID) bool {
 		}
 	}
 	return false
-}
-
-func describeAlarms(p *page, nodes []nodeAnswer) {
-	describeRaised(p, "ALARM", nodes, func(node nodeAnswer) []client.Alarm { return node.Alarms })
-	describeRaised(p, "Warning", nodes, func(node nodeAnswer) []client.Alarm { return node.Warnings })
-}
-
-// describeRaised gives each alarm once, and says who raised it unless all did.
-func describeRaised(p *page, label string, nodes []nodeAnswer, raisedBy func(nodeAnswer) []client.Alarm) {
-	var alarms []client.Alarm
-	raisers := map[client.Alarm][]charter.NodeID{}
-	for _, node := range nodes {
-		for _, alarm := range raisedBy(node) {
-			if raisers[alarm] == nil {
-				alarms = append(alarms, alarm)
-			}
-			raisers[alarm] = append(raisers[alarm], node.Node)
-		}
-	}
-	for _, alarm := range alarms {
-		where := ""
-		if by := raisers[alarm]; len(by) == 1 {
-			where = fmt.Sprintf(" (on node %d)", by[0])
-		} else if len(by) < len(nodes) {
-			where = fmt.Sprintf(" (on nodes %v)", by)
-		}
-		p.line("  %s %s: %s%s", label, alarm.Code, alarm.Detail, where)
-	}
 }
 
 func describeNode(node nodeAnswer) string {

@@ -44,7 +44,7 @@ func readSigned(path string) ([]byte, error) {
 	}
 	document, err := home.DecodeDocument(content)
 	switch {
-	case err == nil && (isOrder(document) || charter.IsDocument(document)):
+	case err == nil && (isOrder(document) || charter.IsDocument(document) || charter.IsRelease(document)):
 		return document, nil
 	case err != nil && (isOrder(content) || charter.IsDocument(content)):
 		return nil, usagef("%s: %v", path, err)

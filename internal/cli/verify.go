@@ -12,7 +12,7 @@ import (
 const genuine = "Genuine: three nodes of %s signed it."
 
 type verifyCommand struct {
-	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments or statements. Slices of one stream, or statements of one region, are also compared."`
+	Files []string `arg:"" name:"file" help:"Certificates, refusals, orders, amendments, statements, or a RELEASE with its files beside it. Slices of one stream, or statements of one region, are also compared."`
 }
 
 func (c verifyCommand) Run(s *session) error {
@@ -26,7 +26,11 @@ func (c verifyCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		err = s.verify(document)
+		if charter.IsRelease(document) {
+			err = s.verifyRelease(file, document)
+		} else {
+			err = s.verify(document)
+		}
 		if errors.Is(err, certificate.ErrVoidKeys) && !certificate.IsNotice(document) {
 			void = fmt.Errorf("%s proves nothing now: %w", file, err)
 		} else if err != nil {

@@ -15,7 +15,7 @@ const unsentBytes = 64 << 10
 
 // tuneForSatellite asks for BBR. The usual congestion control takes every lost
 // packet for a full link, and a satellite loses one in a hundred. Where the
-// kernel lacks BBR or forbids it, the link is several times slower, and checkBBR says so.
+// kernel lacks BBR or forbids it, the link is several times slower, and CheckBBR says so.
 func tuneForSatellite(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(fd uintptr) {
 		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
@@ -36,8 +36,8 @@ func renewPacing(socket syscall.RawConn) {
 	})
 }
 
-// checkBBR returns why a link cannot use BBR, if it cannot.
-func checkBBR() error {
+// CheckBBR returns why a link cannot use BBR, if it cannot.
+func CheckBBR() error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil // That says nothing of BBR.

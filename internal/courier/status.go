@@ -33,7 +33,7 @@ type PeerStatus struct {
 // Status returns the state of the links and the relay.
 func (c *Courier) Status() Status {
 	pauses := c.node.Pauses()
-	status := Status{Paused: pauses.All, HeldBytes: c.hold.bytes(), NoBBR: checkBBR()}
+	status := Status{Paused: pauses.All, HeldBytes: c.hold.bytes(), NoBBR: CheckBBR()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status.Taken = c.taken

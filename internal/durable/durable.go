@@ -14,6 +14,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,7 +28,7 @@ import (
 // freed. The old name goes first, because two entries must never share clusters: deleting
 // either would destroy the other.
 func Rename(disk vfs.FS, from, to string) error {
-	if found, err := disk.Stat(to); err == nil && found.Mode().IsRegular() {
+	if found, err := disk.Stat(to); err == nil && found.Mode().IsRegular() && !onWindows {
 		if replaced, err := disk.Open(to); err == nil {
 			defer replaced.Close()
 		}
@@ -84,11 +85,24 @@ func Remove(disk vfs.FS, path string) error {
 
 // SyncFile is Sync for a file whose name is durable already.
 func SyncFile(disk vfs.FS, path string) error {
-	file, err := disk.Open(path)
+	file, err := openToSync(disk, path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// onWindows an open file cannot be replaced, and only a file that is open for writing can be synced.
+const onWindows = runtime.GOOS == "windows"
+
+func openToSync(disk vfs.FS, path string) (vfs.File, error) {
+	if !onWindows {
+		return disk.Open(path)
+	}
+	if _, err := disk.Stat(path); err != nil {
+		return nil, err // OpenReadWrite would make it.
+	}
+	return disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
 
 func syncDir(disk vfs.FS, path string) error {

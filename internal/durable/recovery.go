@@ -11,7 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
+
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 // A recovery copy holds all of a file's new content. On FAT there is one while the file is
@@ -86,7 +87,7 @@ func (c recoveryCopy) standsInFor(path string, entry fs.FileInfo) bool {
 	switch {
 	case err != nil || own.Size() == 0:
 		return false
-	case ownerOf(own) != ownerOf(entry): // Anyone can put a file beside another's in /tmp.
+	case osfile.Owner(own) != osfile.Owner(entry): // Anyone can put a file beside another's in /tmp.
 		return false
 	case entry.Size() == 0:
 		return true
@@ -96,8 +97,6 @@ func (c recoveryCopy) standsInFor(path string, entry fs.FileInfo) bool {
 	sum, err := checksum(path)
 	return err != nil || sum != c.checksum
 }
-
-func ownerOf(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Uid }
 
 func ageMs(older, newer fs.FileInfo) int64 {
 	return newer.ModTime().Sub(older.ModTime()).Milliseconds()

@@ -9,9 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 // Local is this machine's files. Tests of this package put a model of a drive over them.
@@ -79,7 +80,7 @@ func taken(path string) error {
 // claimName locks an empty file under a name, so that only one of two writers gets it.
 // A hard link would be simpler, but FAT has none.
 func claimName(path string, mode fs.FileMode) (io.Closer, error) {
-	claim, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, mode)
+	claim, err := osfile.OpenToLock(path, os.O_RDWR|os.O_CREATE|osfile.NoFollow, mode)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +95,10 @@ func claimName(path string, mode fs.FileMode) (io.Closer, error) {
 // locked meanwhile, which tells it from one whose writer has died.
 func stage(path string, mode fs.FileMode, write func(io.Writer) error, name func(partial string) error) error {
 	RemovePartials(path)
-	file, err := os.CreateTemp(filepath.Dir(path), partialPrefix(path))
-	if err != nil {
+	file, err := osfile.CreateTemp(filepath.Dir(path), partialPrefix(path))
+	if failed, ok := errors.AsType[*fs.PathError](err); ok {
+		return &fs.PathError{Op: "create", Path: path, Err: failed.Err} // Nobody asked for the partial file's name.
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -136,7 +139,7 @@ func beside(path, prefix string) (found []string) {
 // removeAbandoned deletes those of some files that no writer has locked.
 func removeAbandoned(paths []string) {
 	for _, path := range paths {
-		file, err := os.Open(path)
+		file, err := osfile.Open(path)
 		if err != nil {
 			continue
 		}
@@ -149,5 +152,5 @@ func removeAbandoned(paths []string) {
 
 // isBusy reports whether another has a file's lock, and otherwise takes it until the file is closed.
 func isBusy(file *os.File) bool {
-	return errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
+	return errors.Is(osfile.TryLock(file, osfile.Exclusive), osfile.ErrLocked)
 }

@@ -130,6 +130,20 @@ func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	return sign(template, a.pair.Leaf, key, a.pair.PrivateKey)
 }
 
+// OwnCertificate picks the one of some certificates that is for this node's key.
+func (h *Home) OwnCertificate(certificates [][]byte) ([]byte, error) {
+	key, err := durable.ReadFile(h.path(apiKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range certificates {
+		if _, err := tls.X509KeyPair(certificate, key); err == nil {
+			return certificate, nil
+		}
+	}
+	return nil, fmt.Errorf("none of its certificates is for the key in %s, so it was drafted from another card than this node's", h.Dir)
+}
+
 // checkCertificate makes sure that clients will accept this node with it.
 func (h *Home) checkCertificate(certificate []byte, authority, hostname string) error {
 	key, err := durable.ReadFile(h.path(apiKeyFile))

@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // A Card is all that leaves a new node: its entry for the charter, and the key
@@ -26,6 +27,9 @@ func (h *Home) Card() (Card, error) {
 	card.APIKey, err = x509.MarshalPKIXPublicKey(key.Public())
 	return card, err
 }
+
+// Write makes or replaces a card's file.
+func (c Card) Write(path string) error { return durable.WriteFile(path, marshal(c), public) }
 
 // ReadCard reads a card's file.
 func ReadCard(path string) (card Card, err error) {

@@ -112,7 +112,7 @@ func (h *Home) Save() error {
 	if err != nil {
 		return err
 	}
-	if err := durable.WriteFile(h.CardFile(), marshal(card), public); err != nil {
+	if err := card.Write(h.CardFile()); err != nil {
 		return err
 	}
 	return durable.WriteFile(h.path(configFile), marshal(h.Config), public)
@@ -176,6 +176,9 @@ func (h *Home) Papers() (*Papers, error) { return ReadPapers(h.CharterFile()) }
 func (h *Home) Certificate() (tls.Certificate, error) {
 	return tls.LoadX509KeyPair(durable.Locate(h.CertificateFile()), h.path(apiKeyFile))
 }
+
+// SecretFiles returns the paths of all that must never leave the node.
+func (h *Home) SecretFiles() []string { return []string{h.path(keysFile), h.path(apiKeyFile)} }
 
 func (h *Home) CharterFile() string     { return h.path(charterFile) }
 func (h *Home) CardFile() string        { return h.path(cardFile) }

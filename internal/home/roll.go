@@ -115,12 +115,17 @@ func (r Roll) Regions(roll string, authority []byte) (regions []charter.Region, 
 
 // Region returns a region's entry with the name, nodes and officers that its directory gives it.
 func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ charter.Region, err error) {
+	if region.Hostname, err = Hostname(authority, RegionName(dir)); err != nil {
+		return region, err
+	}
+	return r.Members(dir, region)
+}
+
+// Members is Region without the hostname, for which it takes the authority.
+func (r Roll) Members(dir string, region charter.Region) (charter.Region, error) {
 	region.Name, region.Nodes = RegionName(dir), nil
 	if err := charter.CheckRegionName(region.Name); err != nil {
 		return region, fmt.Errorf("%s is taken for a region's directory, but %w", dir, err)
-	}
-	if region.Hostname, err = Hostname(authority, region.Name); err != nil {
-		return region, err
 	}
 	entries, err := listRoll(dir)
 	if err != nil {
@@ -157,6 +162,31 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 	region.Treasurers, errs[1] = rollKeys(dir, entries, "treasurer")
 	region.Operators, errs[2] = rollKeys(dir, entries, "operator")
 	return region, cmp.Or(errs[:]...)
+}
+
+// RegionDir returns the directory of a region in a roll, however its name is capitalised.
+func RegionDir(roll, region string) string {
+	entries, _ := listRoll(roll)
+	if at := slices.IndexFunc(entries, func(e rollEntry) bool { return e.name == region }); at >= 0 {
+		return entries[at].path
+	}
+	return filepath.Join(roll, region)
+}
+
+// Cards returns the cards in a region's directory, by node.
+func Cards(dir string) (cards []Card, err error) {
+	entries, err := listRoll(dir)
+	for _, entry := range entries {
+		if filepath.Ext(entry.name) == ".card" {
+			card, err := ReadCard(entry.path)
+			if err != nil {
+				return nil, err
+			}
+			cards = append(cards, card)
+		}
+	}
+	slices.SortFunc(cards, func(a, b Card) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
+	return cards, err
 }
 
 // leaveOut goes by content as well as by name, since a mail program may have added ".txt".

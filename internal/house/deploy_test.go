@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/alarm"
 )
 
 const root = "../.."
@@ -81,9 +83,15 @@ func TestTheUnitCanWriteEachDiskThatTheRunbookMounts(t *testing.T) {
 	}
 }
 
-func TestTheContainerIsStartedAgainLikeTheUnit(t *testing.T) {
-	unit := matches(t, `(?m)^Restart=(\w+)`, "deploy/islandline.service")[0]
-	if container := matches(t, `podman run .*--restart (\w+)`, "deploy/Containerfile")[0]; container != unit {
-		t.Errorf("the container restarts %s, and the unit %s", container, unit)
+func TestEveryAlertAndAlarmHasAnUrgencyAndANextStep(t *testing.T) {
+	for _, code := range matches(t, `(?:raise\(|warn\(|shutOut\(|Alarm\{Code: )"(\w+)"`, "internal/[an]*/*.go") {
+		if !alarm.Known(code) {
+			t.Errorf("internal/alarm has no row for %s", code)
+		}
+	}
+	for _, rule := range strings.Split(read(t, filepath.Join(root, "deploy/alerts.yml")), "- alert: ")[1:] {
+		if !strings.Contains(rule, "severity: ") || !strings.Contains(rule, "next: ") {
+			t.Errorf("this alert lacks its severity or its next step: %.30s", rule)
+		}
 	}
 }

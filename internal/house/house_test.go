@@ -19,6 +19,7 @@ var floors = [][]string{
 	{"internal/drill", "internal/sim", "internal/adversary", "internal/cli"},
 	{"internal/localnet"},
 	{"internal/lab/releasetest", "internal/lab/seeds"},
+	{"internal/founding", "internal/doctor"},
 	{"internal/home"},
 	{"internal/web"},
 	{"internal/api"},
@@ -30,6 +31,7 @@ var floors = [][]string{
 	{"internal/ledger", "internal/budget"},
 	{"internal/migrate"},
 	{"internal/opening"},
+	{"internal/alarm"},
 	{"client"},
 	{"cargo"},
 	{"certificate"},
@@ -37,6 +39,7 @@ var floors = [][]string{
 	{"charter"},
 	{"internal/httpd"},
 	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable", "internal/format", "internal/version"},
+	{"internal/osfile"},
 }
 
 // roomOf returns the innermost entry of floors that holds pkg, and how far down it is.

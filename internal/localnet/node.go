@@ -231,7 +231,7 @@ func (n *Node) Stop() error {
 		return nil
 	}
 	p.Signal(syscall.SIGTERM)
-	p.Signal(syscall.SIGCONT)
+	p.Signal(continueSignal)
 	select {
 	case <-p.exited:
 		return nil
@@ -254,8 +254,8 @@ func (n *Node) Kill() error {
 }
 
 // Pause freezes the process, with its connections open, until Resume.
-func (n *Node) Pause() error  { return n.signal(syscall.SIGSTOP) }
-func (n *Node) Resume() error { return n.signal(syscall.SIGCONT) }
+func (n *Node) Pause() error  { return n.signal(stopSignal) }
+func (n *Node) Resume() error { return n.signal(continueSignal) }
 
 func (n *Node) signal(signal os.Signal) error {
 	p := n.process.Load()

@@ -63,6 +63,9 @@ func (d Disk) scratchBytes() uint64 {
 	return d.Free - min(d.Free, d.Floor/4)
 }
 
+// Room returns the free room and the floor of a node that need not be running.
+func (c Config) Room() Disk { return c.measureDisk() }
+
 // measureDisk leaves Used out. A disk that cannot be measured has no floor.
 func (c Config) measureDisk() Disk {
 	measure := c.DiskUsage

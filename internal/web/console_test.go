@@ -73,11 +73,11 @@ func TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode(t *testing.T) {
 
 	aside := filepath.Join(w.skerry.Nodes[2].DataDir(), "set-aside-1")
 	check(t, os.Mkdir(aside, 0o700))
-	console.see("A corrupt store was set aside", "on node 3")
+	console.see("A corrupt store was set aside", "on node 3 (127.0.0.1)", "Act today", "Check the disk")
 	check(t, os.Remove(aside))
 
 	check(t, must(w.skerry.Leader(t.Context()))(t).Kill())
-	console.see("is not answering.", "4 of 5 nodes up", "Working", "Leader")
+	console.see("is not answering.", "Check its power", "4 of 5 nodes up", "Working", "Leader")
 }
 
 func TestTheConsoleGivesNoGoodNewsWithoutEvidence(t *testing.T) {

@@ -24,6 +24,9 @@ No rule for choosing ids can prevent it: there are more names than ids of 16 bit
 order, address and stream. Or an amendment could give the id away in a new generation, as a cure does, and void the other region. That needs rules for the loser's purses, its
 pending payments and its members' money, and then a search of them as thorough as that of a restore.
 
+A smaller form of the second was weighed: give the id away only if the losing region has never traded. But the charter cannot know that. During a split its payments may be at sea,
+or waiting in a third region, and each region would have to refuse or take the amendment by its own books, which forks the charter again.
+
 ## Known issue
 
 If the trustees sign two rival amendments that each add a region, there is one chance in 65,280 that both get one id, and the network then stays divided for good.

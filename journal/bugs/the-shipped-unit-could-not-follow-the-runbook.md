@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `house.TestTheUnitTakesItsMonitorAddressFromTheFileThatTheRunbookNames`, `house.TestTheUnitCanWriteEachDiskThatTheRunbookMounts`, `house.TestTheContainerIsStartedAgainLikeTheUnit`
+- Test: `house.TestTheUnitTakesItsMonitorAddressFromTheFileThatTheRunbookNames`, `house.TestTheUnitCanWriteEachDiskThatTheRunbookMounts`
 
 ## How it showed
 

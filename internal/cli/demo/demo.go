@@ -13,11 +13,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 // Downtime is how long a killed leader stays dead.
@@ -104,11 +104,11 @@ func openOrCreate(options Options) (*localnet.Network, error) {
 }
 
 func lockDir(dir string) (*os.File, error) {
-	lock, err := os.Open(dir)
+	lock, err := osfile.OpenToLock(dir, os.O_RDONLY, 0)
 	if err != nil {
 		return nil, err
 	}
-	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == syscall.EWOULDBLOCK {
+	if osfile.TryLock(lock, osfile.Exclusive) == osfile.ErrLocked {
 		lock.Close()
 		return nil, fmt.Errorf("a demo is already running in %s", dir)
 	}

@@ -3,6 +3,7 @@ import { chart } from "/console/map.js";
 import { invitations, leaveIfSignedOut, officerKeys, signIn, signOut } from "/console/officers.js";
 import { alarms, audit, flood, nodes, peers, stuck, summary } from "/console/panels.js";
 import { plot } from "/console/plot.js";
+import { regions } from "/console/regions.js";
 import { Watch } from "/console/watch.js";
 import { h, live } from "/lib/dom.js";
 import { route } from "/lib/router.js";
@@ -29,7 +30,7 @@ function overview({ network, keys }, _, signal) {
     drawn(h("dl.tiles"), summary),
     h(
       "div.board",
-      h("section.card.chart", h("h2", "The islands"), map, legend()),
+      h("section.card.chart", h("h2", "The islands"), map, legend(), h("a", { href: "#regions" }, "Every region's health")),
       h(
         "div.stack",
         panel("This region's nodes", nodes),
@@ -65,5 +66,5 @@ function legend() {
 start(async (network) => {
   const keys = await officerKeys(network);
   poll(undefined, 500, () => leaveIfSignedOut(network, keys.overseer, keys.registrar));
-  return route({ network, keys }, { "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn });
+  return route({ network, keys }, { "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn, regions });
 });

@@ -1,5 +1,6 @@
 // Each panel draws one part of a Watch.
 
+import { alarmNotes } from "/console/alarms.js";
 import { contact } from "/console/map.js";
 import { versions } from "/console/versions.js";
 import { h } from "/lib/dom.js";
@@ -24,20 +25,12 @@ export function alarms(watch) {
     return note("bad", "This key is no longer an operator's or a treasurer's, so the console can see no alarms.");
   if (watch.silent) return note("bad", "No node is answering this console. Any figures below are out of date.");
   if (!watch.status) return [];
-  const raised = new Map();
-  for (const { node, alarms = [] } of watch.answering) {
-    for (const { code, detail } of alarms)
-      raised.set(detail, { code, nodes: [...(raised.get(detail)?.nodes ?? []), node] });
-  }
   return [
     watch.status.waiting_for && note("bad", h("b", "Payments are waiting. "), sentence(watch.status.waiting_for)),
     watch.secondHand &&
       note("plain", "Only the leader knows which links are up, and it is not answering this console."),
-    [...raised].map(([detail, { code, nodes }]) =>
-      note("bad", h("b", sentence(detail)), ` Alarm ${code}, on node ${nodes.join(", ")}: see the runbook.`),
-    ),
+    alarmNotes(members(watch)),
     watch.report?.findings?.map(({ text }) => note("bad", h("b", "Audit: "), sentence(text))),
-    members(watch).map(({ id, up }) => !up && note("wait", `Node ${id} is not answering.`)),
   ];
 }
 

@@ -1,0 +1,88 @@
+// Package alarm says how urgent each alarm is, and what its operator does first.
+// docs/runbook.md has the rest, under the alarm's code.
+package alarm
+
+import "kestrelsound.coop/islandline/client"
+
+// These are raised by whoever asks a region's nodes, since no node can say them of itself.
+const (
+	NodeDown     = "node_down"
+	NodeWaiting  = "node_waiting"
+	RegionAtRisk = "region_at_risk"
+	RegionDown   = "region_down"
+)
+
+type advice struct {
+	urgency client.Urgency
+	next    string
+}
+
+const (
+	now   = client.Now
+	today = client.Today
+	soon  = client.Soon
+)
+
+var advised = map[string]advice{
+	NodeDown:     {today, "Check its power and network, and read `journalctl -u islandline` there. If it is dead, replace it."},
+	NodeWaiting:  {today, "See what it waits for. If it is catching up, leave it, and stop no other node."},
+	RegionAtRisk: {now, "Bring another node back, and stop none: one more failure stops payments."},
+	RegionDown:   {now, "Start every node that you can, and see what each waits for. Keep every disk as it is."},
+
+	"backup_contradicted": {now, "Keep every disk as it is. Run `islandline backup verify` on both of the follower's histories, and tell the trustees."},
+	"charter_forked":      {now, "Fetch the rival amendment with `islandline evidence DIR`, and tell the trustees."},
+	"disk_full":           {now, "Make room on the disk, or move to a larger one. Never delete anything in data/log or data/store."},
+	"fenced":              {now, "If the region was restored on other machines, switch these off. Otherwise go on with `islandline recover`."},
+	"ledger_disputed":     {now, "Halt any upgrade, and see what the node waits for. Keep its disk."},
+	"on_hold":             {now, "If nobody has restored the region on other machines, run `islandline reopen`."},
+	"replicas_differ":     {now, "Halt any upgrade, and run `islandline audit --deep`. A node that is outvoted stops by itself."},
+	"restored_apart":      {now, "Give all five the same backup, charter and --without, and restore or found them again."},
+	"stream_halted":       {now, "Fetch the signed pieces with `islandline evidence DIR`, and tell the trustees."},
+	"two_histories":       {now, "Keep every disk as it is. Stop the nodes that wait, run `islandline backup salvage` on each, and tell the trustees."},
+	"certificate_expired": {now, "Have the secretary certify its card, install that with `islandline init join`, and restart it."},
+
+	"backup_follower_behind": {today, "Read `journalctl -u islandline-follower` on the follower's machine."},
+	"backup_overdue":         {today, "Run `islandline backup make` now, and then read `journalctl -u islandline-backup`."},
+	"cap_reached":            {today, "Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
+	"clock_wrong":            {today, "Set the clock of the node that is named."},
+	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},
+	"key_missing":            {today, "Restart the node. If the alarm stays, rotate its keys again."},
+	"ledger_replaced":        {today, "Give the kept ledger to the trustees, and test the machine's memory."},
+	"mark_unusable":          {today, "Mount or replace the second device, and restart the node while three others run."},
+	"meaningless_entry":      {today, "Keep the nodes' logs, run `islandline audit --deep`, and report it with `islandline doctor --bundle`."},
+	"other_lineage":          {today, "Find the region's lineage with `islandline backup verify`, and switch off the machines of any other."},
+	"over_budget":            {today, "Ask its owner. A registrar can raise the budget of true trade, or freeze the account."},
+	"store_damaged":          {today, "Check the disk, and start any node that is down. Do not empty this one."},
+	"store_failed":           {today, "Check the disk, and read `journalctl -u islandline` there."},
+	"store_set_aside":        {today, "Check the disk. Keep what was set aside until the node is whole."},
+	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
+
+	"cap_near":             {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
+	"certificate_expiring": {soon, "Send its card to the secretary, for a new certificate."},
+	"disk_filling":         {soon, "Order larger disks for all five. `islandline status --writers` shows who writes most."},
+	"no_backup":            {soon, "Set up the backup follower and the nightly backup."},
+	"no_bbr":               {soon, "Run `modprobe tcp_bbr` there, and add it to /etc/modules."},
+	"no_cap":               {soon, "Have the trustees switch the network, or cap each pair of regions."},
+	"no_mark_device":       {soon, "Mount a small SSD at /mnt/islandline-mark, set mark_dir in config.json, and restart the node."},
+	"versions_differ":      {soon, "Finish the upgrade, or put the old program back. `islandline upgrade` says how far it has got."},
+}
+
+// Known reports whether a code has advice of its own.
+func Known(code string) bool { return advised[code] != advice{} }
+
+// Advise gives an alarm its urgency and next step. One that is newer than this program keeps what its node gave it.
+func Advise(raised client.Alarm) client.Alarm {
+	if Known(raised.Code) {
+		raised.Urgency, raised.Next = advised[raised.Code].urgency, advised[raised.Code].next
+	} else if raised.Next == "" {
+		raised.Urgency, raised.Next = today, "Look its code up in the runbook."
+	}
+	return raised
+}
+
+// AdviseAll is Advise for each of some alarms, in place.
+func AdviseAll(alarms []client.Alarm) {
+	for i := range alarms {
+		alarms[i] = Advise(alarms[i])
+	}
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/internal/founding"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+var inventoryTable = table{
+	columns: []column{
+		{name: "region", words: []string{"island"}},
+		{name: "node", words: []string{"number"}},
+		{name: "address"},
+		{name: "site", words: []string{"building"}},
+		{name: "supply", words: []string{"issue"}, isAmount: true},
+		{name: "login", words: []string{"ssh"}},
+	},
+	required: 3,
+	names: func(cell string) bool {
+		_, err := home.ParseAddresses(cell)
+		return err == nil
+	},
+}
+
+type inventoryArgument struct {
+	Inventory string `arg:"" help:"A spreadsheet with a row for each machine: region, node, address, and an optional site, supply and login."`
+}
+
+func (a inventoryArgument) read(s *session) (inventory founding.Inventory, err error) {
+	rows, err := s.readTable(a.Inventory, inventoryTable)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range rows {
+		machine, err := founding.ParseMachine(r.line, r.cell(0), r.cell(1), r.cell(2), r.cell(3), r.cell(4), r.cell(5))
+		if err != nil {
+			return nil, usagef("%s, line %d: %v", a.Inventory, r.line, err)
+		}
+		inventory = append(inventory, machine)
+	}
+	if err := inventory.Check(); err != nil {
+		return nil, usagef("%s: %v", a.Inventory, err)
+	}
+	return inventory, nil
+}
+
+func (a inventoryArgument) machinesOf(s *session, region string) ([]founding.Machine, error) {
+	inventory, err := a.read(s)
+	if err != nil {
+		return nil, err
+	}
+	machines := inventory.Of(region)
+	if len(machines) == 0 {
+		return nil, usagef("%s has no region %q, but %s", a.Inventory, region, strings.Join(inventory.Regions(), ", "))
+	}
+	return machines, nil
+}
+
+// adminProgram is the package's way to run a command on a machine's node.
+const adminProgram = "islandline-admin"
+
+type remoteFlags struct {
+	ByHand bool `help:"Use no ssh, since each machine's steps have been taken at its keyboard."`
+}
+
+// onMachine runs a command as root by ssh, which may ask at the terminal for a password or about a host's key.
+func (s *session) onMachine(machine founding.Machine, input []byte, words ...string) ([]byte, error) {
+	if user, _, named := strings.Cut(machine.Login, "@"); named && user != "root" {
+		words = slices.Concat([]string{"sudo", "-n"}, words)
+	}
+	var quoted []string
+	for _, word := range words {
+		quoted = append(quoted, "'"+strings.ReplaceAll(word, "'", `'\''`)+"'")
+	}
+	var said bytes.Buffer
+	ssh := exec.CommandContext(s.ctx, "ssh", "-o", fmt.Sprintf("ConnectTimeout=%.0f", max(1, s.Timeout.Seconds())), "--", machine.Login, strings.Join(quoted, " "))
+	ssh.Stdin, ssh.Stderr = bytes.NewReader(input), &said
+	output, err := ssh.Output()
+	for line := range strings.Lines(said.String()) {
+		fmt.Fprintf(s.stderr, "node %d: %s\n", machine.Node, oneLine(strings.TrimSpace(line)))
+	}
+	if err != nil {
+		return nil, failf("on %s, by ssh to %s, %q failed: %v", machine, machine.Login, strings.Join(words, " "), err).
+			hinting("the machine needs the package, and a login as root or with sudo. Mend that, and repeat this command, which undoes nothing")
+	}
+	return output, nil
+}

@@ -1,0 +1,7 @@
+//go:build unix
+
+package localnet
+
+import "syscall"
+
+const stopSignal, continueSignal = syscall.SIGSTOP, syscall.SIGCONT

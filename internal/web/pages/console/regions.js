@@ -1,0 +1,136 @@
+// @ts-check
+
+import { rank, urgencies } from "/console/alarms.js";
+import { h, show } from "/lib/dom.js";
+import { badge, heading } from "/lib/parts.js";
+import { poll } from "/lib/wait.js";
+import { span } from "/lib/words.js";
+
+/**
+ * @typedef {import("/console/alarms.js").Alarm} Alarm
+ * @typedef {{ node: number, ready: boolean, full?: boolean, alarms?: Alarm[], overview?: { alarms: Alarm[] },
+ *   peers?: { id: number, last_heard?: number }[], time: number }} Status
+ * @typedef {{ code: string, urgency?: import("/console/alarms.js").Urgency, nodes: number[] }} Raised
+ * @typedef {{ at: number, ready: number, alarmsSeen: boolean, alarms: Raised[] }} Health what a region's nodes said `at` one time
+ * @typedef {{ region: any, health?: Health, current?: boolean, heard?: number }} Row `current` is undefined until it has been asked
+ */
+
+// Each round is five requests to every region, over the satellite.
+const askEvery = 60_000;
+
+/**
+ * Every region's health as it last told this browser, the worst first.
+ *
+ * @param {{ network: any, keys: { overseer: any } }} app
+ * @param {unknown} _
+ * @param {AbortSignal} signal
+ */
+export function regions({ network, keys }, _, signal) {
+  /** @type {Row[]} */
+  const rows = network.regions.map((/** @type {any} */ region) => ({ region }));
+  const body = h("tbody");
+  const draw = () => show(body, [...rows].sort((a, b) => order(a) - order(b)).map(line));
+
+  /** @param {Row} row */
+  async function update(row) {
+    const name = `health/${row.region.id}`;
+    row.health ??= await network.shelf.get(name);
+    draw();
+    const statuses = await askNodes(row.region, keys.overseer, signal);
+    row.current = statuses.length > 0;
+    if (row.current) row.health = healthOf(row.region.nodes, statuses);
+    for (const { peers = [], time } of statuses) {
+      for (const { id, last_heard: heard } of peers) {
+        const peer = rows.find(({ region }) => region.id === id);
+        if (peer && heard) peer.heard = Math.max(peer.heard ?? 0, Date.now() - (time - heard));
+      }
+    }
+    if (row.current) await network.shelf.put(name, row.health).finally(draw);
+    else draw();
+  }
+  for (const row of rows) poll(signal, askEvery, () => update(row));
+
+  const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
+  return [
+    heading("All regions"),
+    h(
+      "section.card.stack",
+      h("div.scroll.whole", { tabindex: 0, role: "group", "aria-label": "Table of regions" }, h("table", h("thead", h("tr", columns)), body)),
+      h("p.aside", "A region that is out of reach is shown as it last answered this browser. Its last word may have come by boat."),
+    ),
+  ];
+}
+
+/**
+ * @param {any} region
+ * @param {unknown} key
+ * @param {AbortSignal} signal
+ * @returns {Promise<Status[]>} one for each node that answers
+ */
+async function askNodes(region, key, signal) {
+  const asked = await Promise.allSettled(
+    region.doors.map((/** @type {string} */ door) => region.attempt("/v1/status", { key, door, signal })),
+  );
+  const answers = asked.flatMap((answer) => (answer.status === "fulfilled" && answer.value.region === region.name ? [answer.value] : []));
+  return [...new Map(answers.map((status) => [status.node, status])).values()].sort((a, b) => a.node - b.node);
+}
+
+/**
+ * @param {{ id: number }[]} members
+ * @param {Status[]} statuses
+ * @returns {Health}
+ */
+function healthOf(members, statuses) {
+  const out = members.map(({ id }) => id).filter((id) => !statuses.some(({ node, ready }) => node === id && ready));
+  /** @type {Map<string, Raised>} */
+  const raised = new Map();
+  if (out.length) {
+    const silent = statuses.length < members.length;
+    const code = out.length > 2 ? "region_down" : out.length === 2 ? "region_at_risk" : silent ? "node_down" : "node_waiting";
+    raised.set(code, { code, urgency: out.length > 1 ? "now" : "today", nodes: out });
+  }
+  for (const { node, alarms = [], overview } of statuses) {
+    for (const { code, urgency } of overview?.alarms ?? alarms) {
+      raised.set(code, { code, urgency, nodes: [...new Set([...(raised.get(code)?.nodes ?? []), node])] });
+    }
+  }
+  return {
+    at: Date.now(),
+    ready: members.length - out.length,
+    alarmsSeen: statuses.every(({ full, overview }) => full || overview),
+    alarms: [...raised.values()].sort((a, b) => rank(a) - rank(b)),
+  };
+}
+
+/** Urgent alarms come first, and regions that are known to be healthy last. */
+function order(/** @type {Row} */ { health, current }) {
+  if (health?.alarms.length) return rank(health.alarms[0]);
+  return current && health?.alarmsSeen ? 4 : 3;
+}
+
+/** @param {Row} row */
+function line({ region, health, current, heard }) {
+  const ago = (/** @type {number | undefined} */ time) => (current ? "Now" : time ? `${span(Date.now() - time)} ago` : "Never");
+  const cells = [ago(health?.at), ago(Math.max(heard ?? 0, health?.at ?? 0)), health ? `${health.ready} of ${region.nodes.length}` : "Unknown"];
+  const reach = !current && badge("plain", current === undefined ? "Asking…" : "Out of reach");
+  return h(
+    "tr",
+    h("th", { scope: "row" }, region.title),
+    cells.map((cell) => h("td", cell)),
+    h("td", reach, health && findings(health, current)),
+  );
+}
+
+/**
+ * @param {Health} health
+ * @param {boolean | undefined} current
+ */
+function findings({ alarms, alarmsSeen }, current) {
+  const one = (/** @type {Raised} */ { code, urgency = "today", nodes }) =>
+    h("div", badge(urgency === "now" ? "bad" : "wait", urgencies[urgency] ?? urgencies.today), ` ${code}, on node ${nodes.join(", ")}`);
+  return [
+    alarms.map(one),
+    !alarmsSeen && h("div", "Its own alarms are not shown to this key"),
+    alarmsSeen && !alarms.length && (current ? badge("good", "No alarm") : h("div", "No alarm then")),
+  ];
+}
