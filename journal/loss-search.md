@@ -107,6 +107,7 @@ Two more needed a longer search: a second refund that the payer keeps (five move
 | All 458,718 of up to five moves | "ledger: doubt a freeze that ended across a restart", in 82 CPU-minutes | None. The 60,110 of `theft` were judged on the last row's code |
 | 100,000 random, from seed 2,000,000 | The same | 4: two bugs, one mistake of the oracle's, and one story of a stated limit |
 | 100,000 random, from seed 3,000,000 | "mutants: refresh the patch about passing debts" | 5: three stories of two new bugs, one like a known bug, and one mistake of the oracle's |
+| 100,000 random, from seed 179941450800000 | "migrate: carry a network over from the first two releases" | 1: a mistake of the oracle's. Both ends had forgotten a load that went home, and the next load paid for it. The member's total was right, and the oracle knew that limit only for gifts |
 
 The runbook never took more than three rounds. **No run of 100,000 has yet been clean**, and each found something new, so more is likely to be there.
 The four bugs have their own files, which say whether they are still open:

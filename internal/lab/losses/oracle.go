@@ -218,7 +218,9 @@ func (w *world) judgePurse() {
 	}
 	// A purse that sent home what was forged or forgotten owes that, and a later load pays: a stated limit.
 	for _, t := range w.all("load", "gift") {
-		if t.step < everAsked && (t.byThief || t.verb == "gift" && t.signed.Region == holder && !w.remembers(t)) {
+		// No correction charges for a load that both its ends have forgotten.
+		isForgotten := !w.remembers(t) && (t.signed.Region == holder || t.verb == "load" && w.fate(holder).lost)
+		if t.step < everAsked && (t.byThief || isForgotten) {
 			least -= t.amount
 		}
 	}
