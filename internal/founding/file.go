@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -70,7 +69,7 @@ func (f *File) addIssue(encoded []byte) error {
 	if issue.Number != 1 || signed.Network != f.Charter.Network || f.Charter.Region(signed.Region) == nil || f.IssueOf(signed.Region) != nil {
 		return errors.New("a founding file may hold one first issue for each of its regions, and no other order")
 	}
-	if signed.NotAfter == 0 || signed.Generation != 0 || issue.Amount <= 0 || issue.Amount > math.MaxInt64-f.Supply() {
+	if signed.NotAfter == 0 || signed.Generation != 0 || issue.Amount > charter.MaxAmount-f.Supply() {
 		return errors.New("a first issue must expire, be for its region's first generation, and be of an amount that can be counted")
 	}
 	f.Issues = append(f.Issues, signed)
