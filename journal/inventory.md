@@ -41,6 +41,7 @@ A check code is 128 bits of a hash of the region's entry. Whoever changed a key 
 
 Forty regions were founded on one busy machine, with a script in the place of `ssh`. Keys and cards took 46 s, the draft 0.7 s and a signing 0.3 s. Starting each region in turn, and issuing, took 114 s in all.
 The file is 270 kB, and a trustee is shown 54 lines. One region was also founded over real OpenSSH, on five Debian roots that had the package, one of them through `sudo`.
+Systemd was not running in those, so their nodes were started by hand.
 
 ## What following the old steps found
 

@@ -18,6 +18,7 @@ With an empty cache the five programs took 4 minutes on four cores. A package is
 
 `make test` builds one package, twice, and type-checks the other systems from source, which took 9 s for three. Compiling one takes about 2 minutes of processor time.
 Its second build shares Go's cache, so it shows only that the packaging is reproducible and that settings stay out.
+So it was done once by hand, from another clone, with another umask and empty caches of modules and of builds. Both Linux programs, both packages and the amd64 exporters came out the same. That was on one machine.
 
 ## Windows
 

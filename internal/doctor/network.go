@@ -91,7 +91,15 @@ func Names(ctx context.Context, dns *net.Resolver, region *charter.Region) []Fin
 	if len(found) == 0 {
 		return []Finding{names.is(OK, "%s and each node's name lead to the charter's addresses", region.Hostname)}
 	}
-	return found
+	return slices.Compact(found)
+}
+
+// unresolved tells a name that is missing from a server that is down.
+func unresolved(err error, missing Finding) Finding {
+	if failed, ok := errors.AsType[*net.DNSError](err); ok && failed.IsNotFound {
+		return missing
+	}
+	return names.is(Fault, "the DNS server fails or does not answer, so the names were not checked").then("Start it, or name the one that phones use with --dns.")
 }
 
 func checkName(ctx context.Context, dns *net.Resolver, name string, nodes []charter.Node) Finding {
@@ -102,7 +110,7 @@ func checkName(ctx context.Context, dns *net.Resolver, name string, nodes []char
 		host, _, _ := net.SplitHostPort(node.API)
 		addresses, err := dns.LookupHost(ctx, host)
 		if err != nil {
-			return names.is(Fault, "%s, the charter's address of node %d, is not found", host, node.ID).then("Add it to the DNS.")
+			return unresolved(err, names.is(Fault, "%s, the charter's address of node %d, is not found", host, node.ID).then("Add it to the DNS."))
 		}
 		want = append(want, addresses...)
 	}
@@ -111,7 +119,7 @@ func checkName(ctx context.Context, dns *net.Resolver, name string, nodes []char
 	next := fmt.Sprintf("In the village's DNS, point it at %s.", strings.Join(want, " "))
 	got, err := dns.LookupHost(ctx, name+".") // With the dot, no search domain is tried.
 	if slices.Sort(got); err != nil {
-		return names.is(Fault, "%s is not found, so phones cannot use it", name).then(next)
+		return unresolved(err, names.is(Fault, "%s is not found, so phones cannot use it", name).then(next))
 	} else if !slices.Equal(slices.Compact(got), want) {
 		return names.is(Warning, "%s leads to %s, which is right only if a proxy or a router stands there", name, strings.Join(slices.Compact(got), " ")).then(next)
 	}
