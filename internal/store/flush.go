@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"sync"
+	"time"
 )
 
 // flushes follows the commits from memory to the disk.
@@ -12,6 +13,9 @@ type flushes struct {
 	early     int     // how much sooner than usual the next is due
 	running   []flush // oldest first, which is also how they finish
 	durable   uint64
+
+	began time.Time // when the last flush did
+	reads uint64    // of the id files, since then
 }
 
 type flush struct {
@@ -29,6 +33,7 @@ func (f *flushes) restartAt(durable uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.unflushed, f.running, f.durable = 0, nil, durable
+	f.began, f.reads = time.Now(), 0
 }
 
 // collect notes the flushes that have finished. The caller holds f.mu.
@@ -68,6 +73,22 @@ func (s *Store) FlushSoon() {
 		s.flushBeyond(0, s.config.Memory.sizes().backlog) // A failure stops the store, and the next call reports it.
 	}
 }
+
+// boundReplay follows each Apply. It starts a flush if a replay would have many reads to make, unless one
+// has begun lately: a region that reads so many in less time has a disk that can make them again.
+func (s *Store) boundReplay() {
+	f, most := &s.flushes, s.config.Memory.sizes().flushReads
+	f.mu.Lock()
+	f.reads += s.books.ids.TakeReads()
+	due := most > 0 && f.reads >= most && time.Since(f.began) >= replayRest
+	f.mu.Unlock()
+	if due {
+		s.FlushSoon()
+	}
+}
+
+// replayRest is the least time between flushes that reads alone start. Each costs a dozen syncs.
+const replayRest = 2 * time.Second
 
 // keepUp starts a flush when one is due, and waits if the disk is far behind.
 func (s *Store) keepUp() error {
@@ -112,5 +133,6 @@ func (s *Store) startFlush(beyond int) (running []flush) {
 		s.disk.fail(err)
 	}
 	f.unflushed, f.early, f.running = 0, 0, append(f.running, flush{index, done})
+	f.began, f.reads = time.Now(), 0
 	return f.running
 }

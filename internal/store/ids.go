@@ -18,7 +18,8 @@ func (b *books) openIDs(disk *disk, config Config) {
 	var err error
 	b.ids, err = idindex.Open(idindex.Config{
 		FS: files{config.FS, disk}, Dir: dir, Rows: idRows{b}, Shape: config.Memory.sizes().ids,
-		Damaged: func(damage idindex.Damage) { disk.noteDamage(corruption{damage}) },
+		SummaryBytes: config.Memory.sizes().idSummaries,
+		Damaged:      func(damage idindex.Damage) { disk.noteDamage(corruption{damage}) },
 	})
 	must(err)
 }

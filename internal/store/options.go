@@ -44,6 +44,12 @@ type sizes struct {
 	// ids is the shape of a new store's id index. It is part of the state, so the
 	// replicas of a region must all be Tiny, or none.
 	ids idindex.Shape
+	// idSummaries is the memory for filters of the oldest ids. Full's lets one new id in a hundred
+	// through among 120 million, one in five among 350, and is not used beyond a billion.
+	idSummaries int
+	// flushReads of the id files start a flush too, since a replay must make them again, with a cold
+	// cache. Full's take half a second of a disk that does 4,000 a second. Without any, none is counted.
+	flushReads uint64
 	// hashingRest is the pause after each step of hashing the state for a seal. Without
 	// one, Apply does that itself.
 	hashingRest time.Duration
@@ -55,8 +61,8 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
-		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, cachedRows: 1 << 11, ids: idindex.Full, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, idSummaries: 128 << 20, flushReads: 2048, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
+		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, cachedRows: 1 << 11, ids: idindex.Full, idSummaries: 4 << 20, flushReads: 2048, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
 		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, cachedRows: 1 << 5, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
 	}[m]
 }

@@ -16,7 +16,8 @@
 //
 // Every run but the base has a Bloom filter in memory. The base needs none, and no
 // table of contents either, since a key says which block it is in. So a new id
-// costs one read at most, however many came before it.
+// costs one read at most, however many came before it. A summary of the base, of
+// bounded size, spares most of those reads among the first few hundred million.
 //
 // Merges run in the background, but each is adopted a fixed number of steps after
 // it began, and waited for if need be. The rows and the files are therefore a

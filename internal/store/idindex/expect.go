@@ -41,7 +41,7 @@ func (x *Index) findAll(keys []Key, pages []Page, block []byte) (err error) {
 		if pages[i] = x.Recent(key); pages[i] != 0 {
 			continue
 		}
-		if pages[i], err = x.current.find(key, (*blockFile).readCached, block); err != nil {
+		if pages[i], err = x.current.find(key, x.counted((*blockFile).readCached), block); err != nil {
 			uncached = append(uncached, i)
 		}
 	}

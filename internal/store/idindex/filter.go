@@ -3,6 +3,9 @@ package idindex
 // filterBitsPerKey lets about one absent key in a hundred through.
 const filterBitsPerKey = 12
 
+// filterBits are set for each key.
+const filterBits = 5
+
 // A filter is a Bloom filter that gives each key five bits of one word, so that
 // a question costs one miss of the processor's cache.
 type filter []uint64

@@ -18,6 +18,8 @@ type Config struct {
 	Rows Rows
 	// Shape is used only if the rows are empty.
 	Shape Shape
+	// SummaryBytes bounds the memory of the bases' summaries. It changes no answer.
+	SummaryBytes int
 	// Damaged is told, from any goroutine, each time that a block had to be rebuilt.
 	Damaged func(Damage)
 }
@@ -37,6 +39,7 @@ type Index struct {
 
 	expected map[Key]Page
 	block    []byte
+	reads    atomic.Uint64
 
 	merges chan *merge
 	worker sync.WaitGroup
@@ -63,7 +66,14 @@ func (x *Index) Find(key Key) (Page, error) {
 	if page := x.Recent(key); page != 0 {
 		return page, nil
 	}
-	return x.current.find(key, (*blockFile).read, x.block)
+	return x.current.find(key, x.counted((*blockFile).read), x.block)
+}
+
+func (x *Index) counted(read reading) reading {
+	return func(f *blockFile, number int, block []byte) ([]byte, error) {
+		x.reads.Add(1)
+		return read(f, number, block)
+	}
 }
 
 // Recent is Find for the keys that are in no run yet. It reads no file.
@@ -132,6 +142,9 @@ func (x *Index) adopt(step uint64) error {
 	x.merging[shard] = nil
 	for _, r := range m.inputs {
 		x.retired = append(x.retired, r.file.Name)
+		if r.summary.Load() != nil {
+			x.retired = append(x.retired, r.file.Name+summarySuffix)
+		}
 	}
 	if round := x.sizes.shards(); step+1 >= round {
 		x.trimJournal(step + 1 - round) // Every shard has had a turn since.
@@ -148,6 +161,9 @@ func (x *Index) Due() <-chan struct{} {
 	}
 	return x.merging[(next-x.sizes.lag)%x.sizes.shards()].done
 }
+
+// TakeReads returns how many blocks Find and Expect have read since the last call.
+func (x *Index) TakeReads() uint64 { return x.reads.Swap(0) }
 
 // Retired returns the names of the files that the rows have ceased to list since
 // the last call. They may be removed once those rows are durable.

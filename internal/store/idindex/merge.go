@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
 )
@@ -40,12 +41,35 @@ func newMerge(s *sizes, step uint64, fresh table, runs []*run) *merge {
 	return m
 }
 
-// work carries out merges, in order, until the index is closed.
-func (x *Index) work(merges <-chan *merge) {
-	for m := range merges {
-		m.run, m.err = x.carryOut(m)
-		close(m.done)
+// work carries out merges, in order, until the index is closed. Between them it summarizes
+// some bases, which it releases.
+func (x *Index) work(merges <-chan *merge, bases []*run) {
+	for rested := restBefore(bases); ; {
+		select {
+		case m, open := <-merges:
+			if !open {
+				for _, r := range bases {
+					r.release()
+				}
+				return
+			}
+			m.run, m.err = x.carryOut(m)
+			close(m.done)
+		case <-rested:
+			x.summarize(bases[0])
+			bases[0].release()
+			bases = bases[1:]
+			rested = restBefore(bases)
+		}
 	}
+}
+
+// restBefore returns a channel that never delivers if there are no bases.
+func restBefore(bases []*run) <-chan time.Time {
+	if len(bases) == 0 {
+		return nil
+	}
+	return time.After(summaryRest)
 }
 
 func (x *Index) carryOut(m *merge) (*run, error) {
@@ -61,7 +85,11 @@ func (x *Index) carryOut(m *merge) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return x.openRun(made)
+	r, err := x.openRun(made)
+	if err == nil {
+		x.summarize(r)
+	}
+	return r, err
 }
 
 // describe finds the file of a merge that had finished before a restart.

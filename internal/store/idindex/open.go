@@ -3,13 +3,14 @@ package idindex
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Open loads the index that some durable rows describe, and removes every file that
-// they have no use for. It reads the journal and the filters, neither of which grows
-// with the number of keys.
+// they have no use for. It reads the journal, the filters and the summaries, all of
+// which are bounded whatever the number of keys.
 func Open(config Config) (*Index, error) {
 	x := &Index{Config: config, expected: map[Key]Page{}}
 	for _, row := range x.rowsOf(headerRow) {
@@ -35,7 +36,8 @@ func Open(config Config) (*Index, error) {
 		x.Close()
 		return nil, err
 	}
-	x.worker.Go(func() { x.work(x.merges) })
+	bases := x.holdUnsummarized()
+	x.worker.Go(func() { x.work(x.merges, bases) })
 	return x, nil
 }
 
@@ -72,6 +74,7 @@ func (x *Index) openRun(listed listing) (*run, error) {
 		file.Close()
 		return nil, err
 	}
+	x.loadSummary(r)
 	return r, nil
 }
 
@@ -126,7 +129,7 @@ func (x *Index) removeStrays() error {
 		return err
 	}
 	for _, name := range names {
-		if needed[name] {
+		if needed[strings.TrimSuffix(name, summarySuffix)] {
 			continue
 		}
 		if err := x.FS.Remove(x.path(name)); err != nil {

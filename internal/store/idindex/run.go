@@ -43,9 +43,16 @@ func readListing(r *wire.Reader) listing {
 // A run is an open file of sorted entries. It is safe for concurrent use.
 type run struct {
 	listing
-	blocks blockFile
-	filter filter       // nil for a base
-	users  atomic.Int32 // the versions that hold it
+	blocks  blockFile
+	filter  filter                  // nil for a base
+	summary atomic.Pointer[summary] // nil but for a base
+	users   atomic.Int32            // the versions that hold it
+}
+
+func (r *run) release() {
+	if r.users.Add(-1) == 0 {
+		r.blocks.file.Close()
+	}
 }
 
 func (s *sizes) blockWords() int { return s.payloadBytes() / 8 }
@@ -76,7 +83,13 @@ func (r *run) loadFilter() error {
 	return nil
 }
 
-func (r *run) mayHold(e entry) bool { return r.filter == nil || r.filter.mayHold(r.blocks.sizes, e) }
+func (r *run) mayHold(e entry) bool {
+	if r.filter != nil {
+		return r.filter.mayHold(r.blocks.sizes, e)
+	}
+	s := r.summary.Load()
+	return s == nil || s.mayHold(r.blocks.sizes, e)
+}
 
 func (r *run) home(e entry) int { return r.blocks.spread(e.head, r.blocks.homeBlocks(r.keys)) }
 

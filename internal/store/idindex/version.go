@@ -41,9 +41,7 @@ func (v *Version) Release() {
 		return
 	}
 	for r := range v.runs {
-		if r.users.Add(-1) == 0 {
-			r.blocks.file.Close()
-		}
+		r.release()
 	}
 }
 
