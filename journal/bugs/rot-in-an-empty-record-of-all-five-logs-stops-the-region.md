@@ -1,8 +1,8 @@
 # Rot in a record without entries, in all five logs, stops a region
 
 - Kind: crash or hang
-- State: open
-- Test: `raftlog.TestRotInARecordWithoutEntriesHidesNoEntry`
+- State: fixed
+- Test: `raftlog.TestRotInARecordWithoutEntriesHidesNoEntry`, `raftlog.TestRotCostsNothingInARecordWithoutEntriesAndBringsBackNoEntryInAnother`
 
 ## How it showed
 
@@ -14,19 +14,19 @@ It is akin to [rot in the last writes of all five logs](rot-at-the-end-of-all-fi
 
 ## What caused it
 
-At the kill, the commit index was 20 and the last entry 21. `replay` takes any break in the sequence of records for a gap. It keeps what lies before only as far as that is known to be committed,
+At the kill, the commit index was 20 and the last entry 21. `replay` took any break in the sequence of records for a gap. It keeps what lies before only as far as that is known to be committed,
 and restarts the log after entry 21. The record after the gap is of a later term, so its commit index is not trusted for the older entries. No node can apply entry 21.
 
-The test shows this for one log. It does not run five nodes.
+## How it was fixed
 
-## What was tried
+A break is no gap if the next record proves that its log had an entry which has been read. By log matching it then had all those before. It proves that by naming the same last entry, by
+repeating an entry, or by going on from one that is committed or of the same term. Nothing is concluded across a snapshot, or if the node rejoined meanwhile.
 
-No fix was tried. The bug was found in the last minutes of the last session. That left no time to change how the log is recovered and have a tester attack the change, and a mistake there can lose payments.
+The tester had suggested only the first of those. A test that rots each record in turn, through random elections, showed that to be too little. The commonest record without entries is a vote,
+and after it comes the first entry of a new term, which does not say what it follows. So that write now repeats the entry before. At first it did so only if that entry was not committed. The same test
+found that the rotten record can be the one that said so.
 
-The tester suggests this, which has not been built or checked: do not restart the index if the record after the break is no reset, has no entries, and names the same last entry as the index has.
-By log matching, no entry was then lost or replaced.
+## What it cost
 
-## Known issue
-
-If the same record rots in the logs of all five nodes, the region can stay stopped even though that record holds no entry. It was seen with the record that a node writes when it starts after a kill.
-`backup salvage` then warns, and lacks the payments from just before that record on. They are still on the disks, so keep all five, and follow the runbook for losing a whole region. No fix has been tried.
+One entry is written twice at each change of term. The format is as it was, and the previous release reads such a log. In a log that it wrote, rot in the last record before a new term still makes a gap.
+The tests are of one log, and do not run five nodes.

@@ -18,12 +18,6 @@ type hiddenEntries struct {
 	floor  Point
 }
 
-// holds reports whether an entry is among them, or is the one that they follow.
-func (h *hiddenEntries) holds(entry Point) bool {
-	within := h.index.base.Index <= entry.Index && entry.Index <= h.index.last().Index
-	return within && h.index.point(entry.Index) == entry
-}
-
 // Hide makes the log seem to be empty after a point, and raises the floor to where it ends.
 // The entries stay on the disk, where the next opening finds them, until a write brings others.
 func (l *Log) Hide(after Point) {

@@ -10,6 +10,58 @@ import (
 // some of the way by the stretches of committed entries that lie before each gap, and the rest
 // by a snapshot from a node whose gaps are elsewhere.
 
+// passLostRecords is for opening, between two records that were not neighbours.
+func (l *Log) passLostRecords(last, next record) {
+	l.stamps = [2]Stamp{}
+	if l.adjoins(last, next) {
+		return
+	}
+	l.keepStretch(l.committedBeforeGap(last, next))
+	l.keepFragment()
+	l.index.restart(Point{})
+	if len(next.places) == 0 {
+		l.index.restart(next.last) // So the next entry need not be given up: see settleBase.
+	}
+}
+
+// adjoins reports whether the lost records leave no gap: the next one proves that its log had an entry
+// which has been read. By log matching it had all those before that too. A snapshot would have moved the
+// base. A node that has rejoined meanwhile may have had another history, and then log matching does not hold.
+func (l *Log) adjoins(last, next record) bool {
+	x := &l.index
+	rejoined := next.state.Lineage != last.state.Lineage || next.state.Welcomed != last.state.Welcomed || next.state.Lost != last.state.Lost
+	if len(x.places) == 0 || rejoined || next.reset || next.base != last.base && !x.holds(next.base) {
+		return false
+	}
+	if len(next.places) == 0 {
+		return next.last == x.last()
+	}
+	first := Point{next.first, next.places[0].term}
+	if first.Index <= x.base.Index || first.Index > x.last().Index+1 {
+		return false
+	}
+	// Two neighbours of one term were made by one leader, and no leader replaces what is committed.
+	before := x.point(first.Index - 1)
+	return x.holds(first) || before.Term == first.Term || before.Index <= last.state.Commit
+}
+
+// anchored returns the entries that a write should record. The first entry of a term does not say which it
+// follows, so that one is written again, and adjoins needs no record in between.
+func (l *Log) anchored(w *Write) []*pb.Entry {
+	if len(w.Entries) == 0 || w.Reset != nil || l.hidden != nil {
+		return w.Entries
+	}
+	before := w.Entries[0].GetIndex() - 1
+	if before <= l.index.base.Index || before > l.index.last().Index || l.index.place(before).term == w.Entries[0].GetTerm() {
+		return w.Entries
+	}
+	anchor, err := l.read(before, before+1)
+	if err != nil {
+		return w.Entries // Whoever needs that entry will meet the error.
+	}
+	return append(anchor, w.Entries...)
+}
+
 // committedBeforeGap returns how far the entries yet read are committed, given the records on either side of a gap.
 // A missing record may have replaced any that was not committed by then. But that takes a
 // snapshot, which moves the base, or a leader of a later term than the entry's.
@@ -37,7 +89,7 @@ func (l *Log) LeadsToHidden(committed Point) bool {
 		return false
 	}
 	base := l.hidden.index.base
-	return committed.Index < base.Index && committed.Term <= base.Term || l.hidden.holds(committed)
+	return committed.Index < base.Index && committed.Term <= base.Term || l.hidden.index.holds(committed)
 }
 
 // Uncover is for a point that LeadsToHidden, while no write is under way. If the hidden entries
@@ -46,7 +98,7 @@ func (l *Log) LeadsToHidden(committed Point) bool {
 func (l *Log) Uncover(after Point) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if hidden := l.hidden; hidden.holds(after) {
+	if hidden := l.hidden; hidden.index.holds(after) {
 		l.index = hidden.index
 		l.floor = hidden.floor
 		l.state.Commit = max(hidden.commit, after.Index)

@@ -2,13 +2,14 @@ package raftlog
 
 import (
 	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // A start that is mended from its mark makes such a write.
@@ -24,15 +25,18 @@ func TestAWriteBeforeHideDoesNotMakeAPassingGapLast(t *testing.T) {
 }
 
 // withAnEmptyGap returns a disk with committed entries 1 to 40. A record without entries, after one of them, has rotted.
+// The node rejoined just then, so the records on either side cannot show that it had none.
 func withAnEmptyGap(t *testing.T, after uint64) vfs.FS {
 	fs := vfs.NewMem()
 	l, err := Open(options(fs, 1))
 	check(t, err)
+	state := State{Term: 1}
 	for i := uint64(1); i <= 40; i++ {
-		w := Write{State: State{Term: 1, Commit: i}, Entries: []*pb.Entry{entry(i, 1, strings.Repeat("x", 700))}}
-		check(t, errors.Join(l.Write(&w), l.Tidy()))
+		state.Commit = i
+		check(t, errors.Join(l.Write(&Write{State: state, Entries: []*pb.Entry{entry(i, 1, strings.Repeat("x", 700))}}), l.Tidy()))
 		if i == after {
-			check(t, l.Write(&Write{State: w.State}))
+			state.Welcomed = i
+			check(t, l.Write(&Write{State: state}))
 			check(t, l.active().put([]byte("rot"), l.active().end-3))
 		}
 	}
@@ -87,9 +91,6 @@ func TestTheFirstEntryWrittenAfterAGapIsNotGivenUp(t *testing.T) {
 
 // A kill leaves the commit index one entry behind, and the next record to raise it is of a later term.
 func TestRotInARecordWithoutEntriesHidesNoEntry(t *testing.T) {
-	if knownbug.StillFails(t, "rot-in-an-empty-record-of-all-five-logs-stops-the-region", `nothing follows entry 4\b`) {
-		return
-	}
 	fs := vfs.NewMem()
 	l, err := Open(options(fs, 1))
 	check(t, err)
@@ -106,4 +107,59 @@ func TestRotInARecordWithoutEntriesHidesNoEntry(t *testing.T) {
 	if last, _ := crossFromFirst(t, fs, 20).LastIndex(); last != 10 {
 		t.Errorf("it ends at entry %d", last)
 	}
+}
+
+// Leaders come and go, and replace what is not committed. Then each record but the last rots in turn.
+func TestRotCostsNothingInARecordWithoutEntriesAndBringsBackNoEntryInAnother(t *testing.T) {
+	for seed := range uint64(40) {
+		disk := vfs.NewCrashableMem()
+		want, records := writeThroughElections(t, disk, rand.New(rand.NewPCG(seed, 0)))
+		for i, rotten := range records[1 : len(records)-1] {
+			fs := disk.CrashClone(vfs.CrashCloneCfg{})
+			file, err := fs.OpenReadWrite(rotten.path, vfs.WriteCategoryUnspecified)
+			check(t, err)
+			_, err = file.WriteAt([]byte("rot"), rotten.end-3)
+			check(t, errors.Join(err, file.Close()))
+			l, err := Open(options(fs, 2))
+			check(t, err)
+			first, _ := l.FirstIndex()
+			found, err := l.Entries(first, uint64(len(want))+1, math.MaxUint64)
+			check(t, errors.Join(err, l.Close()))
+			same := func(a, b *pb.Entry) bool { return a.GetTerm() == b.GetTerm() && string(a.Data) == string(b.Data) }
+			if rotten.empty && first != 1 || !slices.EqualFunc(found, want[first-1:], same) {
+				t.Fatalf("seed %d, record %d: from entry %d the log has %v, and not %v", seed, i+1, first, found, want)
+			}
+		}
+	}
+}
+
+type writtenRecord struct {
+	path  string
+	end   int64
+	empty bool
+}
+
+func writeThroughElections(t *testing.T, fs vfs.FS, random *rand.Rand) (entries []*pb.Entry, records []writtenRecord) {
+	l, err := Open(options(fs, 1))
+	check(t, err)
+	state := State{Term: 1}
+	for len(records) < 30 {
+		var w Write
+		if len(records) == 0 || random.IntN(3) > 0 {
+			if random.IntN(2) == 0 {
+				state.Term++
+				entries = entries[:state.Commit+random.Uint64N(uint64(len(entries))-state.Commit+1)]
+			}
+			for range 1 + random.IntN(2) {
+				w.Entries = append(w.Entries, entry(uint64(len(entries))+1, state.Term, strings.Repeat("x", len(records))))
+				entries = append(entries, w.Entries[len(w.Entries)-1])
+			}
+		}
+		state.Commit = min(state.Commit+random.Uint64N(2), uint64(len(entries)))
+		w.State = state
+		check(t, l.Write(&w))
+		records = append(records, writtenRecord{l.path(l.active().number), l.active().end, len(w.Entries) == 0})
+	}
+	check(t, l.Close())
+	return entries, records
 }

@@ -30,6 +30,11 @@ func (x *index) point(i uint64) Point {
 	return Point{i, x.place(i).term}
 }
 
+// holds reports whether an entry is here, or is the base.
+func (x *index) holds(entry Point) bool {
+	return x.base.Index <= entry.Index && entry.Index <= x.last().Index && x.point(entry.Index) == entry
+}
+
 func (x *index) place(i uint64) place { return x.places[i-x.base.Index-1] }
 
 func (x *index) restart(base Point) { *x = index{base: base, cacheLimit: x.cacheLimit} }
@@ -113,6 +118,7 @@ func (l *Log) Entries(from, to, maxBytes uint64) (entries []*pb.Entry, err error
 	for from < to && l.index.cached(from) == nil {
 		read, err := l.read(from, to)
 		if err != nil {
+			l.dropOutline(l.index.place(from).segment)
 			return nil, fmt.Errorf("reading entry %d of the raft log: %w", from, err)
 		}
 		entries, from = append(entries, read...), from+uint64(len(read))
