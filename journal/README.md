@@ -72,6 +72,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [How history is laid out](history-layout.md) | A key for each posting, or a tape |
 | [History in sealed volumes](volumes.md) | Applying the log without reading history, so that history can be fetched later, or leave |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
+| [A cold start in old age](cold-start.md) | What a node reads after a power cut, and bounding it: summaries of old ids, and outlines of the log |
 
 ## One party must not stop a region
 

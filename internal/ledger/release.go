@@ -21,8 +21,8 @@ func (l *Ledger) releasable(p *peer) bool {
 // Release takes one short step through work that would hold up payments if it
 // were done at once: restating purses, asking about stranded exports, sweeping purses,
 // importing exports that waited for room under a cap, and last, shelving what has settled.
-// Its only error is a *[Wanted].
-func (l *Ledger) Release(now charter.Time) (Counts, error) {
+// Its only error is a *[Wanted]. Exports that wait in the archived slices which are lost go on waiting.
+func (l *Ledger) Release(now charter.Time, lost ...uint64) (Counts, error) {
 	if !l.Releasable() {
 		return Counts{}, nil
 	}
@@ -42,7 +42,7 @@ func (l *Ledger) Release(now charter.Time) (Counts, error) {
 		l.sweepQueued(next)
 	default:
 		var err error
-		if counts, err = l.admitWaiting(next); err != nil {
+		if counts, err = l.admitWaiting(next, lost); err != nil {
 			return Counts{}, err
 		}
 	}

@@ -83,8 +83,8 @@ func (p *Peer) mayAdmit() bool {
 }
 
 // admitWaiting takes a step of the sweep, and decides what the cap now has room for.
-func (l *Ledger) admitWaiting(from *peer) (counts Counts, err error) {
-	taken, err := l.takeWaiting(from)
+func (l *Ledger) admitWaiting(from *peer, lost []uint64) (counts Counts, err error) {
+	taken, err := l.takeWaiting(from, lost)
 	if err != nil {
 		return Counts{}, err
 	}
@@ -103,7 +103,7 @@ func (l *Ledger) admitWaiting(from *peer) (counts Counts, err error) {
 }
 
 // takeWaiting removes the next runs that the sweep is to judge again.
-func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
+func (l *Ledger) takeWaiting(from *peer, lost []uint64) (taken []waiting, err error) {
 	var read, exports uint64
 	var opened reopening
 	finished := true
@@ -124,7 +124,9 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 		taken = append(taken, run)
 		exports += run.Len()
 		opened.add(run.archived, run.bytes)
-		l.need(run.archived)
+		if !slices.Contains(lost, run.archived) {
+			l.need(run.archived)
+		}
 	}
 	if err := l.wanted(); err != nil {
 		return nil, err
@@ -134,6 +136,13 @@ func (l *Ledger) takeWaiting(from *peer) (taken []waiting, err error) {
 		from.leastWaiting = from.sweep.least
 		from.sweep = sweep{}
 	}
+	taken = slices.DeleteFunc(taken, func(run waiting) bool {
+		isLost := slices.Contains(lost, run.archived)
+		if isLost {
+			l.passOver(from, run.End)
+		}
+		return isLost
+	})
 	for _, run := range taken {
 		l.books.Delete(waitingTable, key(source, run.End))
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/agreement"
 )
 
@@ -59,20 +58,5 @@ func (n *Node) lead(ctx context.Context) {
 	if n.fence.Load().Unnumbered() {
 		_, _ = n.runner.Propose(ctx, ProposeFence(n.runner.Status().Lineage), consensus.Urgent)
 	}
-	for n.releasable() {
-		result, err := n.runner.Propose(ctx, ProposeRelease(), consensus.Bulk)
-		if err == nil {
-			// The volume that lets an export in may also let its cancel be answered.
-			_, err = n.proposeAgainAfter(ctx, importJob(n.region, 1), ProposeRelease(), result, n.answerLeftParts)
-		}
-		n.heldUp.release.Store(n.wantsLostVolume(err))
-		if err != nil {
-			return
-		}
-	}
-	n.heldUp.release.Store(false)
-}
-
-func (n *Node) releasable() (releasable bool) {
-	return n.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
+	n.release(ctx)
 }

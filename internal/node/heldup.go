@@ -27,6 +27,8 @@ type heldUp struct {
 	mu      sync.Mutex
 	parts   []*leftPart
 	release atomic.Bool
+	// lacked is how many volumes were missing when this node last had waiting imports judged. Only lead uses it.
+	lacked int
 }
 
 // mostLeftParts bounds what is kept of one source.
@@ -168,6 +170,10 @@ func (n *Node) heldUpAlarms(view ledger.View, raise func(code, format string, ar
 			raise("history_needed", "%s asks what became of its export %d, and perhaps of others, which lie in a volume that no node in reach had: "+
 				"they stay pending there until `backup refill` has brought it%s", n.Charter().RegionName(stream.Source), left.export, caution)
 		}
+	}
+	for _, source := range view.PassedOver() {
+		raise("history_needed", "imports from %s that waited under a cap lie in a volume that no node in reach had: "+
+			"they stay pending there until `backup refill` has brought it, and others go ahead", n.Charter().RegionName(source))
 	}
 	if n.heldUp.release.Load() && n.Leads() {
 		raise("history_needed", "imports that waited under a cap lie in a volume that no node in reach has: "+

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -122,18 +121,65 @@ func TestTheLeaderSaysThatImportsWaitForALostVolume(t *testing.T) {
 }
 
 func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
-	if knownbug.StillFails(t, "exports-in-a-lost-volume-never-settle", `the later import still waits`) {
-		return
-	}
 	c := loseWaitingCargo(t)
 	c.send(60)
 	c.setCap(1000)
-	for balance, began := charter.Amount(0), time.Now(); balance < 1060; time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > 3*time.Second {
-			t.Fatal("the later import still waits")
-		}
-		c.away.Any().Store.Read(func(l *ledger.Ledger) { balance = l.Balance(1) })
+	c.awaitRelease(1060)
+	if n := c.away.Any(); !warns(n, "history_needed", "others go ahead") {
+		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
+
+	c.away.StopAll()
+	c.away.StartAll()
+	c.awaitRelease(1060)
+	c.refill()
+	c.awaitRelease(1160)
+	if n := c.away.Any(); warns(n, "history_needed", "under a cap") {
+		t.Errorf("the alarms are %v", n.Status().Alarms)
+	}
+}
+
+func TestAnExportThatWaitsInALostVolumeIsSettled(t *testing.T) {
+	if knownbug.StillFails(t, "exports-in-a-lost-volume-never-settle", `the export still waits`) {
+		return
+	}
+	c := loseWaitingCargo(t)
+	c.setCap(1000)
+	c.awaitRelease(1000)
+	c.away.Any().Glance(func(view ledger.View) error {
+		if from, _ := view.Peer(1); from.Waiting > 0 {
+			t.Error("the export still waits")
+		}
+		return nil
+	})
+}
+
+// awaitRelease returns when, on every node, the payee has at least so much and Release has nothing left to do.
+func (c *lostCargo) awaitRelease(want charter.Amount) {
+	c.t.Helper()
+	for _, n := range c.away.Nodes {
+		var balance charter.Amount
+		nodetest.CatchUp(c.t, n)
+		nodetest.Eventually(c.t, "the imports to be let in", func(context.Context) (done bool) {
+			n.Store.Read(func(l *ledger.Ledger) { balance, done = l.Balance(1), !l.Releasable() })
+			return done && balance >= want
+		})
+		if balance != want {
+			c.t.Fatalf("the payee has %d, and not %d", balance, want)
+		}
+	}
+}
+
+// refill gives the volumes back to the leader.
+func (c *lostCargo) refill() *node.Node {
+	files, _ := filepath.Glob(filepath.Join(c.volumes, "*.vol"))
+	n := c.away.Nodes[c.away.Leader()]
+	for i, file := range files {
+		if err := n.Store.AddVolume(uint64(i+1), file); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	return n
 }
 
 // cancel has every node meet the request to cancel the lost export, once.
@@ -150,13 +196,7 @@ func (c *lostCargo) cancel() {
 
 // wantCancelledAfterRefill brings the volumes back, and sees the export settled.
 func (c *lostCargo) wantCancelledAfterRefill() {
-	files, _ := filepath.Glob(filepath.Join(c.volumes, "*.vol"))
-	n := c.away.Nodes[c.away.Leader()]
-	for i, file := range files {
-		if err := n.Store.AddVolume(uint64(i+1), file); err != nil {
-			c.t.Fatal(err)
-		}
-	}
+	n := c.refill()
 	var balance charter.Amount
 	nodetest.Eventually(c.t, "the export to wait no more", func(context.Context) (done bool) {
 		n.Glance(func(view ledger.View) error {

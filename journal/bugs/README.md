@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 101 | 0 | 4 |
 | Wrong answers | 184 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 94 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
 | Security | 74 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
@@ -324,10 +324,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [Unsettled exports in a lost volume never settle, and those under a cap hold up others](exports-in-a-lost-volume-never-settle.md)
+- [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
-- [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
@@ -389,6 +388,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
+- [Imports that waited in a lost volume held up all others](imports-in-a-lost-volume-held-up-others.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
 - [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)
 - [A killed founding or restore could not be repeated](killed-founding-or-restore-could-not-be-repeated.md)
@@ -409,6 +409,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
 - [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
+- [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
