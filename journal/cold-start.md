@@ -17,7 +17,7 @@ files under `drill offer`, 4,000 a second with random ids. All five were killed 
 | Filters of the newest ids | 51 | 51 | About 96 |
 | Summaries of the oldest ids | | 96 | 128 |
 | Until it listens | About 480 | 313, with a volume of 68 | |
-| Then, until the fourteenth second, nearly all 4 KiB at a time | 130 to 400, and 20 more each second | SMALL | |
+| Then, until the fourteenth second, nearly all 4 KiB at a time | 130 to 400, and 20 more each second | 13 to 28, and 0.8 more each second | |
 
 The last row was the 39 s. It had two causes, and the journal had guessed only one. The replay looks up every id since the last flush, which is up to half a minute of payments. But so does each *new* payment, and 4,000 of those a
 second are all that the disk can do. The region could not catch up until the page cache had filled, a page at a time. Sparing only the replay, as had been suggested, would have left that.
