@@ -70,6 +70,8 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 		check(t, os.WriteFile(keptStorage, []byte(ada.await(dumpStorage)), 0o644))
 	}
 	ada.open("about:blank")
+	till := cora.till()
+	oldCode := till.charge("5", "Oars")
 
 	w.Binary = must(localnet.Build(t.Context(), t.TempDir()))(t)
 	upgrade := func(nodes []*localnet.Node) {
@@ -102,6 +104,16 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	ada.see("Paid 5.00")
 	ada.has(60_00)
 	cora.has(120_00)
+
+	// A sale that was on a till through the upgrade keeps its link, and so its id. No short code has that id.
+	till.reload()
+	till.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	till.reload()
+	till.see("Oars", "The money is coming by boat")
+	till.lacks("Or type")
+	if code := till.scan(); code != oldCode {
+		t.Errorf("the code was %s, and is now %s", oldCode, code)
+	}
 }
 
 func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
@@ -127,18 +139,20 @@ func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
 		t.Errorf("the page says %s", text)
 	}
 	ada.press("Set a limit")
-	ada.press("Set the limit")
-	ada.see("Nothing changed")
+	ada.see("Skerry has not turned limits on yet")
 	ada.look("level-1-limit")
+	ada.fill("Daily limit", "70")
+	ada.press("Keep this choice")
+	ada.see("You chose 70.00 KSD, which is not in force yet")
 
 	upgrade(w.skerry.Nodes[1:])
 	console := w.console(t, "skerry-operator")
 	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2")
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
 	ada.open(ada.origin + "/wallet")
-	ada.see("History", "Daily limit 1000.00 KSD")
+	ada.see("History", "Daily limit 70.00 KSD")
 	ada.press("Safety")
-	ada.see("Left for now 1,000.00 KSD")
+	ada.see("Left for now 70.00 KSD")
 	ada.lacks("not in force")
 }
 

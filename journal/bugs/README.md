@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 101 | 0 | 4 |
+| Money or keys lost, doubled or taken | 102 | 0 | 4 |
 | Wrong answers | 184 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
-| Security | 74 | 3 | 0 |
+| Security | 75 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -64,6 +64,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
+- [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
@@ -446,6 +447,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cap was filled a second time after a restore](a-cap-was-filled-again-after-a-restore.md)
 - [A captured region brings every other region's disks low in a week](a-captured-region-brings-disks-low.md)
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
+- [A contact could be changed without the PIN](a-contact-could-be-changed-without-the-pin.md)
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)

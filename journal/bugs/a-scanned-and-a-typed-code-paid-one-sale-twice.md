@@ -19,4 +19,5 @@ Since the item is no longer in the id, the till knows a sale by the reference th
 
 ## What it cost
 
-A wallet of the first release pays with the reference alone as its memo. A sale that stays on a till's screen through the upgrade gets another id: the device that has paid it still knows, and another would not.
+A wallet of the first release pays with the reference alone as its memo. The till says Paid all the same, and that wallet is replaced when it is next opened. No link can give it both: it pays with the very memo that it puts in the id.
+At first [a sale's id changed at the upgrade](a-sale-changed-its-id-at-an-upgrade.md).

@@ -32,7 +32,7 @@ export async function awaited(till, _, signal) {
   day.reachBackTo({ after: Math.min(...places.map(({ after }) => after)), at: places[0].at }, signal);
   /** Only the sale's own screen says Paid, since that takes more to know. @param {Sale} sale */
   function stateOf(sale) {
-    if (day.paymentsOf(memoOf(sale.item, sale.sale), money.parse(sale.amount)).length) return badge("good", "Arrived");
+    if (day.paymentsOf(memoOf(sale), money.parse(sale.amount)).length) return badge("good", "Arrived");
     const isSure = day.account.contact === "live" && day.whole && !day.lacksFrom(placeOf(sale)) && !day.account.isBehind;
     return isSure ? badge("wait", "Not here yet") : badge("plain", "Checking");
   }
@@ -40,7 +40,7 @@ export async function awaited(till, _, signal) {
   const row = (sale) =>
     h(
       "li.row",
-      h("a.what", { href: link("sale", sale) }, h("b", memoText(memoOf(sale.item, sale.sale))), h("small", moment(Number(sale.at ?? 0))), live(h("span"), day, signal, () => stateOf(sale))),
+      h("a.what", { href: link("sale", sale) }, h("b", memoText(memoOf(sale))), h("small", moment(Number(sale.at ?? 0))), live(h("span"), day, signal, () => stateOf(sale))),
       h(
         "span.end",
         h("b.sum", money.digits(money.parse(sale.amount))),

@@ -9,7 +9,7 @@ import { go, link } from "/lib/router.js";
 import { bareMemo, shortCode } from "/lib/short-code.js";
 import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
 import { awaitButton, awaitedSales } from "/till/awaited.js";
-import { memoOf, placeOf } from "/till/sale-link.js";
+import { canBeTyped, memoOf, placeOf, requestOf } from "/till/sale-link.js";
 import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
 
@@ -56,8 +56,8 @@ export async function counter(till, _, signal) {
     if (account.removed) throw new Error("This device has been removed, and could not see the payment.");
     if (shut(account)) throw new Error(shut(account).why);
     const sale = randomHex(4);
-    orders.text(memoOf(item, sale));
-    go("sale", { amount: money.plain(money.parse(amount)), item: item.trim(), sale, ...till.day.place });
+    orders.text(memoOf({ for: item, sale }));
+    go("sale", { amount: money.plain(money.parse(amount)), for: item.trim(), sale, ...till.day.place });
   }
   const amount = amountField();
   amount.querySelector("input").autofocus = true;
@@ -73,10 +73,10 @@ export async function counter(till, _, signal) {
 export function sale(till, query, signal) {
   const { day } = till;
   const amount = money.parse(query.amount);
-  const memo = memoOf(query.item, query.sale);
-  const request = link("pay", { to: day.account.address, amount: query.amount, memo: bareMemo(query.sale), sale: query.sale, item: query.item });
+  const memo = memoOf(query);
+  const request = link("pay", requestOf(day.account.address, query));
   const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
-  const typed = /^[0-9a-f]{8}$/.test(query.sale) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
+  const typed = canBeTyped(query) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
   const shown = placeOf(query);
   day.reachBackTo(shown, signal);
   function unpaid() {

@@ -21,12 +21,18 @@ export function contacts({ names }) {
   ];
 }
 
-/** A link gives no name, or any site could plant "Mother" on an address of its own. @param {any} wallet @param {{ address?: string }} query */
-export function contact({ names, home, key }, { address = "" }) {
+/**
+ * A link gives no name, or any site could plant "Mother" on an address of its own. So could whoever picks up the phone, but for the PIN.
+ *
+ * @param {any} wallet
+ * @param {{ address?: string }} query
+ */
+export function contact({ names, home, key, pin }, { address = "" }) {
   const known = names.contact(address);
   /** @param {Record<string, string>} fields */
   async function save(fields) {
     if (!fields.name.trim()) throw new Error("Give the contact a name.");
+    await pin.check(fields.pin);
     const checked = known ? address : (await home.region.ask(`/v1/payees/${encodeURIComponent(fields.address.trim())}`, { key })).address;
     await names.write("contacts", [checked, fields.name]);
     replace("contacts");
@@ -40,6 +46,7 @@ export function contact({ names, home, key }, { address = "" }) {
         save,
         field("Address", { name: "address", class: "code", value: address, required: true, readonly: Boolean(known), autocapitalize: "none", spellcheck: "false" }),
         field("Name", { name: "name", value: names.of(address), required: true, maxlength: 60 }),
+        pin.field(),
         h("button", "Save the contact"),
       ),
     ),

@@ -9,7 +9,7 @@ import { bareMemo, memoToPay, readShortCode } from "/lib/short-code.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { removedScreen, unlessRemoved } from "/wallet/rights.js";
-import { earlierPayment, givenFor, givenOtherWay, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, givenFor, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
 
 // When the member's other island is near, this saves showing a form only to take it away.
 const nearby = 500;
@@ -57,7 +57,7 @@ export async function confirm(wallet, query, signal) {
   const to = await wallet.network.find(query.to);
   const sale = query.sale ? await saleDigest(to, amount, query.memo, query.sale) : undefined;
   const returned = sale && (await returnedFor(wallet, sale).catch(console.debug));
-  const given = sale && (givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned) ?? givenOtherWay(wallet.outbox, to, amount, query));
+  const given = sale && givenFor({ entries: await wallet.outbox.savedFor(sale) }, sale, returned);
   if (given) await wallet.outbox.reread(given.id); // It may be another tab's.
   if (signal.aborted) return undefined;
   if (given) return replace("order", { id: given.id });

@@ -8,7 +8,6 @@ import * as money from "/lib/money.js";
 import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
-import { bareMemo } from "/lib/short-code.js";
 import { moment } from "/lib/words.js";
 
 /** Names a sale, however its link spells the address and the amount. */
@@ -74,14 +73,6 @@ export async function saleID(account, sale, triedBefore) {
 export function givenFor({ entries }, sale, returned) {
   const mayHavePaid = (entry) => entry.about.sale === sale && stands(entry) && entry.id !== returned?.id;
   return entries.filter(mayHavePaid).sort((a, b) => b.made - a.made)[0];
-}
-
-/** An older till's link had the whole memo, and so another id than the same sale has now. This finds the one from the other. */
-export function givenOtherWay({ entries }, to, amount, { sale, memo = "" }) {
-  const bare = bareMemo(sale);
-  const isTwin = (other) => other !== memo && [other, memo].includes(bare) && other.endsWith(bare) && memo.endsWith(bare);
-  const isSameSale = ({ payee, retry, ...about }) => about.sale && payee === payeeOf(to) && about.amount === amount && isTwin(retry[1].memo ?? "");
-  return entries.find((entry) => stands(entry) && isSameSale(entry.about));
 }
 
 /**
