@@ -81,7 +81,8 @@ export async function refund(till, query, signal) {
   const left = since?.whole ? line.amount - since.givenBack(line.seq) : undefined;
   if (left === 0) return [heading("Refund"), note("plain", "All of that sale has been refunded.")];
   const details = [
-    ["To", line.counterparty],
+    ["To", line.name],
+    ["Address", line.counterparty],
     ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
     ["Memo", line.memo],
   ];

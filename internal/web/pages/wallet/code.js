@@ -67,6 +67,7 @@ async function confirmByCode(wallet, account, query, signal) {
   if (to.number === account.number) throw new Error("That is your own account, so paying it would move nothing.");
   const amount = money.parse(query.amount);
   const sale = await saleDigest(to, amount, query.memo, query.sale);
+  await names.learnFrom(outbox).catch(console.warn); // A member who only ever scans has not been to the first screen.
   const details = [
     ["To", names.learnt(address)],
     ["Your contact", names.contact(address)],
