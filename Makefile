@@ -4,7 +4,8 @@ GO ?= go
 
 # Programs that tests and linters need, as command:debian-package.
 TOOLS = hledger:hledger promtool:prometheus prometheus:prometheus gcc:gcc chromium:chromium firefox-esr:firefox-esr \
-	certutil:libnss3-tools haproxy:haproxy mcopy:mtools taskset:util-linux dpkg-deb:dpkg systemd-sysusers:systemd
+	certutil:libnss3-tools haproxy:haproxy mcopy:mtools taskset:util-linux dpkg-deb:dpkg systemd-sysusers:systemd \
+	aqbanking-cli:aqbanking-tools curl:curl
 export PATH := $(PATH):$(CURDIR)/bin/tools
 
 .PHONY: build test lint lint-go lint-js tools demo clean

@@ -119,6 +119,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
 | [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
+| [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |
 | [Paying with no signal, and by a typed code](no-signal.md) | How a second way to pay was kept from being a second way to be wrong |
 | [An order that another sends](relayed.md) | Every way that a till could have learned the payer's balance |
 | [Packages](packages.md) | Reproducible builds, Windows, signed checksums, and what installing for real found |

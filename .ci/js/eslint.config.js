@@ -1,6 +1,7 @@
 // @ts-check
 import js from "@eslint/js";
 import globals from "globals";
+import typescript from "typescript-eslint";
 
 export default [
   js.configs.recommended,
@@ -12,4 +13,5 @@ export default [
     files: ["**/*[._]test.*js", "**/testdata/**/*js"],
     languageOptions: { globals: globals.node },
   },
+  ...typescript.configs.recommended.map((config) => ({ ...config, files: ["**/*.ts"] })),
 ];

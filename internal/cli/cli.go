@@ -48,7 +48,7 @@ type commands struct {
 	Pay       payCommand       `cmd:"" group:"Members" help:"Pay an address in any region."`
 	Balance   balanceCommand   `cmd:"" group:"Members" help:"Show the balance, and what is on its way elsewhere."`
 	History   historyCommand   `cmd:"" group:"Members" help:"Show the account's history, or follow it."`
-	Statement statementCommand `cmd:"" group:"Members" help:"Write a statement as CSV or as an hledger journal."`
+	Statement statementCommand `cmd:"" group:"Members" help:"Write a statement as CSV, an hledger journal or camt.053."`
 	Pending   pendingCommand   `cmd:"" group:"Members" help:"List the payments still on their way to other regions."`
 	Export    exportCommand    `cmd:"" group:"Members" help:"Follow one such payment, or fetch its proof."`
 	Cancel    cancelCommand    `cmd:"" group:"Members" help:"Ask its destination to refuse it."`
@@ -61,6 +61,9 @@ type commands struct {
 	Receipt   receiptCommand   `cmd:"" group:"Members" help:"Ask what became of an order."`
 	Enrol     enrolCommand     `cmd:"" group:"Members" help:"Open your account with a registrar's invitation."`
 	Key       keyCommand       `cmd:"" group:"Members" help:"Make keys, and say which may use your account."`
+
+	Request  requestCommand  `cmd:"" group:"Shops" help:"Ask for a payment, by a link and a short code."`
+	Webhooks webhooksCommand `cmd:"" group:"Shops" help:"Send each line of the account's history to your own software."`
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
 
@@ -82,6 +85,7 @@ type commands struct {
 	Migrate  migrateCommand       `cmd:"" group:"Operators" help:"Carry a whole network over from a release whose store this program cannot read."`
 	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
+	USSD     ussdCommand          `cmd:"" name:"ussd" group:"Operators" help:"Run the gateway for plain phones, and register them."`
 	Evidence evidenceCommand      `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
 	Confirm  confirmCommand       `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
 	Rotate   rotateCommand        `cmd:"" group:"Operators" help:"Make a node's next keys."`

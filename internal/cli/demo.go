@@ -80,6 +80,7 @@ func (s *session) welcome(running *demo.Demo) string {
 	p.line("\nIn a browser:\n\n  console\t%s/console", running.Desks[0])
 	p.line("  wallet\t%s/wallet?as=%s", running.Desks[0], running.Members[0].Name)
 	p.line("  till\t%s/till?as=%s", running.Desks[0], running.Members[1].Name)
+	p.line("  plain phone\t%s%s", running.Desks[0], demo.HandsetPath)
 	p.line("\nIn another terminal, try:\n\n  alias islandline=%q", invocation())
 	if s.Dir != "" {
 		p.line("  export ISLANDLINE_DIR=%q", running.Network.Dir)

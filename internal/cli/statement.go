@@ -21,7 +21,7 @@ import (
 type statementCommand struct {
 	From   moment `placeholder:"DATE" help:"The first day. Default: the account's first."`
 	To     moment `placeholder:"DATE" help:"The last day. Default: today."`
-	Format string `enum:"csv,hledger" default:"csv" help:"csv or hledger."`
+	Format string `enum:"csv,hledger,camt.053" default:"csv" help:"csv, hledger or camt.053."`
 
 	// NoOpening has no gain to measure. It is off since a journal that is read by itself needs its opening balance.
 	// Use it for every import but the first. See journal/files-that-people-save.md.
@@ -46,6 +46,8 @@ func (c statementCommand) Run(s *session) error {
 		}
 	case c.Format == "csv":
 		writeCSV(out, s.charter.Currency, lines)
+	case c.Format == "camt.053":
+		err = s.writeCamt(out, member, query)
 	default:
 		var unasked error
 		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked), !c.NoOpening)

@@ -3,6 +3,9 @@ package web_test
 import (
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/sale"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
@@ -28,6 +31,25 @@ func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
 	tablet.press("Pay 150.00")
 	tablet.see("Paid 150.00 KSD", "It was not paid again")
 	ada.has(200_00)
+}
+
+func TestTheWalletTheTillAndGoProgramsAgreeOnASale(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	link := till.charge("12.40", "Fish & chips")
+	asked := must(sale.ParseCode(w.Charter, till.await(`return document.querySelector(".short").innerText`), 12_40))(t)
+	own := must(w.Charter.ParseAddress(ada.address))(t)
+	must(ada.ledger.Send(t.Context(), ada.account, asked.ID(w.Charter, own, 0), order.Pay{To: asked.To, Amount: 12_40, Memo: asked.Memo("")}))(t)
+	till.see("Paid 12.40")
+	for _, link := range []string{link, asked.Link(w.Charter, ada.origin+"/wallet", "Fish & chips")} {
+		device := ada.anotherDevice()
+		device.open(link)
+		device.see("Memo Fish & chips #" + asked.Reference.String())
+		device.press("Pay 12.40")
+		device.see("It was not paid again")
+	}
+	ada.has(87_60)
 }
 
 func TestAStrangerCannotUseUpASalesID(t *testing.T) {

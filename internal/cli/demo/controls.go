@@ -44,6 +44,7 @@ type control func(context.Context, []*localnet.Region) (said string, err error)
 func (d *Demo) controls() *http.ServeMux {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /demo/{$}", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, d.scene()) })
+	routes.Handle(HandsetPath, http.NewCrossOriginProtection().Handler(http.HandlerFunc(d.serveHandset)))
 	for name, control := range map[string]control{
 		"boat": d.sail,
 		"cut": inOneRegion(func(_ context.Context, region *localnet.Region) (string, error) {

@@ -1,0 +1,126 @@
+// typescript_test.go starts the real nodes that these need, and gives two accounts of 100.00 each.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { createServer, request } from "node:https";
+import type { AddressInfo } from "node:net";
+import { buffer } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { Account, Key, newID, type Options, type Outcome } from "../src/index.js";
+
+const world = JSON.parse(process.env.WORLD ?? "") as { nodes: string[]; authority: string; certificate: string; ada: string; bram: string; secret: string; looker: string };
+const authority = readFileSync(world.authority);
+const keyOf = (secret: string) => new Key(JSON.stringify({ secret }));
+
+async function open(t: TestContext, options: Partial<Options> = {}): Promise<Account> {
+  const account = await Account.open({ nodes: world.nodes, authority, address: world.ada, key: keyOf(world.secret), patienceMs: 120_000, ...options });
+  t.after(() => account.close());
+  return account;
+}
+
+const said = (outcome: Outcome) => (outcome.answer === "applied" ? "applied" : `${outcome.answer} ${outcome.code}`);
+
+/** What a proxy does with an order. `forward` has a real node answer it. */
+type Mishap = (response: ServerResponse, forward: () => Promise<IncomingMessage>) => unknown;
+
+const loseAnswer: Mishap = (response, forward) => forward().then((answer) => [answer.destroy(), response.destroy()]);
+const say = (status: number, body: object): Mishap => (response) => response.writeHead(status).end(JSON.stringify(body));
+const busy = say(503, { answer: "busy", code: "busy", detail: "a queue is full" });
+const fenced = say(409, { answer: "not_now", code: "fenced", detail: "the region is read-only" });
+
+/** Returns options that lead through a proxy, at which orders meet the mishaps in turn, and the orders that it has seen. */
+async function behindProxy(t: TestContext, ...mishaps: Mishap[]) {
+  const [pem, seen] = [readFileSync(world.certificate), new Array<string>()];
+  const proxy = createServer({ cert: pem, key: pem }, (asked, response) => {
+    void buffer(asked).then(async (body) => {
+      const forward = () =>
+        new Promise<IncomingMessage>((resolve, reject) => {
+          const options = { method: asked.method, headers: { ...asked.headers, host: "127.0.0.1", connection: "close" }, ca: authority, agent: false };
+          request(new URL(asked.url ?? "", world.nodes.at(-1)), options, resolve).on("error", reject).end(body);
+        });
+      if (body.length) seen.push(body.toString("hex"));
+      const mishap = body.length && mishaps.shift();
+      if (mishap) return mishap(response, forward);
+      const answer = await forward();
+      return answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+    }).catch(() => response.destroy());
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close().closeAllConnections());
+  return { seen, options: { nodes: [`https://127.0.0.1:${(proxy.address() as AddressInfo).port}`], authority: pem } };
+}
+
+test("a payment goes round a dead node, is paid once, and can be refunded", async (t) => {
+  const [ada, bram] = [await open(t), await open(t, { address: world.bram })];
+  const before = await bram.summary();
+  const order = await ada.signPayment({ to: world.bram, amount: 12_40, memo: "é".repeat(70) });
+  for (let n = 0; n < 8; n++) assert.equal(said(await (await open(t)).resend(JSON.parse(JSON.stringify(order)) as typeof order)), "applied");
+  const { lines } = await bram.history(before);
+  const [line] = lines;
+  assert.ok(line && lines.length === 1);
+  assert.deepEqual([line.amount, line.order, line.memo], [12_40, order.id, "é".repeat(70)]);
+
+  await assert.rejects(bram.signRefund({ ...line, order: newID() }), /not that payment/);
+  assert.equal(said(await bram.send(await bram.signRefund(line))), "applied");
+  assert.equal(said(await bram.resend(await bram.signRefund(line))), "refused refund_too_large");
+  assert.equal((await bram.summary()).balance, before.balance);
+});
+
+test("a refusal is final, and has its receipt", async (t) => {
+  const ada = await open(t);
+  const outcome = await ada.send(await ada.signPayment({ to: world.bram, amount: 1_000_00 }));
+  assert.deepEqual([said(outcome), outcome.receipt?.refusal], ["refused insufficient_funds", "insufficient_funds"]);
+});
+
+test("a key that may only look is told not now, and a stranger's cannot open the account", async (t) => {
+  const looker = await open(t, { key: keyOf(world.looker) });
+  const order = await looker.signPayment({ to: world.bram, amount: 1 });
+  // On a starved machine an attempt may go unanswered, which rightly makes that call's answer unknown.
+  let outcome: Outcome;
+  do outcome = await looker.send(order);
+  while (outcome.answer === "unknown");
+  assert.equal(said(outcome), "not_now not_entitled");
+  assert.equal(said(await looker.resend(order)), "unknown unknown");
+  await assert.rejects(open(t, { key: keyOf("09".repeat(32)) }), /forbidden/);
+});
+
+test("lost answers and a proxy's own are met with the same bytes, and it is paid once", async (t) => {
+  const { options, seen } = await behindProxy(t, say(200, {}), say(200, { id: newID() }), say(502, {}), loseAnswer, busy);
+  const ada = await open(t, options);
+  const { balance } = await ada.summary();
+  const order = await ada.signPayment({ to: world.bram, amount: 1_00 });
+  const outcome = await ada.send(order);
+  assert.deepEqual([said(outcome), outcome.receipt?.id, outcome.receipt?.balance], ["applied", order.id, balance - 1_00]);
+  assert.ok(seen.length >= 6 && seen.every((bytes) => bytes === order.bytes));
+  assert.equal((await ada.summary()).balance, balance - 1_00);
+});
+
+test("once an answer is lost, a later not now leaves the order unknown", async (t) => {
+  const ada = await open(t, (await behindProxy(t, (response) => response.destroy(), fenced)).options);
+  assert.equal(said(await ada.send(await ada.signPayment({ to: world.bram, amount: 1 }))), "unknown unknown");
+});
+
+test("an order that no node takes is busy", async (t) => {
+  const overBudget = say(429, { answer: "busy", code: "over_budget", detail: "wait", retry_after: 1000 });
+  const { options } = await behindProxy(t, ...new Array<Mishap>(100).fill(overBudget));
+  const ada = await open(t, options);
+  const order = await ada.signPayment({ to: world.bram, amount: 1 });
+  let outcome: Outcome;
+  do outcome = await ada.send(order);
+  while (outcome.answer === "unknown");
+  assert.equal(said(outcome), "busy over_budget");
+});
+
+test("a wrong clock does not stop reads", async (t) => {
+  const now = Date.now;
+  const ada = await open(t);
+  t.mock.method(Date, "now", () => now() - 365 * 86_400_000);
+  assert.equal((await ada.summary()).address, world.ada);
+});
+
+test("a node of another authority, or of an earlier generation, is not believed", async (t) => {
+  await assert.rejects(open(t, { authority: readFileSync(world.certificate), patienceMs: 300 }), /unavailable/);
+  await assert.rejects(open(t, { generation: 1, patienceMs: 300 }), /unavailable/);
+});

@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/camt"
+)
+
+// writeCamt first finds the period's last line, since the closing balance comes before the entries. It takes no later one.
+func (s *session) writeCamt(w io.Writer, member *actor, query client.HistoryQuery) (err error) {
+	now, err := member.Time(s.patience())
+	if err != nil {
+		return err
+	}
+	if query.From > now.Time {
+		return usagef("--from is in the future")
+	}
+	account, err := member.Account(s.patience(), member.account)
+	if err != nil {
+		return err
+	}
+	query.Before, query.History = account.Seq+1, account.History
+	ending := query
+	ending.From, ending.NewestFirst = 0, true
+	last, err := s.firstLine(member, ending)
+	if err != nil {
+		return err
+	}
+	first, err := s.firstLine(member, query)
+	if err != nil {
+		return err
+	}
+	end := now.Time
+	if query.Until != 0 {
+		end = min(end, query.Until-1)
+	}
+	statement := camt.Statement{
+		Currency: s.charter.Currency, Address: account.Address, Name: account.Name, Made: time.Now(),
+		From: min(cmp.Or(query.From, first.Time, end), end).UTC().Local(), To: end.UTC().Local(),
+		Opening: last.Balance, Closing: last.Balance, Lines: s.allLines(member, query, &err),
+	}
+	if first.Seq != 0 {
+		statement.Opening = first.Balance - first.Amount
+	}
+	unwritten := statement.Write(w)
+	return cmp.Or(err, unwritten)
+}
+
+// firstLine returns the zero Line if the query has none.
+func (s *session) firstLine(member *actor, query client.HistoryQuery) (client.Line, error) {
+	query.Limit = 1
+	page, err := member.History(s.patience(), member.account, query)
+	return append(page.Lines, client.Line{})[0], err
+}

@@ -1,0 +1,161 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ussd"
+)
+
+type ussdCommand struct {
+	Serve  serveUSSDCommand   `cmd:"" help:"Answer a mobile operator's callbacks."`
+	Key    phoneKeyCommand    `cmd:"" help:"Show a phone's key, and make it if the phone is new."`
+	Link   linkPhoneCommand   `cmd:"" help:"Let a phone use an account that has taken its key, or replace its PIN. Prints a starting code."`
+	Remove removePhoneCommand `cmd:"" help:"Destroy a phone's key."`
+}
+
+func (s *session) gateway() (*ussd.Gateway, error) {
+	if err := s.readCharter(); err != nil {
+		return nil, err
+	}
+	regions := map[charter.RegionID]*client.Client{}
+	for _, region := range s.charter.Regions {
+		connected, err := s.connect(region.ID)
+		if err != nil {
+			return nil, err
+		}
+		regions[region.ID] = connected
+	}
+	return &ussd.Gateway{
+		Dir: s.path("ussd"), Charter: s.charter, Log: slog.New(slog.NewTextHandler(s.stderr, nil)),
+		Connect: func(region charter.RegionID, secret *charter.Secret) ussd.Ledger { return regions[region].As(secret) },
+	}, nil
+}
+
+type serveUSSDCommand struct {
+	Listen  string        `default:"127.0.0.1:7390" help:"Where to listen. Only a loopback address may go without TLS."`
+	TLSCert string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate that the operator trusts."`
+	TLSKey  string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"Its key."`
+	Within  time.Duration `default:"6s" help:"Answer within so long, even if the region has not. Keep it below the operator's timeout."`
+}
+
+func (c serveUSSDCommand) Run(s *session) error {
+	gateway, err := s.gateway()
+	if err != nil {
+		return err
+	}
+	handler, err := gateway.Handler(c.Within)
+	if err != nil {
+		return err
+	}
+	listener, origin, err := c.listen()
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	s.report(fields{"origin": origin, "token_file": gateway.TokenFile()}, "ready: the callback's URL is %s/ and then the token in %s", origin, gateway.TokenFile())
+	select {
+	case err := <-failed:
+		return err
+	case <-s.ctx.Done():
+		return server.Shutdown(context.WithoutCancel(s.ctx))
+	}
+}
+
+func (c serveUSSDCommand) listen() (_ net.Listener, origin string, err error) {
+	address, err := net.ResolveTCPAddr("tcp", c.Listen)
+	if err != nil {
+		return nil, "", usagef("--listen: %v", err)
+	}
+	if c.TLSCert == "" && !address.IP.IsLoopback() {
+		return nil, "", usagef("callbacks carry PINs, so %s needs TLS", c.Listen).hinting("give --tls-cert and --tls-key, or listen on 127.0.0.1 behind a proxy")
+	}
+	var pair tls.Certificate
+	if c.TLSCert != "" {
+		if pair, err = tls.LoadX509KeyPair(c.TLSCert, c.TLSKey); err != nil {
+			return nil, "", err
+		}
+	}
+	listener, err := net.ListenTCP("tcp", address)
+	switch {
+	case err != nil:
+		return nil, "", err
+	case c.TLSCert == "":
+		return listener, "http://" + listener.Addr().String(), nil
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}}), "https://" + listener.Addr().String(), nil
+}
+
+type phoneKeyCommand struct {
+	Phone string `arg:"" help:"Such as +254711000222."`
+}
+
+func (c phoneKeyCommand) Run(s *session) error {
+	gateway, err := s.gateway()
+	if err != nil {
+		return err
+	}
+	key, err := gateway.Key(c.Phone)
+	if err != nil {
+		return err
+	}
+	return s.report(fields{"key": key, "checksum": checksumOf(key)},
+		"%s\nIts checksum is %s. Have the account take this key and a daily limit, and then run \"islandline ussd link\".", key, checksumOf(key))
+}
+
+type linkPhoneCommand struct {
+	Phone   string `arg:""`
+	Address string `arg:""`
+}
+
+func (c linkPhoneCommand) Run(s *session) error {
+	gateway, err := s.gateway()
+	if err != nil {
+		return err
+	}
+	address, err := s.parseAddress(c.Address)
+	if err != nil {
+		return err
+	}
+	name, code, err := gateway.Link(s.patience(), c.Phone, address)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return usagef("the gateway has no key for %s", c.Phone).hinting(`make one with "islandline ussd key"`)
+	case errors.Is(err, ussd.ErrNotGranted):
+		return failf("%v", err).hinting(`the member adds it with "islandline key add", or two registrars with "islandline account recover"`)
+	case errors.Is(err, ussd.ErrNoLimit):
+		return failf("%v", err).hinting(`a registrar sets one with "islandline account limit"`)
+	case err != nil:
+		return err
+	}
+	written := s.charter.FormatAddress(address)
+	return s.report(fields{"address": written, "name": name, "code": code},
+		"%s now uses the account of %s. Give the member the starting code %s, with which to choose a PIN.", c.Phone, cmp.Or(oneLine(name), written), code)
+}
+
+type removePhoneCommand struct {
+	Phone string `arg:""`
+}
+
+func (c removePhoneCommand) Run(s *session) error {
+	gateway, err := s.gateway()
+	if err != nil {
+		return err
+	}
+	key, err := gateway.Remove(c.Phone)
+	if err != nil {
+		return err
+	}
+	return s.report(fields{"key": key}, "%s can no longer be used. Its key was %s.\nIf the account has no other, two registrars must recover it.", c.Phone, key)
+}

@@ -1,0 +1,126 @@
+// Package sale asks for a payment as the till does: by a link for a wallet, and by a short code to type.
+// docs/shops.md specifies both. They and the ids here must agree with the pages', or a sale could be paid twice.
+package sale
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Reference tells one of a payee's sales from the others.
+type Reference [4]byte
+
+// NewReference returns a random one.
+func NewReference() (r Reference) {
+	rand.Read(r[:])
+	return r
+}
+
+func (r Reference) String() string { return hex.EncodeToString(r[:]) }
+
+// UnmarshalText reads eight hexadecimal digits.
+func (r *Reference) UnmarshalText(text []byte) error {
+	return charter.DecodeHex(r[:], text, "a sale's reference")
+}
+
+var endOfMemo = regexp.MustCompile(`#([0-9a-f]{8})$`)
+
+// NamedBy returns the reference that ends a memo, or "". The payer writes the memo, so it counts only together with the amount.
+func NamedBy(memo string) string {
+	return strings.TrimPrefix(endOfMemo.FindString(memo), "#")
+}
+
+// A Sale is a request for one payment.
+type Sale struct {
+	To        charter.Address
+	Amount    charter.Amount
+	Reference Reference
+}
+
+// Memo returns that of a payment for the sale. The item may be empty.
+func (s Sale) Memo(item string) string { return strings.TrimSpace(item + " #" + s.Reference.String()) }
+
+// Link returns the address of the screen that pays the sale, given that of the wallet.
+func (s Sale) Link(c *charter.Charter, wallet, item string) string {
+	query := url.Values{"to": {c.FormatAddress(s.To)}, "amount": {c.Currency.Number(s.Amount)}, "memo": {s.Memo("")}, "sale": {s.Reference.String()}}
+	if item != "" {
+		query.Set("item", item)
+	}
+	return wallet + "#pay?" + query.Encode()
+}
+
+// ID returns the id of an account's nth try at paying the sale, from 0. A payer
+// goes on to the next only once the ledger has recorded a refusal under this one.
+func (s Sale) ID(c *charter.Charter, payer charter.Address, n int) (id order.ID) {
+	sale := sha256.Sum256(fmt.Appendf(nil, `["islandline sale",%d,%d,%d,"#%s","%[4]s"]`, s.To.Region, s.To.Account, s.Amount, s.Reference))
+	try := sha256.Sum256(fmt.Appendf(nil, `["%x","%s",%d]`, sale, c.FormatAddress(payer), n))
+	copy(id[:], "sale")
+	copy(id[4:], sale[:8])
+	copy(id[12:], try[:4])
+	return id
+}
+
+const (
+	alphabet = "0123456789abcdefghjkmnpqrstvwxyz" // as in an address
+	modulus  = 251
+)
+
+// tail is the 40 bits that a short code adds to the address: the reference, and a check of both it and the amount.
+func (s Sale) tail() uint64 {
+	reference := uint64(binary.BigEndian.Uint32(s.Reference[:]))
+	return reference<<8 | (reference+uint64(s.Amount))%modulus
+}
+
+// Code returns the short code, which a buyer types beside the amount.
+func (s Sale) Code(c *charter.Charter) string {
+	var digits [8]byte
+	for i := range digits {
+		digits[i] = alphabet[s.tail()>>(35-5*i)&31]
+	}
+	return fmt.Sprintf("%s-%s-%s", c.FormatAddress(s.To), digits[:4], digits[4:])
+}
+
+var (
+	separators = regexp.MustCompile(`[\s-]+`)
+	shortCode  = regexp.MustCompile(`^([a-z0-9]+-\d+-\w{4})-(\w{4})-?(\w{4})$`)
+	lookalikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
+)
+
+// The errors of ParseCode, beside those of an address.
+var (
+	ErrNoCode   = errors.New("that is not a till's code")
+	ErrMismatch = errors.New("the code and the amount do not match")
+)
+
+// ParseCode reads a short code as a buyer types it.
+func ParseCode(c *charter.Charter, text string, amount charter.Amount) (s Sale, err error) {
+	parts := shortCode.FindStringSubmatch(separators.ReplaceAllString(strings.ToLower(strings.TrimSpace(text)), "-"))
+	if parts == nil {
+		return s, ErrNoCode
+	}
+	var tail uint64
+	for _, digit := range lookalikes.Replace(parts[2] + parts[3]) {
+		value := strings.IndexRune(alphabet, digit)
+		if value < 0 {
+			return s, ErrMismatch
+		}
+		tail = tail<<5 | uint64(value)
+	}
+	s.Amount = amount
+	binary.BigEndian.PutUint32(s.Reference[:], uint32(tail>>8))
+	if s.To, err = c.ParseAddress(parts[1]); err != nil || s.tail() != tail {
+		return Sale{}, cmp.Or(err, ErrMismatch)
+	}
+	return s, nil
+}

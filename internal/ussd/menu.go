@@ -1,0 +1,93 @@
+package ussd
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"kestrelsound.coop/islandline/client"
+)
+
+// screenful is the most characters that one USSD message holds.
+const screenful = 182
+
+func (c *call) menu(inputs []string) (Screen, error) {
+	if len(inputs) == 0 {
+		return c.front()
+	}
+	switch inputs[0] {
+	case "1":
+		return c.balance()
+	case "2":
+		return c.pay(inputs[1:])
+	case "3":
+		return c.lastPayments()
+	case "4":
+		return c.choosePIN(inputs[1:])
+	}
+	return end("There is no such choice."), nil
+}
+
+// front begins with how a recent payment ended, since its own last screen may never have arrived.
+func (c *call) front() (Screen, error) {
+	const choices = "1 Balance\n2 Pay\n3 Last payments\n4 Change PIN"
+	if err := c.settleLast(); err != nil {
+		return "", err
+	}
+	if c.Last.inDoubt() || c.Last.isRecent() {
+		return ask("Last: "+c.Last.outcome(), choices), nil
+	}
+	return ask(choices), nil
+}
+
+func (c *call) balance() (Screen, error) {
+	account, err := c.ledger.Account(c.ctx, c.own.Account)
+	if err != nil {
+		return "", err
+	}
+	lines := []string{"Balance " + c.money(account.Balance), account.Address}
+	switch limit := account.Limit; {
+	case account.State != "open":
+		lines = append(lines, "The account is "+account.State+".")
+	case limit == nil:
+		lines = append(lines, noLimit)
+	case limit.Raise != nil:
+		lines = append(lines, "Your daily limit is being raised. If you did not ask, tell the office now.")
+	default:
+		lines = append(lines, "Daily limit left "+c.money(limit.Left))
+	}
+	return end(lines...), nil
+}
+
+// lastPayments shows as many as fit, newest first.
+func (c *call) lastPayments() (Screen, error) {
+	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
+	var rows []string
+	for _, line := range page.Lines {
+		if line.Amount == 0 {
+			continue
+		}
+		sum := c.Charter.Currency.Number(line.Amount)
+		if line.Amount > 0 {
+			sum = "+" + sum
+		}
+		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", cmp.Or(shortName(line.Name), line.Counterparty, line.Kind))
+		if utf8.RuneCountInString(strings.Join(append(rows, row), "\n")) > screenful {
+			break
+		}
+		rows = append(rows, row)
+	}
+	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
+}
+
+// shortName keeps a stranger's name to part of one line, so that it cannot pass for the screen's own words or push them off.
+func shortName(name string) string {
+	const most = 20
+	letters := []rune(strings.Join(strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) || r == ' ' }), " "))
+	if len(letters) > most {
+		return string(letters[:most-2]) + ".."
+	}
+	return string(letters)
+}

@@ -1,0 +1,160 @@
+package ussd
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/sale"
+	"kestrelsound.coop/islandline/order"
+)
+
+// An offer is a payment that a caller has been shown. Nothing else can be paid, so an
+// amount typed as 12*1 is not taken for 12 and a yes, and a session's end cannot be played alone.
+type offer struct {
+	Step   digest         `json:"step"`
+	Made   time.Time      `json:"made"`
+	Yes    string         `json:"yes"` // the input that accepts it
+	ID     order.ID       `json:"id"`
+	To     string         `json:"to"`
+	Amount charter.Amount `json:"amount"`
+	Memo   string         `json:"memo,omitempty"`
+	Words  string         `json:"words"` // the amount and the payee
+}
+
+// offerLife outlasts any operator's session.
+const offerLife = 5 * time.Minute
+
+const noLimit = "Paying by phone needs a daily limit. Ask at the office."
+
+// A mistake is for the caller to read, and ends the session before anything has been sent.
+type mistake string
+
+func (m mistake) Error() string { return string(m) }
+
+func (c *call) pay(inputs []string) (Screen, error) {
+	switch len(inputs) {
+	case 0:
+		return ask("Enter the account's number or address, or the till's code"), nil
+	case 1:
+		return ask("Enter the amount in " + c.Charter.Currency.Code), nil
+	case 2:
+		screen, err := c.makeOffer(inputs[0], inputs[1])
+		if told, ok := errors.AsType[mistake](err); ok {
+			return end(string(told)), nil
+		}
+		return screen, err
+	}
+	return c.accept()
+}
+
+func (c *call) makeOffer(payee, sum string) (Screen, error) {
+	if err := c.settleLast(); err != nil {
+		return "", err
+	} else if c.Last.inDoubt() {
+		return end("Last: "+c.Last.outcome(), "No new payment was made."), nil
+	}
+	amount, err := c.Charter.Currency.Parse(sum)
+	if err != nil || amount == 0 {
+		return "", mistake("That is not an amount. Write it like " + c.Charter.Currency.Number(1240) + ". Nothing was paid.")
+	}
+	if account, err := c.ledger.Account(c.ctx, c.own.Account); err != nil {
+		return "", err
+	} else if account.Limit == nil {
+		return "", mistake(noLimit)
+	}
+	next := &offer{Step: c.thisStep(), Made: time.Now(), Yes: "1", Amount: amount}
+	if err := c.address(next, payee); err != nil {
+		return "", err
+	}
+	question := fmt.Sprintf("Pay %s?\n1 Pay", next.Words)
+	// Another key, so that a thumb that knows the way does not pay twice.
+	if last := c.Last; last.isRecent() && last.Paid && last.To == next.To && last.Amount == amount {
+		question = fmt.Sprintf("You have JUST PAID %s.\n9 Pay it again", next.Words)
+		next.Yes = "9"
+	}
+	c.Offer = next
+	return ask(question, "2 Cancel"), c.save()
+}
+
+// address fills in an offer's payee and id from what the caller typed.
+func (c *call) address(next *offer, typed string) error {
+	var to charter.Address
+	number, notNumber := strconv.ParseUint(strings.TrimSpace(typed), 10, 32)
+	code, err := sale.ParseCode(c.Charter, typed, next.Amount)
+	isSale := err == nil
+	switch {
+	case notNumber == nil:
+		to, err = charter.Address{Region: c.own.Region, Account: charter.AccountID(number)}, nil
+	case isSale:
+		to, next.Memo = code.To, code.Memo("")
+	case errors.Is(err, sale.ErrMismatch):
+		return mistake("The code and the amount do not match. Nothing was paid.")
+	default:
+		to, err = c.Charter.ParseAddress(strings.Join(strings.Fields(typed), "-"))
+	}
+	if err != nil {
+		return mistake("That is no account's number or address. Nothing was paid.")
+	}
+	next.To = c.Charter.FormatAddress(to)
+	name, err := c.nameOf(to)
+	if err != nil {
+		return err
+	}
+	next.Words = fmt.Sprintf("%s to %s", c.money(next.Amount), strings.TrimSpace(name+" "+next.To))
+	switch {
+	case name == "" && notNumber == nil: // A bare number has no check characters.
+		return mistake("That number's name cannot be shown, so enter the whole address. Nothing was paid.")
+	case isSale:
+		next.ID, err = c.saleID(code)
+	default:
+		next.ID, err = c.sessionID()
+	}
+	return err
+}
+
+// nameOf returns "" for a payee whose name this region cannot or will not tell.
+func (c *call) nameOf(to charter.Address) (string, error) {
+	if to == c.own {
+		return "", mistake("That is your own account. Nothing was paid.")
+	} else if to.Region != c.own.Region {
+		return "", nil
+	}
+	payee, err := c.ledger.Payee(c.ctx, to.Account)
+	if client.CodeOf(err) == client.CodeNotFound || payee.State == "closed" {
+		return "", mistake("There is no such open account. Nothing was paid.")
+	}
+	return shortName(payee.Name), err
+}
+
+// sessionID is the same whenever this session is played, so the ledger knows a replay that the gateway has forgotten.
+func (c *call) sessionID() (order.ID, error) {
+	id, _ := order.ParseID(string(c.thisStep()))
+	_, err := c.ledger.Order(c.ctx, c.own.Account, id)
+	if client.CodeOf(err) == client.CodeNotFound {
+		return id, nil
+	} else if err != nil {
+		return id, err
+	}
+	return id, mistake("This session has already been answered. Dial again and see Last payments.")
+}
+
+// saleID is the id that the member's wallet would use, so the sale is paid once between them.
+func (c *call) saleID(code sale.Sale) (order.ID, error) {
+	for n := 0; ; n++ {
+		id := code.ID(c.Charter, c.own, n)
+		receipt, err := c.ledger.Order(c.ctx, c.own.Account, id)
+		switch {
+		case client.CodeOf(err) == client.CodeNotFound:
+			return id, nil
+		case err != nil:
+			return id, err
+		case receipt.Refusal == "":
+			return id, mistake("You have already paid that code. It was not paid again.")
+		}
+	}
+}

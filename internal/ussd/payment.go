@@ -1,0 +1,169 @@
+package ussd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A payment is an offer that was accepted. It is on the disk before it is sent, and only a repeat of
+// the callback that accepted it sends it again. Any later session calls it off, and learns how it
+// ended, before it offers another. So a phone has at most one in doubt, and none is made by surprise.
+type payment struct {
+	offer
+	Accepted digest    `json:"accepted"`
+	Signed   []byte    `json:"signed"`
+	Outcome  string    `json:"outcome,omitempty"` // empty while it is in doubt
+	Paid     bool      `json:"paid,omitempty"`
+	Ended    time.Time `json:"ended,omitzero"`
+}
+
+const (
+	// orderLife is the wallet's too.
+	orderLife = 2 * time.Minute
+	// longExpired is a deadline by which an order only uses up its id.
+	longExpired = 1
+	// recently is how long a caller whose signal dropped may take to dial again.
+	recently = time.Hour
+)
+
+func (p *payment) inDoubt() bool  { return p != nil && p.Outcome == "" }
+func (p *payment) isRecent() bool { return p != nil && isWithin(recently, p.Ended) }
+
+func (p *payment) outcome() string {
+	return cmp.Or(p.Outcome, "Not confirmed yet: "+p.Words+". It may be paid.")
+}
+
+// accept answers the input that follows an offer.
+func (c *call) accept() (Screen, error) {
+	if c.Last != nil && c.Last.Accepted == c.thisStep() {
+		return c.send(false), nil
+	}
+	shown, choice := c.Offer, len(c.inputs)-1
+	if shown == nil || shown.Step != c.step(choice) || !isWithin(offerLife, shown.Made) {
+		return end("That was not understood, so no new payment was made. Write an amount with a point, like " + c.Charter.Currency.Number(1240) + "."), nil
+	}
+	c.Offer = nil
+	if c.inputs[choice] != shown.Yes {
+		return end("Cancelled. No new payment was made."), c.save()
+	}
+	signed, err := c.sign(shown)
+	if err != nil {
+		return "", err
+	}
+	c.Last = &payment{offer: *shown, Accepted: c.thisStep(), Signed: signed.Bytes()}
+	if err := c.save(); err != nil {
+		return "", err
+	}
+	return c.send(true), nil
+}
+
+func (c *call) sign(shown *offer) (*order.Signed, error) {
+	to, err := c.Charter.ParseAddress(shown.To)
+	if err != nil {
+		return nil, err
+	}
+	now, err := c.ledger.Time(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return order.Order{
+		Network: c.Charter.Network, Region: c.own.Region, Generation: c.Charter.Region(c.own.Region).Generation, Account: c.own.Account,
+		ID: shown.ID, NotAfter: now.Time + charter.Time(orderLife.Milliseconds()), Era: now.Era,
+		Body: order.Pay{To: to, Amount: shown.Amount, Memo: shown.Memo},
+	}.Sign(c.Secret)
+}
+
+// send says only what is on the disk or in the ledger, so a failure to save leaves the payment in doubt.
+func (c *call) send(isFirst bool) Screen {
+	if c.Last.inDoubt() {
+		if err := c.submit(isFirst); err != nil {
+			c.Log.Warn("a payment's outcome was not saved", "error", err)
+		}
+	}
+	if c.Last.inDoubt() {
+		return end(c.Last.outcome(), "Dial again to see.")
+	}
+	return end(c.Last.Outcome)
+}
+
+func (c *call) submit(isFirst bool) error {
+	signed, err := order.Parse(c.Last.Signed)
+	if err != nil {
+		return err
+	}
+	receipt, err := c.ledger.Submit(c.ctx, signed)
+	switch {
+	case err == nil || receipt.Refusal != "":
+		return c.record(receipt)
+	case client.CodeOf(err) == client.CodeIDConflict:
+		return c.readOutcome()
+	case isFirst && !errors.Is(err, client.ErrUnknown):
+		c.Log.Warn("the region did not take a payment", "account", c.Account, "error", err)
+		return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
+	}
+	return nil
+}
+
+// settleLast ends the doubt about the last payment, if the region answers. It sends an expired order
+// under the same id, and whichever of the two reaches the ledger first takes that id.
+func (c *call) settleLast() error {
+	if !c.Last.inDoubt() {
+		return nil
+	}
+	signed, err := order.Parse(c.Last.Signed)
+	if err != nil {
+		return err
+	}
+	expired := signed.Order
+	expired.NotAfter, expired.Era = longExpired, 0
+	callOff, err := expired.Sign(c.Secret)
+	if err != nil {
+		return err
+	}
+	if _, err = c.ledger.Submit(c.ctx, callOff); client.CodeOf(err) == client.CodeBeforeRestore {
+		return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
+	}
+	return c.readOutcome()
+}
+
+func (c *call) readOutcome() error {
+	receipt, err := c.ledger.Order(c.ctx, c.own.Account, c.Last.ID)
+	if err != nil {
+		return nil // It stays in doubt.
+	}
+	return c.record(receipt)
+}
+
+var refusals = map[client.Code]string{
+	client.CodeInsufficientFunds: "Balance too small",
+	client.CodeExpired:           "It came too late",
+	"over_daily_limit":           "Over your daily limit",
+	"account_frozen":             "Your account is frozen",
+	"already_paid":               "Your purse has paid it",
+}
+
+func (c *call) record(receipt client.Receipt) error {
+	switch {
+	case receipt.Refusal != "":
+		return c.conclude(false, fmt.Sprintf("Not paid: %s. %s.", c.Last.Words, cmp.Or(refusals[receipt.Refusal], "Refused, "+string(receipt.Refusal))))
+	case receipt.Export != nil:
+		return c.conclude(true, "Sent "+c.Last.Words+". It goes by link or boat.")
+	}
+	return c.conclude(true, "Paid "+c.Last.Words+".")
+}
+
+func (c *call) conclude(paid bool, outcome string) error {
+	before := *c.Last
+	c.Last.Paid, c.Last.Outcome, c.Last.Ended = paid, outcome, time.Now()
+	err := c.save()
+	if err != nil {
+		*c.Last = before
+	}
+	return err
+}

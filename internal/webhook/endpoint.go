@@ -1,0 +1,96 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"kestrelsound.coop/islandline/internal/durable"
+)
+
+// ErrGone means that the endpoint has asked for no more webhooks, by the status 410.
+var ErrGone = errors.New("the endpoint answered 410 Gone, which asks for no more webhooks")
+
+// An Endpoint is the shop's URL, and the secret that it shares.
+type Endpoint struct {
+	url    string
+	signer *standard.Webhook
+}
+
+// NewEndpoint reads the secret from a file, which it makes if there is none.
+func NewEndpoint(address, secretFile string) (*Endpoint, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Host == "" || parsed.Scheme != "https" && parsed.Scheme != "http" {
+		return nil, fmt.Errorf("%.80q is not a URL such as https://shop.example/webhook", address)
+	}
+	if host := parsed.Hostname(); parsed.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, errors.New("webhooks name your customers, so they go to another machine only by https")
+	}
+	if !durable.Exists(secretFile) {
+		var key [32]byte
+		rand.Read(key[:])
+		if err := durable.CreateFile(secretFile, []byte("whsec_"+base64.StdEncoding.EncodeToString(key[:])+"\n"), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	secret, err := durable.ReadFile(secretFile)
+	if err != nil {
+		return nil, err
+	}
+	signer, err := standard.NewWebhook(strings.TrimSpace(string(secret)))
+	if err != nil {
+		return nil, fmt.Errorf("%s does not hold whsec_ and a secret in base64: %w", secretFile, err)
+	}
+	return &Endpoint{address, signer}, nil
+}
+
+// poster follows no redirect, since the page that one leads to may answer 200 without having read the event.
+// Its timeout is the longest that the convention advises.
+var poster = &http.Client{Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// post makes one attempt.
+func (e *Endpoint) post(ctx context.Context, event Event) error {
+	body, err := json.Marshal(event)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	signature, err := e.signer.Sign(event.id(), now, body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standard.HeaderWebhookID, event.id())
+	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standard.HeaderWebhookSignature, signature)
+	response, err := poster.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
+	switch {
+	case response.StatusCode == http.StatusGone:
+		return ErrGone
+	case response.StatusCode/100 != 2:
+		return fmt.Errorf("the endpoint answered %s", response.Status)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package webhook
+
+import (
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/sale"
+)
+
+// The types of event.
+const (
+	PaymentReceived = "payment.received" // another account's payment has arrived
+	LineAdded       = "line.added"       // any other line of the history
+	LineForgotten   = "line.forgotten"   // a restore has taken back a line that may have been sent
+)
+
+// An Event is the body of a webhook.
+type Event struct {
+	Type      string    `json:"type"`
+	Timestamp time.Time `json:"timestamp"` // the line's
+	Data      Data      `json:"data"`
+}
+
+// Data is the line that an event tells of.
+type Data struct {
+	// ID names the line, in the event that forgets it too.
+	ID      string `json:"id"`
+	Account string `json:"account"`
+	// Sale is the reference that ends the memo of a payment received.
+	Sale string `json:"sale,omitempty"`
+	client.Line
+}
+
+func eventOf(address string, line client.Line) Event {
+	event := Event{Type: LineAdded, Timestamp: line.Time.UTC(), Data: Data{ID: line.Digest(address), Account: address, Line: line}}
+	if (line.Kind == client.KindReceived || line.Kind == client.KindImported) && line.Counterparty != address {
+		event.Type = PaymentReceived
+		event.Data.Sale = sale.NamedBy(line.Memo)
+	}
+	return event
+}
+
+// id is the same in every delivery of an event, whichever forwarder makes it.
+func (e Event) id() string {
+	if e.Type == LineForgotten {
+		return "gone_" + e.Data.ID
+	}
+	return "line_" + e.Data.ID
+}

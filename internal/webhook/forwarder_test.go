@@ -1,0 +1,200 @@
+package webhook_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/webhook"
+)
+
+// A ledger ends each feed as a revocation does, once it has given every line. client/typescript tests the forwarder on real nodes.
+type ledger struct {
+	history string
+	lines   []client.Line
+	// restore, if set, happens at the end of the next feed.
+	restore func()
+}
+
+var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
+
+func (l *ledger) receive(memos ...string) {
+	for _, memo := range memos {
+		l.lines = append(l.lines, client.Line{Seq: uint64(len(l.lines) + 1), Kind: client.KindReceived, Amount: 5, Counterparty: "ada", Memo: memo})
+	}
+}
+
+func (l *ledger) after(place client.Cursor) (lines []client.Line, err error) {
+	if place.Seq != 0 && place.History != l.history {
+		return nil, client.NewProblem(client.CodeStaleCursor, "restored")
+	}
+	for _, line := range l.lines[min(int(place.Seq), len(l.lines)):] {
+		line.History = l.history
+		lines = append(lines, line)
+	}
+	return lines, nil
+}
+
+func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, error) {
+	return client.Account{History: l.history}, nil
+}
+
+func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
+	lines, err := l.after(client.Cursor{Seq: q.After, History: q.History})
+	return client.HistoryPage{Lines: lines}, err
+}
+
+func (l *ledger) FeedFrom(_ context.Context, _ charter.AccountID, place client.Cursor) iter.Seq2[client.Line, error] {
+	return func(yield func(client.Line, error) bool) {
+		lines, err := l.after(place)
+		for _, line := range lines {
+			if !yield(line, nil) {
+				return
+			}
+		}
+		if err == nil && l.restore != nil {
+			l.restore()
+			l.restore, err = nil, client.NewProblem(client.CodeStaleCursor, "restored")
+		}
+		if err == nil {
+			err = errRevoked
+		}
+		yield(client.Line{}, err)
+	}
+}
+
+// A shop checks each webhook by the convention's own library.
+type shop struct {
+	*testing.T
+	ledger
+	dir, address string
+	endpoint     *webhook.Endpoint
+	statuses     chan int // its next answers, before it goes back to 204
+	heard        chan string
+	ids          chan string
+}
+
+func newShop(t *testing.T) *shop {
+	s := &shop{T: t, dir: t.TempDir(), address: "bram", statuses: make(chan int, 9), heard: make(chan string, 99), ids: make(chan string, 99)}
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		secret, _ := os.ReadFile(secretFile)
+		verifier, _ := standard.NewWebhook(strings.TrimSpace(string(secret)))
+		body, _ := io.ReadAll(r.Body)
+		var event webhook.Event
+		if err := errors.Join(verifier.Verify(body, r.Header), json.Unmarshal(body, &event)); err != nil {
+			t.Errorf("%s %s: %v", r.Method, r.URL, err)
+		}
+		s.heard <- strings.TrimSpace(fmt.Sprint(event.Type, " ", event.Data.Memo, " ", event.Data.Sale))
+		s.ids <- r.Header.Get("webhook-id")
+		w.Header().Set("Location", "/login")
+		select {
+		case status := <-s.statuses:
+			w.WriteHeader(status)
+		default:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	t.Cleanup(server.Close)
+	var err error
+	if s.endpoint, err = webhook.NewEndpoint(server.URL, secretFile); err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func (s *shop) forward() error {
+	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
+	return f.Run(s.Context())
+}
+
+// hears runs a forwarder until it ends with an error, and returns the ids of the events.
+func (s *shop) hears(ending error, want ...string) (ids []string) {
+	s.Helper()
+	err := s.forward()
+	var got []string
+	for len(s.heard) > 0 {
+		got, ids = append(got, <-s.heard), append(ids, <-s.ids)
+	}
+	if err != ending || fmt.Sprintf("%q", got) != fmt.Sprintf("%q", want) {
+		s.Fatalf("the shop heard %q, and then %v; want %q, and then %v", got, err, want, ending)
+	}
+	return ids
+}
+
+func TestAnEventIsRepeatedUnderOneIDUntilItIsTakenAndLaterOnesWait(t *testing.T) {
+	s := newShop(t)
+	s.receive("a", "fish #0badcafe")
+	s.statuses <- http.StatusInternalServerError
+	s.statuses <- http.StatusFound
+	ids := s.hears(errRevoked, "payment.received a", "payment.received a", "payment.received a", "payment.received fish #0badcafe 0badcafe")
+	if ids[0] != ids[2] || ids[2] == ids[3] {
+		t.Errorf("the ids are %q", ids)
+	}
+}
+
+func TestARestartSendsWhatWasNotTakenAndNoMore(t *testing.T) {
+	s := newShop(t)
+	s.receive("a", "b")
+	s.statuses <- http.StatusOK
+	s.statuses <- http.StatusGone
+	first := s.hears(webhook.ErrGone, "payment.received a", "payment.received b")
+	s.receive("c")
+	second := s.hears(errRevoked, "payment.received b", "payment.received c")
+	s.hears(errRevoked)
+	s.dir = t.TempDir()
+	afresh := s.hears(errRevoked, "payment.received a", "payment.received b", "payment.received c")
+	if first[1] != second[0] || fmt.Sprint(afresh) != fmt.Sprint(append(first, second[1])) {
+		t.Errorf("the ids were %q, %q and %q", first, second, afresh)
+	}
+	s.address = "another"
+	if err := s.forward(); err == nil || !strings.Contains(err.Error(), "belongs to the account bram") {
+		t.Errorf("another account's directory gives %v", err)
+	}
+}
+
+func TestARestoreTakesBackJustTheLinesThatItForgot(t *testing.T) {
+	s := newShop(t)
+	s.receive("kept", "lost", "lost too")
+	s.restore = func() {
+		s.history, s.lines = "g1", s.lines[:1]
+		s.receive("new")
+	}
+	s.hears(errRevoked, "payment.received kept", "payment.received lost", "payment.received lost too",
+		"line.forgotten lost too", "line.forgotten lost", "payment.received new")
+
+	// One that forgets nothing is no news. Nor need the forwarder be running.
+	s.history = "g2"
+	s.hears(errRevoked)
+	s.history, s.lines = "g3", nil
+	s.hears(errRevoked, "line.forgotten new", "line.forgotten kept")
+}
+
+func TestOnlyAnotherAccountsPaymentNamesASale(t *testing.T) {
+	s := newShop(t)
+	s.receive("#00000001", "#00000002", "#00000003", "#00000004")
+	s.lines[0].Kind, s.lines[1].Kind, s.lines[2].Kind, s.lines[3].Counterparty = client.KindImported, client.KindRefundReceived, client.KindPaid, s.address
+	s.hears(errRevoked, "payment.received #00000001 00000001", "line.added #00000002", "line.added #00000003", "line.added #00000004")
+}
+
+func TestAnEndpointIsHTTPSOrOnThisMachine(t *testing.T) {
+	for _, address := range []string{"shop.example/hook", "ftp://shop.example", "http://shop.example/hook"} {
+		if _, err := webhook.NewEndpoint(address, filepath.Join(t.TempDir(), "secret")); err == nil {
+			t.Errorf("%s was taken", address)
+		}
+	}
+}
