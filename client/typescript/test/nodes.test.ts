@@ -98,7 +98,7 @@ test("lost answers and a proxy's own are met with the same bytes, and it is paid
 });
 
 test("once an answer is lost, a later not now leaves the order unknown", async (t) => {
-  const ada = await open(t, (await behindProxy(t, (response) => response.destroy(), fenced)).options);
+  const ada = await open(t, (await behindProxy(t, (response) => response.destroy(), ...new Array<Mishap>(100).fill(fenced))).options);
   assert.equal(said(await ada.send(await ada.signPayment({ to: world.bram, amount: 1 }))), "unknown unknown");
 });
 
