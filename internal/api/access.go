@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -83,10 +84,7 @@ func (s *Server) openPass(ctx context.Context, text string) (client.Pass, error)
 		return client.Pass{}, refuse(client.CodeBadPass, "%v", err)
 	}
 	if !pass.opened {
-		err = s.work(ctx, func() error {
-			s.passes.openAll([]*shownPass{pass})
-			return nil
-		})
+		err = s.openInTurn(ctx, pass)
 	}
 	if err != nil {
 		return client.Pass{}, err
@@ -95,6 +93,24 @@ func (s *Server) openPass(ctx context.Context, text string) (client.Pass, error)
 		return client.Pass{}, refuse(client.CodeBadPass, "%v", client.ErrPassUnsigned)
 	}
 	return pass.Pass, nil
+}
+
+// openInTurn lets the scans that came on one beat share a check. Other reads' passes are not
+// offered, since a stranger could have payers spend their turns on any number of those.
+func (s *Server) openInTurn(ctx context.Context, pass *shownPass) error {
+	if callerOf(ctx).class != schedule.Payment {
+		return s.work(ctx, func() error {
+			s.passes.openAll([]*shownPass{pass})
+			return nil
+		})
+	}
+	s.passes.offer(pass)
+	defer s.passes.withdraw(pass)
+	runtime.Gosched()
+	return s.work(ctx, func() error {
+		s.passes.open(pass)
+		return nil
+	})
 }
 
 // A caller is whoever made a request. Only that request's goroutine may use it.

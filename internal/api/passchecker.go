@@ -14,8 +14,8 @@ const passesAtOnce = 32
 
 // A passChecker checks the signatures of passes, and together where it can, which halves their cost.
 //
-// Nothing waits for company. An order's pass is on offer while the order is in the log, and the
-// first request that needs its own opened takes others along. A pass is taken only once: if a
+// Nothing waits for company. An order's pass is on offer while the order is in the log, and a scan's
+// until its turn. The first request that needs its own opened takes others along. A pass is taken only once: if a
 // forgery spoils the check, each is left to its own request. So a forger adds at most
 // half a check to each pass, and one whose order gets no receipt costs no more than that.
 type passChecker struct {

@@ -16,9 +16,11 @@ const (
 	// A round of this many urgent batches is busy. A few members who each wait for
 	// their answer never make one.
 	busyBatches = 3
-	// longestRestMs is the pause after a busy round when a processor is full. Any longer,
+	// longestRestMs is the pause after a busy round when a processor is busy enough. Any longer,
 	// and followers would start to probe the leader: see detector.go.
 	longestRestMs = 20
+	// busyEnoughPercent is low so that rounds do not spend, by coming sooner, what is saved elsewhere.
+	busyEnoughPercent = 50
 	// aheadMs lets a node wake late, check what it has gathered, and still get it to the leader in time.
 	aheadMs = 4
 )
@@ -76,7 +78,7 @@ func (c *Core) restMs() int64 {
 	rest := c.tuning.RoundMs
 	for _, p := range c.peers {
 		if c.heardWithin(p, leaseTicks) {
-			rest = max(rest, longestRestMs*int64(p.load.busyPercent)/100)
+			rest = max(rest, longestRestMs*int64(min(p.load.busyPercent, busyEnoughPercent))/busyEnoughPercent)
 		}
 	}
 	return rest

@@ -43,17 +43,19 @@ func TestWhatComesAfterABusyRoundWaitsOnlyForTheRestToEnd(t *testing.T) {
 }
 
 func TestARestIsLongerWhileAFollowersProcessorIsBusy(t *testing.T) {
-	r := newRegion(t, 1, instant)
-	leader, a, b, _, _ := r.settle()
-	b.withProcessor(1.1, 0)
-	r.run(1000)
-	if lone := a.offer("alone", Urgent); !r.within(0, lone.ok) {
-		t.Fatal("a lone payment waited")
-	}
-	busyRound(leader)
-	paid := a.offer("paid", Urgent)
-	if r.within(9, paid.ok) || !r.within(1, paid.ok) {
-		t.Fatalf("the rest was not 10 ms: the payment is %+v", paid)
+	for cores, restMs := range map[float64]int64{0.53: 10, 1.1: longestRestMs, 2: longestRestMs} {
+		r := newRegion(t, 1, instant)
+		leader, a, b, _, _ := r.settle()
+		b.withProcessor(cores, 0)
+		r.run(1000)
+		if lone := a.offer("alone", Urgent); !r.within(0, lone.ok) {
+			t.Fatal("a lone payment waited")
+		}
+		busyRound(leader)
+		paid := a.offer("paid", Urgent)
+		if r.within(restMs-1, paid.ok) || !r.within(1, paid.ok) {
+			t.Fatalf("with %v cores in use the rest was not %d ms: the payment is %+v", cores, restMs, paid)
+		}
 	}
 }
 
