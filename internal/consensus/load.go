@@ -41,10 +41,6 @@ type Processor struct {
 	Serving func() time.Duration
 	// Wait, if set, returns how long those have usually waited for a core since it was last called.
 	Wait func() time.Duration
-	// Collecting, if set, reports whether the node is collecting its garbage, or about to.
-	Collecting func() bool
-	// Lull, if set, is called at each tick while bulk is held back. It must not wait.
-	Lull func()
 }
 
 // A load is what a node tells the others of its processor.
@@ -53,8 +49,6 @@ type load struct {
 	// limited is set if it can spare only sparePerSecond bulk entries.
 	limited        bool
 	sparePerSecond uint64
-	// wantsLull asks for no bulk at all, for a moment. A leader sets inLull while it grants that.
-	wantsLull, inLull bool
 }
 
 const unlimited = math.MaxUint64
@@ -71,11 +65,13 @@ func (l load) append(data []byte) []byte {
 	data = append(data, l.busyPercent)
 	data = wire.AppendBool(data, l.limited)
 	data = binary.AppendUvarint(data, l.sparePerSecond)
-	return wire.AppendBool(wire.AppendBool(data, l.wantsLull), l.inLull)
+	return append(data, 0, 0) // Level 1 has two hints here, about collecting garbage.
 }
 
 func readLoad(r *wire.Reader) load {
-	return load{busyPercent: r.Byte(), limited: r.Bool(), sparePerSecond: r.Uvarint(), wantsLull: r.Bool(), inLull: r.Bool()}
+	l := load{busyPercent: r.Byte(), limited: r.Bool(), sparePerSecond: r.Uvarint()}
+	_, _ = r.Bool(), r.Bool()
+	return l
 }
 
 // An activity is what a node has done: either in all, or in each second.
@@ -139,9 +135,7 @@ func (c *Core) tickLoad() {
 	}
 	c.meter.read(c.config.Steady(), wait)
 	c.self.load = loadOf(c.meter.rate, c.meter.waitSeconds, processor.Cores)
-	c.self.load.wantsLull = processor.Collecting != nil && processor.Collecting()
 	if c.lagging() {
 		c.self.load = load{} // It has sent its members elsewhere.
 	}
-	c.tickLull()
 }

@@ -22,6 +22,12 @@ func Take(from net.Listener) net.Listener {
 	return from
 }
 
+// Crowded reports whether so many clients are connecting that their sockets are on the beat.
+func Crowded() bool {
+	p, err := shared()
+	return err == nil && p.crowded.Load()
+}
+
 func (p *poller) take(from net.Listener) net.Listener {
 	tcp, isTCP := from.(*net.TCPListener)
 	if !isTCP {

@@ -6,3 +6,6 @@ import "net"
 
 // Take returns the listener that it was given.
 func Take(from net.Listener) net.Listener { return from }
+
+// Crowded is never so, since nothing is counted.
+func Crowded() bool { return false }
