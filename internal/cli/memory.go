@@ -18,6 +18,8 @@ func budgetMemory(config home.Config) {
 		debug.SetGCPercent(400)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(cmp.Or(config.MemoryMiB, 2048) << 20 * heapPercent / 100)
+		debug.SetMemoryLimit(memoryMiB(config) << 20 * heapPercent / 100)
 	}
 }
+
+func memoryMiB(config home.Config) int64 { return cmp.Or(config.MemoryMiB, 2048) }

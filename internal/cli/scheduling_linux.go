@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -51,4 +52,11 @@ func preferShortTurns() {
 			_ = unix.SchedSetAttr(id, attr, 0) // Without it the node is only slower.
 		}
 	}
+}
+
+// fileLimit returns how many files the process may have open, or 0 if that is not known.
+func fileLimit() int64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int64(min(limit.Cur, math.MaxInt64))
 }
