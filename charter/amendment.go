@@ -39,6 +39,8 @@ type Amendment struct {
 	Rivals []Hash `json:"rivals,omitempty"`
 	// InflowCap replaces the charter's, and begins every count under it afresh.
 	InflowCap Amount `json:"inflow_cap,omitempty"`
+	// TreasuryLimit replaces the charter's. What has been spent still counts against it.
+	TreasuryLimit Amount `json:"treasury_limit,omitempty"`
 	// Level switches the network to the next level.
 	Level Level `json:"level,omitempty"`
 	// Activations goes with Level, and has one from every region.
@@ -169,6 +171,9 @@ func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
 	amended.Level = max(c.Level, amendment.Level)
 	if amendment.InflowCap != 0 {
 		amended.InflowCap = amendment.InflowCap
+	}
+	if amendment.TreasuryLimit != 0 {
+		amended.TreasuryLimit = amendment.TreasuryLimit
 	}
 	if amendment.Mends {
 		amended.Mended = amendment.Number

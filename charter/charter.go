@@ -47,6 +47,8 @@ type Charter struct {
 	Level Level `json:"level,omitempty"`
 	// InflowCap bounds what any region takes from any other, net, unless that pair has a cap of its own.
 	InflowCap Amount `json:"inflow_cap,omitempty"`
+	// TreasuryLimit is the most that may leave a treasury in 24 hours on one officer's signature. Zero is no limit.
+	TreasuryLimit Amount `json:"treasury_limit,omitempty"`
 	// Authority is the PEM certificate that clients check nodes' APIs against.
 	Authority string `json:"authority,omitempty"`
 	// MaxOutageSeconds is [Charter.MaxOutage], or zero for the default.
@@ -233,6 +235,8 @@ func (c *Charter) checkShape() error {
 		return fmt.Errorf("the longest outage that needs no operator is at least %v", LeastMaxOutage)
 	case c.InflowCap < 0 || c.InflowCap > MaxAmount:
 		return errors.New("the cap on inflow is not an amount")
+	case c.TreasuryLimit < 0 || c.TreasuryLimit > MaxAmount:
+		return errors.New("the treasuries' limit is not an amount")
 	case len(c.Regions) == 0:
 		return errors.New("the charter has no region")
 	}

@@ -30,7 +30,7 @@ func (c *Charter) Switched() bool { return c.Level >= Level2 }
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {
-	if a.Level != 0 || a.Activations != nil || a.InflowCap != 0 || a.StolenSince != 0 {
+	if a.Level != 0 || a.Activations != nil || a.InflowCap != 0 || a.TreasuryLimit != 0 || a.StolenSince != 0 {
 		return Level2
 	}
 	return Level1
@@ -38,7 +38,7 @@ func (a Amendment) NeedsLevel() Level {
 
 // needsLevel is [Amendment.NeedsLevel] for a charter.
 func (c *Charter) needsLevel() Level {
-	if c.Level != 0 || c.InflowCap != 0 || c.Openings != nil {
+	if c.Level != 0 || c.InflowCap != 0 || c.TreasuryLimit != 0 || c.Openings != nil {
 		return Level2
 	}
 	return Level1

@@ -19,7 +19,7 @@ type Account struct {
 	PendingCount  int            `json:"pending_count"`
 	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
 	Keys          []AccountKey   `json:"keys"`
-	Limit         *Limit         `json:"limit,omitempty" doc:"Absent if it has none"`
+	Limit         *Limit         `json:"limit,omitempty" doc:"Absent if it has none. A treasury's is the charter's, and bounds only what one officer signs alone"`
 	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
 	Anchor        charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
 	Purses        []Purse        `json:"purses"`

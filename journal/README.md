@@ -118,6 +118,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
+| [Two officers, long payrolls and mistaken payments](treasury.md) | A daily limit on one treasurer, proposals that no rule reads, and requests that are payments |
 | [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
 | [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |
 | [Paying with no signal, and by a typed code](no-signal.md) | How a second way to pay was kept from being a second way to be wrong |

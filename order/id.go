@@ -53,16 +53,24 @@ func (id ID) Date() uint32 {
 const draftMark = "draft\x00"
 
 // NewDraftID returns a random id that only an order of one kind may use in a treasury.
-func NewDraftID(kind Kind) ID {
-	id := randomID()
+func NewDraftID(kind Kind) ID { return recent.add(randomID().AsDraft(kind)) }
+
+// DraftBytes is how much of an id [ID.AsDraft] replaces.
+const DraftBytes = len(draftMark) + 1
+
+// AsDraft returns the draft's id that ends as this one does.
+func (id ID) AsDraft(kind Kind) ID {
 	copy(id[:], draftMark)
 	id[len(draftMark)] = byte(kind)
-	return recent.add(id)
+	return id
 }
+
+// IsDraft reports whether the id is a draft's.
+func (id ID) IsDraft() bool { return string(id[:len(draftMark)]) == draftMark }
 
 // OpenTo reports whether a treasury's order of some kind may use the id.
 func (id ID) OpenTo(kind Kind) bool {
-	return string(id[:len(draftMark)]) != draftMark || id[len(draftMark)] == byte(kind)
+	return !id.IsDraft() || id[len(draftMark)] == byte(kind)
 }
 
 // ParseID reads 32 hexadecimal digits, which may have the hyphens of a UUID.

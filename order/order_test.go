@@ -43,6 +43,7 @@ var (
 		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7, Spent: 5}}},
 		order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.VoidRefund, Peer: 2, Amount: 5, Purpose: 4, Ref: 6, RefMark: 7}}},
 		order.SetLimit{Daily: 500},
+		order.Propose{Title: "May", Orders: []byte{1, 2, 3}},
 		order.GrantLimit{Account: 4, Daily: 900},
 	}
 )

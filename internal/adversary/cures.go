@@ -117,6 +117,7 @@ func (a *insider) cure() {
 	case Treasurer:
 		officers.Treasurer = a.newSecret()
 		entry.Treasurers = []charter.Key{officers.Treasurer.Key()}
+		defer func() { a.announce(a.SetTreasuryLimit(charter.MaxAmount)) }() // The honest sign alone in these stories.
 	case Registrar:
 		officers.Registrars = []*charter.Secret{a.newSecret(), officers.Registrars[1]}
 	case Registrars:

@@ -27,6 +27,7 @@ type insider struct {
 	secrets []*charter.Secret // those, and his own
 	kinds   []order.Body      // that he favours
 	given   []order.Order     // to build on, and to take ids from
+	takings takings
 	// powerless is set once the cure is complete.
 	powerless bool
 }
@@ -39,7 +40,11 @@ func newInsider(w *world, role Role) *insider {
 	}[role]
 	own := []*charter.Secret{w.newSecret(), w.newSecret(), w.newSecret()}
 	kinds := pick(w.dice, bodies, bodies, someOf(w.dice, bodies...))
-	return &insider{world: w, role: role, stolen: stolen, secrets: slices.Concat(stolen, own), kinds: kinds}
+	a := &insider{world: w, role: role, stolen: stolen, secrets: slices.Concat(stolen, own), kinds: kinds}
+	if role == Treasurer {
+		a.limitTreasury()
+	}
+	return a
 }
 
 func (a *insider) holds(key charter.Key) bool {
@@ -87,6 +92,9 @@ func (a *insider) order(to *region) (accepted order.Body) {
 	const mostBytes = 1 << 20 // in one burst
 	for range min(a.burst(), 1+mostBytes/(len(o.Content())+1024)) {
 		signed, err := o.Sign(signers...)
+		if err == nil && a.role == Treasurer && a.chance(0.3) {
+			signed.Signers = append(signed.Signers, signed.Signers[0]) // He poses as two.
+		}
 		if err == nil && a.send(to, signed) {
 			accepted = signed.Body
 		}
@@ -178,6 +186,7 @@ func (a *insider) send(to *region, signed *order.Signed) (accepted bool) {
 	accepted = err == nil && !replayed && receipt.Refusal == ledger.Accepted
 	if accepted {
 		a.coverage.taken(signed.Body)
+		a.judgeTakings(to, signed, lines)
 	}
 	if a.powerless && (accepted || to.written > written && a.role != Nodes && signed.Body.Kind() != order.KindEnrol) {
 		fail("after the cure, r%d answers a stolen key's %s with %+v", to.ID, brief(signed.Body), receipt)

@@ -16,11 +16,13 @@ import (
 type access int
 
 const (
-	anyone   access = iota // a pass is ignored
-	optional               // a pass, if there is one, must be good
-	member                 // any good pass: the route asks the ledger what its key may read
-	overseer               // the pass of one of the region's operators or treasurers
-	operator               // the pass of one of the region's operators
+	anyone    access = iota // a pass is ignored
+	optional                // a pass, if there is one, must be good
+	member                  // any good pass: the route asks the ledger what its key may read
+	overseer                // the pass of one of the region's operators or treasurers
+	operator                // the pass of one of the region's operators
+	treasurer               // the pass of one of the region's treasurers
+	approver                // the pass of one of the region's treasurers or registrars
 )
 
 // identify returns the pass that the request bears, if the route wants one.

@@ -37,7 +37,7 @@ var openRoutes = []string{
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 	r := start(t)
 	export := r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
-	fill := strings.NewReplacer("peers/{peer}", "peers/2", "{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
+	fill := strings.NewReplacer("peers/{peer}", "peers/2", "{number}", "1", "{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
 	network, later := r.Network.Charter.Network, charter.TimeOf(time.Now().Add(time.Hour))
 	follower := charter.NewSecret()
 	must(0, r.operator.AllowFollower(r.ctx, grantTo(t, follower).Sign(r.officers.Operator, network, r.ID)))(t)
@@ -56,6 +56,10 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		if strings.Contains(route, "/v1/registry") {
 			owner = r.officers.Registrars[0]
 		}
+		approves := strings.Contains(route, "/v1/proposals")
+		if approves || route == "POST /v1/payrolls" {
+			owner, other = r.officers.Treasurer, owner
+		}
 		if strings.Contains(route, "/v1/follower/") {
 			owner, other = follower, owner
 		}
@@ -72,6 +76,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		}
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
+			if approves && stranger == r.officers.Registrars[0] {
+				continue
+			}
 			// Anyone may list their own accounts, and a treasurer may see the audit.
 			if stranger != owner && route != "GET /v1/accounts" && (route != "GET /v1/audit" || stranger != r.officers.Treasurer) {
 				wrong[r.pass(stranger)] = client.CodeForbidden

@@ -33,10 +33,12 @@ func parseExportID(text string) (id client.ExportID, err error) {
 	return id, nil
 }
 
-func (s *Server) listPending(ctx context.Context, in *struct {
+type pendingQuery struct {
 	AddressParam
 	After string `query:"after" doc:"The id of the last export already seen"`
-}) (page client.ExportPage, err error) {
+}
+
+func (s *Server) listPending(ctx context.Context, in *pendingQuery) (page client.ExportPage, err error) {
 	var from client.ExportID
 	if in.After != "" {
 		if from, err = parseExportID(in.After); err != nil {

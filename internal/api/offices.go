@@ -17,6 +17,12 @@ import (
 // judge refuses a key that does not hold the office which a route needs.
 func (need access) judge(region *charter.Region, key charter.Key) error {
 	switch {
+	case need == treasurer && !slices.Contains(region.Treasurers, key):
+		return refuse(client.CodeForbidden, "this needs the key of one of %s's treasurers", region.Name)
+	case need == approver && !region.Approves(key):
+		return refuse(client.CodeForbidden, "this needs the key of one of %s's treasurers or registrars", region.Name)
+	case need == treasurer || need == approver:
+		return nil
 	case need < overseer || slices.Contains(region.Operators, key):
 		return nil
 	case need == operator:

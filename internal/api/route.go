@@ -49,6 +49,10 @@ func (r route) operation() huma.Operation {
 		operation.Security = []map[string][]string{{"pass": {}}}
 	case r.access == overseer:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}, {"pass": {"treasurer"}}}
+	case r.access == treasurer:
+		operation.Security = []map[string][]string{{"pass": {"treasurer"}}}
+	case r.access == approver:
+		operation.Security = []map[string][]string{{"pass": {"treasurer"}}, {"pass": {"registrar"}}}
 	case r.access == operator:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}}
 	}

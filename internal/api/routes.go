@@ -30,6 +30,8 @@ func (s *Server) addRoutes() {
 	s.addSubjectRoutes()
 	s.addHistoryRoutes()
 	s.addExportRoutes()
+	s.addProposalRoutes()
+	s.addPayrollRoute()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

@@ -56,6 +56,7 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
 	do(d.ada.Order(order.SetLimit{Daily: 60}))
 	do(d.skerry.AsRegistrars(order.GrantLimit{Account: d.ada.Account, Daily: 70}))
+	do(d.skerry.Treasury().Order(order.Propose{Title: "wages", Orders: []byte{1}}))
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
 	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
@@ -138,6 +139,9 @@ func changeEach(v reflect.Value, path string, visit func(field string)) {
 // unjudged lists the changes that the audit may pass, under the reason why. An
 // order that is changed here is signed again, so that a false signature is no help.
 var unjudged = map[string][]string{
+	"A proposal moves nothing, and no rule reads it. Its orders are judged when they are given.": {
+		"propose.ID", "propose.Body.Title", "propose.Body.Orders", "propose receipt.Refusal",
+	},
 	"Nothing signed says when a record from abroad arrived. Its time matters only against a deadline.": {
 		"imported line.Time", "moved_in line.Time", "refund_received line.Time",
 		"key_added line.Time", "key_revoked line.Time", "frozen line.Time", "thawed line.Time", "limit_set line.Time",
@@ -145,7 +149,7 @@ var unjudged = map[string][]string{
 	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
 		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",
 		"open receipt.Time", "invite receipt.Time", "withdraw receipt.Time", "enrol receipt.Time", "set_cap receipt.Time",
-		"set_budget receipt.Time",
+		"set_budget receipt.Time", "propose receipt.Time",
 	},
 	"Nor does anything repeat its id, so any that is unused will do.": {
 		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID",

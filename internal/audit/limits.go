@@ -24,13 +24,17 @@ func (b debit) isOutdated(now charter.Time) bool { return now < b.date || b.date
 
 // exceedsLimit reports whether an account's limit leaves no room for an amount.
 func (a *account) exceedsLimit(amount charter.Amount, now charter.Time) bool {
+	daily := a.limit.At(now)
+	return daily != 0 && amount+a.debited(now) > daily
+}
+
+func (a *account) debited(now charter.Time) (sum charter.Amount) {
 	for _, b := range a.debits {
 		if !b.isOutdated(now) {
-			amount += b.amount
+			sum += b.amount
 		}
 	}
-	daily := a.limit.At(now)
-	return daily != 0 && amount > daily
+	return sum
 }
 
 // spend counts an amount against an account's limit, and reports whether that had room.
@@ -39,13 +43,17 @@ func (a *account) spend(amount charter.Amount, now charter.Time) bool {
 		return true
 	}
 	fits := !a.exceedsLimit(amount, now)
+	a.debit(amount, now)
+	return fits
+}
+
+func (a *account) debit(amount charter.Amount, now charter.Time) {
 	a.debits = slices.DeleteFunc(a.debits, func(b debit) bool { return b.isOutdated(now) })
 	if n := len(a.debits); n > 0 && a.debits[n-1].date/hour == now/hour {
 		a.debits[n-1] = debit{a.debits[n-1].amount + amount, now}
 	} else {
 		a.debits = append(a.debits, debit{amount, now})
 	}
-	return fits
 }
 
 func (d *deep) setLimit(r *ruling, set order.SetLimit) {

@@ -54,6 +54,8 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.inCare(r, body.Account).budget = body.Times
 	case order.SetLimit:
 		d.setLimit(r, body)
+	case order.Propose:
+		d.forbid(r, r.Account != charter.Treasury, "only a treasury has proposals")
 	case order.GrantLimit:
 		d.changeLimit(r, body.Account, certificate.Limit{Daily: body.Daily})
 	case order.Issue:

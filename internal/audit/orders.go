@@ -14,6 +14,7 @@ type ruling struct {
 	*order.Order
 	receipt ledger.Receipt
 	by      *account
+	alone   charter.Amount // what it takes from the treasury on one officer's word, if the charter limits that
 
 	lines  []ledger.Posting
 	number uint64 // for its receipt
@@ -48,7 +49,9 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	if r.by == nil {
 		return
 	}
+	r.alone = d.takenAlone(signed)
 	if receipt.Refusal == ledger.Accepted {
+		d.spendAlone(&r)
 		d.rule(&r, signed.Keys())
 	} else {
 		d.checkRefusal(&r)

@@ -32,6 +32,8 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	case ledger.OverDailyLimit:
 		cost, spends := costOf(r.Body)
 		return spends && r.by.exceedsLimit(cost, r.receipt.Time), true
+	case ledger.NeedsApproval:
+		return d.needsApproval(r), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -47,18 +48,18 @@ func (s *session) readMembers(path string) (listed []*listedMember, err error) {
 	}
 	lineOf := map[charter.Key]int{}
 	for _, row := range rows {
-		key, err := s.parsePublicKey(row.cells[0])
+		key, err := s.parsePublicKey(row.Cells[0])
 		if err == nil {
-			err = checkText("name", row.cells[1])
+			err = checkText("name", row.Cells[1])
 		}
 		if err != nil {
-			return nil, usagef("%s, line %d: %v. Nothing was opened.", path, row.line, err)
+			return nil, usagef("%s, line %d: %v. Nothing was opened.", path, row.Line, err)
 		}
 		if lineOf[key] != 0 {
-			return nil, usagef("%s: lines %d and %d have the same key. Nothing was opened.", path, lineOf[key], row.line)
+			return nil, usagef("%s: lines %d and %d have the same key. Nothing was opened.", path, lineOf[key], row.Line)
 		}
-		lineOf[key] = row.line
-		listed = append(listed, &listedMember{openedAccount{Member: order.Member{Key: key, Name: row.cells[1]}}, row.line})
+		lineOf[key] = row.Line
+		listed = append(listed, &listedMember{openedAccount{Member: order.Member{Key: key, Name: row.Cells[1]}}, row.Line})
 	}
 	return listed, nil
 }
@@ -90,7 +91,7 @@ func (c openCommand) findOpened(s *session, by *actor, listed []*listedMember) e
 	for _, member := range listed {
 		held := accounts[member.Key]
 		for _, account := range held {
-			if plainWords(account.Name) == plainWords(member.Name) && (member.address == "" || member.closed) {
+			if sheet.PlainWords(account.Name) == sheet.PlainWords(member.Name) && (member.address == "" || member.closed) {
 				member.address, member.closed = account.Address, account.Closed
 			}
 		}

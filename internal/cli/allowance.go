@@ -71,6 +71,8 @@ type setStandingCommand struct {
 	Cap   string    `required:"" placeholder:"AMOUNT" help:"The most to grant in all."`
 	Low   string    `required:"" placeholder:"AMOUNT" help:"Ask for a top-up below this."`
 	High  string    `required:"" placeholder:"AMOUNT" help:"Top up to this."`
+
+	Propose bool `help:"For a treasury: leave it for a second officer to approve. Its whole cap counts as spent."`
 }
 
 func (c setStandingCommand) Run(s *session) error {
@@ -88,7 +90,7 @@ func (c setStandingCommand) Run(s *session) error {
 	if member.account == charter.Treasury {
 		condition = " It asks only while its treasurer gives this region an allowance too. Each treasury can then learn the other's balance."
 	}
-	return s.sendAndReport(member, c.Where.Order, order.Standing{Region: there, Cap: limit, Low: low, High: high},
+	return s.spend(member, spendFlags{c.Propose, c.Where.Order}, order.Standing{Region: there, Cap: limit, Low: low, High: high},
 		"%s may ask for top-ups of %s in all.%s", c.Where.There, s.money(limit), condition)
 }
 

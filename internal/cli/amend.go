@@ -19,6 +19,7 @@ type amendCommand struct {
 	Branch    []string       `placeholder:"FILE" help:"With --mend: the charter file of another branch, so that its regions' backups can be restored under any."`
 	Rival     []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
 	InflowCap string         `xor:"what" placeholder:"AMOUNT" help:"Set the charter's cap on inflow, and begin every count under it afresh. Do so after each clean audit."`
+	Treasury  string         `xor:"what" name:"treasury-limit" placeholder:"AMOUNT" help:"Set the most that one officer alone may spend from a treasury in a day."`
 	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
 	Since     moment         `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
 	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
@@ -47,6 +48,10 @@ func (c amendCommand) Run(s *session) (err error) {
 		err = usagef("the charter's cap is for all regions, so name none").hinting(`"islandline cap" is for one pair`)
 	case c.InflowCap != "":
 		amendment.InflowCap, err = parseInflowCap(s.charter.Currency, c.InflowCap)
+	case c.Treasury != "" && c.From != "":
+		err = usagef("the limit is for every treasury, so name no region")
+	case c.Treasury != "":
+		amendment.TreasuryLimit, err = parseTreasuryLimit(s.charter.Currency, c.Treasury)
 	case c.From == "":
 		err = usagef("name the directory in the roll that is to be written into the charter")
 	case c.Quorum != 0:

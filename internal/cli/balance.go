@@ -27,7 +27,9 @@ func (balanceCommand) Run(s *session) error {
 	if account.Home != "" {
 		p.line("It is a travel purse of %s.", account.Home)
 	}
-	if account.Limit != nil {
+	if account.Limit != nil && member.account == charter.Treasury {
+		p.line("One officer alone may spend %s a day, of which %s is left.", s.money(account.Limit.Daily), s.money(account.Limit.Left))
+	} else if account.Limit != nil {
 		s.describeLimit(&p, account.Limit)
 	}
 	if account.PendingCount > 0 {

@@ -53,7 +53,8 @@ type commands struct {
 	Export    exportCommand    `cmd:"" group:"Members" help:"Follow one such payment, or fetch its proof."`
 	Cancel    cancelCommand    `cmd:"" group:"Members" help:"Ask its destination to refuse it."`
 	Refund    refundCommand    `cmd:"" group:"Members" help:"Return all or part of a payment received."`
-	Payroll   payrollCommand   `cmd:"" group:"Members" help:"Pay many local accounts: all or none."`
+	Mistake   mistakeCommand   `cmd:"" group:"Members" help:"Ask for a mistaken payment back, or return one."`
+	Payroll   payrollCommand   `cmd:"" group:"Members" help:"Pay the rows of a spreadsheet, in any regions, each once."`
 	Limit     limitCommand     `cmd:"" group:"Members" help:"Set the most that may leave your account in a day."`
 	Purse     purseCommand     `cmd:"" group:"Members" help:"Keep money in another region, to spend there during a split."`
 	Standing  standingCommand  `cmd:"" group:"Members" help:"Let another region top up your purse or its treasury."`
@@ -64,6 +65,8 @@ type commands struct {
 
 	Request  requestCommand  `cmd:"" group:"Shops" help:"Ask for a payment, by a link and a short code."`
 	Webhooks webhooksCommand `cmd:"" group:"Shops" help:"Send each line of the account's history to your own software."`
+
+	Approval approvalCommand `cmd:"" group:"Treasurers and registrars" help:"Approve or decline spending that takes two officers."`
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
 

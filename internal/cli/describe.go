@@ -86,6 +86,9 @@ func describeTerms(p *page, c *charter.Charter) {
 	if c.InflowCap != 0 {
 		p.line("No region takes more than %s from another, net, until the trustees renew that cap.", c.Currency.Format(c.InflowCap))
 	}
+	if c.TreasuryLimit != 0 {
+		p.line("%s", describeTreasuryLimit(c.Currency, c.TreasuryLimit))
+	}
 	p.line("Its currency is %s, with %d decimals.", c.Currency.Code, c.Currency.Decimals)
 	p.line("Members' devices trust the authority whose authority.crt has the SHA-256 %x.", sha256.Sum256([]byte(c.Authority)))
 	p.line("A region that was off for more than %v waits for its operator, and a restored one waits as long before it spends.", c.MaxOutage())
@@ -115,6 +118,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	}
 	if amendment.InflowCap != 0 {
 		p.line("From now, no region takes more than %s from another, net, unless that pair has a cap of its own.", before.Currency.Format(amendment.InflowCap))
+	}
+	if amendment.TreasuryLimit != 0 {
+		p.line("%s", describeTreasuryLimit(before.Currency, amendment.TreasuryLimit))
 	}
 	for _, a := range amendment.Activations {
 		p.line("  %s has activated	by the word of node %d, in epoch %d: %.4x", before.RegionName(a.Region), a.Node, a.Epoch, sha256.Sum256(a.Signature[:]))

@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/doctor"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
@@ -198,5 +199,5 @@ func endOfLog(path string) (text []byte, err error) {
 	if err != io.EOF && err != io.ErrUnexpectedEOF {
 		return nil, err
 	}
-	return home.DecodeText([]byte(strings.ToValidUTF8(string(text), "?"))) // It refuses a ledger's file, which has zeros in it.
+	return sheet.DecodeText([]byte(strings.ToValidUTF8(string(text), "?"))) // It refuses a ledger's file, which has zeros in it.
 }

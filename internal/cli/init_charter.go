@@ -19,8 +19,9 @@ type initCharterCommand struct {
 	Quorum   int        `required:"" help:"How many trustees decide."`
 	Draft    draftFlags `embed:""`
 
-	InflowCap string        `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
-	MaxOutage time.Duration `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
+	InflowCap string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	Treasury  treasuryLimitFlag `embed:""`
+	MaxOutage time.Duration     `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
 }
 
 func (c initCharterCommand) Run(s *session) error {
@@ -49,6 +50,9 @@ func (c initCharterCommand) draft(s *session) (*charter.Charter, error) {
 		Level:            charter.NewestLevel,
 	}
 	if founding.InflowCap, err = parseInflowCap(founding.Currency, c.InflowCap); err != nil {
+		return nil, err
+	}
+	if founding.TreasuryLimit, err = c.Treasury.resolve(founding.Currency, founding.InflowCap); err != nil {
 		return nil, err
 	}
 	if founding.Trustees, err = s.roll().Trustees(c.Roll, c.Quorum); err != nil {

@@ -9,19 +9,20 @@ import (
 
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/sheet"
 )
 
-var inventoryTable = table{
-	columns: []column{
-		{name: "region", words: []string{"island"}},
-		{name: "node", words: []string{"number"}},
-		{name: "address"},
-		{name: "site", words: []string{"building"}},
-		{name: "supply", words: []string{"issue"}, isAmount: true},
-		{name: "login", words: []string{"ssh"}},
+var inventoryTable = sheet.Table{
+	Columns: []sheet.Column{
+		{Name: "region", Words: []string{"island"}},
+		{Name: "node", Words: []string{"number"}},
+		{Name: "address"},
+		{Name: "site", Words: []string{"building"}},
+		{Name: "supply", Words: []string{"issue"}, IsAmount: true},
+		{Name: "login", Words: []string{"ssh"}},
 	},
-	required: 3,
-	names: func(cell string) bool {
+	Required: 3,
+	Names: func(cell string) bool {
 		_, err := home.ParseAddresses(cell)
 		return err == nil
 	},
@@ -37,9 +38,9 @@ func (a inventoryArgument) read(s *session) (inventory founding.Inventory, err e
 		return nil, err
 	}
 	for _, r := range rows {
-		machine, err := founding.ParseMachine(r.line, r.cell(0), r.cell(1), r.cell(2), r.cell(3), r.cell(4), r.cell(5))
+		machine, err := founding.ParseMachine(r.Line, r.Cells[0], r.Cells[1], r.Cells[2], r.Cells[3], r.Cells[4], r.Cells[5])
 		if err != nil {
-			return nil, usagef("%s, line %d: %v", a.Inventory, r.line, err)
+			return nil, usagef("%s, line %d: %v", a.Inventory, r.Line, err)
 		}
 		inventory = append(inventory, machine)
 	}

@@ -23,8 +23,9 @@ type migratePrepareCommand struct {
 	Folder string     `arg:"" type:"existingdir" help:"Holds the *.books of at least three nodes of every region. The openings are written there."`
 	Draft  draftFlags `embed:""`
 
-	InflowCap       string `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
-	DespiteFindings bool   `help:"Go on although the old release's deep audit found fault with some books."`
+	InflowCap       string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	Treasury        treasuryLimitFlag `embed:""`
+	DespiteFindings bool              `help:"Go on although the old release's deep audit found fault with some books."`
 }
 
 func (c migratePrepareCommand) Run(s *session) error {
@@ -37,6 +38,9 @@ func (c migratePrepareCommand) Run(s *session) error {
 		return failf("%v", err)
 	}
 	if plan.Charter.InflowCap, err = parseInflowCap(plan.Charter.Currency, c.InflowCap); err != nil {
+		return err
+	}
+	if plan.Charter.TreasuryLimit, err = c.Treasury.resolve(plan.Charter.Currency, plan.Charter.InflowCap); err != nil {
 		return err
 	}
 	if err := plan.Charter.Check(); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -275,7 +276,7 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 			return usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, earlier.ID)
 		}
-		if shareARow(earlier, signed) {
+		if filePrefix(earlier) == filePrefix(signed) && payroll.ShareARow(earlier.Body, signed.Body) {
 			return usagef("a payroll with some of these rows was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend" to learn its answer`)
 		}

@@ -10,7 +10,7 @@ type payCommand struct {
 	Amount    string     `arg:"" help:"Such as 12.40."`
 	Memo      string     `short:"m" help:"A note that both sides see."`
 	DeliverBy deadline   `placeholder:"TIME" help:"Have another region return the payment if it arrives later, or after a period such as 48h."`
-	Order     orderFlags `embed:""`
+	Spend     spendFlags `embed:""`
 }
 
 func (c payCommand) Run(s *session) error {
@@ -25,7 +25,7 @@ func (c payCommand) Run(s *session) error {
 	if pay.Amount, err = s.parseAmount(c.Amount); err != nil {
 		return err
 	}
-	if pay.DeliverBy, err = c.DeliverBy.resolve(s, payer, c.Order); err != nil {
+	if pay.DeliverBy, err = c.DeliverBy.resolve(s, payer, c.Spend.Order); err != nil {
 		return err
 	}
 	verb := "Paid"
@@ -37,7 +37,7 @@ func (c payCommand) Run(s *session) error {
 	if err := c.checkDeliverable(s, payer); err != nil {
 		return err
 	}
-	return s.sendAndReport(payer, c.Order, pay, "%s %s to %s.", verb, s.money(pay.Amount), s.charter.FormatAddress(pay.To))
+	return s.spend(payer, c.Spend, pay, "%s %s to %s.", verb, s.money(pay.Amount), s.charter.FormatAddress(pay.To))
 }
 
 // checkDeliverable refuses a payment that could only come back, unless it has been made and this is a retry.
@@ -50,8 +50,8 @@ func (c payCommand) checkDeliverable(s *session, payer *actor) error {
 	if err != nil || last >= now.Time {
 		return err
 	}
-	if c.Order.ID != nil {
-		if _, err := payer.Order(s.patience(), payer.account, *c.Order.ID); err == nil || failureOf(err).Code != client.CodeNotFound {
+	if c.Spend.Order.ID != nil {
+		if _, err := payer.Order(s.patience(), payer.account, *c.Spend.Order.ID); err == nil || failureOf(err).Code != client.CodeNotFound {
 			return err
 		}
 	}

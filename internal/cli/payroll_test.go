@@ -49,6 +49,7 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		"Wages of May 2031,,\n\n@,1\n":   1_00,
 		"sep=;\nAdresse;Betrag\n@;1,5\n": 1_50,
 		"Made,2031-05-01\nNote,Amount (KSD),,Payee\n7,2,,@\n": 2_00,
+		"Name,Address,Amount\nAnn,@,1.00\n":                   1_00,
 		"Address,Amount,Bonus\n@,1.00,2.00\n":                 unreadable,
 		"Address,Gross pay,Net pay\n@,2.00,1.00\n":            unreadable,
 		"Address,Amount\n":                                    unreadable,
@@ -69,13 +70,10 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", payee)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		wages, err := s.readPayroll(path, "", s.charter.Region(1))
-		var total charter.Amount
-		for _, share := range wages.Shares {
-			total += share.Amount
-		}
-		if err != nil {
-			total = unreadable
+		wages, err := s.readPayroll(path, "")
+		var total charter.Amount = unreadable
+		if err == nil {
+			total = wages.Total
 		}
 		if total != want {
 			t.Errorf("%q pays %d (%v), and should pay %d", text, total, err, want)

@@ -9,7 +9,7 @@ type refundCommand struct {
 	Line   client.Cursor `arg:"" help:"The payment's number in your history."`
 	Amount string        `arg:"" optional:"" help:"Default: all of it."`
 	Memo   string        `short:"m" help:"A note that both sides see."`
-	Order  orderFlags    `embed:""`
+	Spend  spendFlags    `embed:""`
 }
 
 func (c refundCommand) Run(s *session) error {
@@ -32,5 +32,5 @@ func (c refundCommand) Run(s *session) error {
 			return err
 		}
 	}
-	return s.sendAndReport(member, c.Order, refund, "Refunded %s to %s.", s.money(refund.Amount), payment.Counterparty)
+	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), payment.Counterparty)
 }

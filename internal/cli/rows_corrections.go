@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,21 +18,21 @@ func (s *session) readCorrections(path string, region *charter.Region) (correcti
 	for _, row := range rows {
 		correction, err := s.parseCorrection(region, row)
 		if err != nil {
-			return nil, usagef("%s, line %d: %v", path, row.line, err)
+			return nil, usagef("%s, line %d: %v", path, row.Line, err)
 		}
 		corrections = append(corrections, correction)
 	}
 	return corrections, nil
 }
 
-func (s *session) parseCorrection(region *charter.Region, row row) (order.Correction, error) {
-	address, err := s.parseAddress(row.cells[0])
+func (s *session) parseCorrection(region *charter.Region, row sheet.Row) (order.Correction, error) {
+	address, err := s.parseAddress(row.Cells[0])
 	if err != nil {
 		return order.Correction{}, err
 	} else if address.Region != region.ID {
-		return order.Correction{}, fmt.Errorf("%q is not an address in %s", row.cells[0], region.Name)
+		return order.Correction{}, fmt.Errorf("%q is not an address in %s", row.Cells[0], region.Name)
 	}
-	amount, err := s.parseChange(row.cells[1])
+	amount, err := s.parseChange(row.Cells[1])
 	return order.Correction{Account: address.Account, Amount: amount}, err
 }
 

@@ -94,9 +94,10 @@ func (s *session) readActivations(paths []string) (map[charter.RegionID]charter.
 }
 
 type upgradeSwitchCommand struct {
-	Files     []string   `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
-	InflowCap string     `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
-	Draft     draftFlags `embed:""`
+	Files     []string          `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
+	InflowCap string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	Treasury  treasuryLimitFlag `embed:""`
+	Draft     draftFlags        `embed:""`
 }
 
 // activationTimeout is how long a region that is in reach takes to answer, over a satellite.
@@ -117,6 +118,10 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	treasuryLimit, err := c.Treasury.resolve(s.charter.Currency, inflowCap)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(s.patience(), activationTimeout)
 	defer cancel()
 	activations := make([]charter.Activation, len(s.charter.Regions))
@@ -134,7 +139,7 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 	}
 	asking.Wait()
 	activations = slices.DeleteFunc(activations, func(a charter.Activation) bool { return a.Region == 0 })
-	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations, InflowCap: inflowCap})
+	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations, InflowCap: inflowCap, TreasuryLimit: treasuryLimit})
 	if _, err := s.charter.Preview(amendment); errors.Is(err, charter.ErrNotActivated) {
 		return failf("%v", err).hinting(`each of their operators runs "islandline upgrade activate", and sends you the file`)
 	} else if err != nil {

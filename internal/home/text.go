@@ -5,32 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sheet"
 )
-
-var lineEnding = regexp.MustCompile(`\r+\n|\r`)
-
-// DecodeText returns UTF-8 with plain newlines. It takes UTF-8, or UTF-16 that has its byte order mark.
-func DecodeText(content []byte) ([]byte, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return nil, err
-	}
-	text = lineEnding.ReplaceAll(text, []byte("\n"))
-	number := 0
-	for line := range bytes.Lines(text) {
-		number++
-		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
-			return nil, fmt.Errorf("line %d is not text in the UTF-8 encoding: save the file as plain UTF-8, or from a spreadsheet as CSV UTF-8", number)
-		}
-	}
-	return text, nil
-}
 
 // ReadText reads a file that a person may have saved, on any computer.
 func ReadText(path string) ([]byte, error) {
@@ -38,7 +16,7 @@ func ReadText(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := DecodeText(content)
+	text, err := sheet.DecodeText(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -60,7 +38,7 @@ func ReadDocument(path string) ([]byte, error) {
 
 // DecodeDocument returns a document as it was before it was mailed, pasted or saved again.
 func DecodeDocument(content []byte) ([]byte, error) {
-	text, err := DecodeText(content)
+	text, err := sheet.DecodeText(content)
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ var floors = [][]string{
 	{"internal/home"},
 	{"internal/web"},
 	{"internal/api"},
-	{"internal/courier"},
+	{"internal/courier", "internal/payroll"},
 	{"internal/node"},
 	{"internal/audit", "internal/backup"},
 	{"internal/store"},
@@ -38,7 +38,7 @@ var floors = [][]string{
 	{"certificate"},
 	{"order"},
 	{"charter"},
-	{"internal/httpd"},
+	{"internal/httpd", "internal/sheet"},
 	{"internal/schedule", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/disktest", "internal/lobby", "internal/knownbug", "internal/durable", "internal/format", "internal/version"},
 	{"internal/osfile"},
 }

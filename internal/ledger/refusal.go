@@ -43,6 +43,9 @@ const (
 	RecoverFirst
 	AlreadyPaid
 	OverDailyLimit
+	NeedsApproval
+	OnlyForTreasury
+	TooManyProposals
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -82,6 +85,9 @@ var refusals = [...]struct{ code, text string }{
 	RecoverFirst:       {"recover_first", "the account's keys were revoked before a restore, and may be a thief's; recover it, and then thaw it"},
 	AlreadyPaid:        {"already_paid", "the same member has already paid that code"},
 	OverDailyLimit:     {"over_daily_limit", "that is more than the account's daily limit has left"},
+	NeedsApproval:      {"needs_approval", "that takes a second officer: it is more than one may still spend from the treasury today, or was proposed for two"},
+	OnlyForTreasury:    {"only_for_treasury", "only a treasury's orders wait for approval"},
+	TooManyProposals:   {"too_many_proposals", "a treasurer may make 1,024 proposals in seven days"},
 }
 
 // Refusals lists every refusal.

@@ -48,6 +48,8 @@ type Plan struct {
 	Level1 bool
 	// InflowCap is the charter's. The default holds nothing back.
 	InflowCap charter.Amount
+	// TreasuryLimit is the charter's. By default one treasurer may spend everything.
+	TreasuryLimit charter.Amount
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
 	Tune func(region string, node int, config *home.Config)
 }
@@ -121,6 +123,7 @@ func (l *layout) create() (*Network, error) {
 	if !l.Level1 {
 		l.charter.Level = charter.NewestLevel
 		l.charter.InflowCap = cmp.Or(l.InflowCap, charter.MaxAmount)
+		l.charter.TreasuryLimit = l.TreasuryLimit
 	}
 	hosts := []string{"localhost", "127.0.0.1"}
 	for _, region := range l.Regions {

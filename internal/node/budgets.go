@@ -87,6 +87,9 @@ func (r *Replica) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signe
 	}
 	accepted := r.budgets.Wait(signer, budget.Accepted)
 	refused := r.budgets.Wait(signer, budget.Refused)
+	if l.LacksApproval(now, signed) {
+		return max(accepted, refused) // It is not covered, whatever the balance.
+	}
 	if signed.Relayed {
 		// A wait uses no id up, so the bearer could ask again and again whether it is covered.
 		return max(accepted, refused)

@@ -149,6 +149,7 @@ func useEveryFeature(v *victim) {
 		v.as(mallory, order.RevokeKey{Key: keyOf(mallory, 200)})
 		if v.switched() {
 			v.as(mallory, order.SetLimit{Daily: 5})
+			v.submit(check(v.unsigned(charter.Treasury, order.Propose{Orders: make([]byte, 100)}).Sign(v.network.Regions[home].Treasurer)))
 			v.asRegistrars(order.GrantLimit{Account: mallory, Daily: 9})
 		}
 		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})

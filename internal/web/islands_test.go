@@ -73,7 +73,7 @@ func newWorldOf(program string) (*world, error) {
 		regions[i].Absent = i >= 2
 	}
 	network, err := localnet.Create(localnet.Plan{
-		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: program != "",
+		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: program != "", TreasuryLimit: treasuryLimit,
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	})
 	if err != nil {

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 102 | 0 | 4 |
-| Wrong answers | 184 | 0 | 1 |
+| Wrong answers | 185 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
 | Security | 75 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
@@ -142,6 +142,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
+- [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)

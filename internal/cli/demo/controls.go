@@ -30,6 +30,7 @@ type SceneRegion struct {
 	Desk      string          `json:"desk"`
 	Operator  *charter.Secret `json:"operator"`
 	Registrar *charter.Secret `json:"registrar"`
+	Treasurer *charter.Secret `json:"treasurer"`
 }
 
 // A Reply is the answer to POST /demo/CONTROL?region=NAME. The controls are
@@ -68,7 +69,7 @@ func (d *Demo) controls() *http.ServeMux {
 func (d *Demo) scene() Scene {
 	scene := Scene{Members: d.Members, Cut: d.cutRegions()}
 	for i, region := range d.Network.Regions {
-		scene.Regions = append(scene.Regions, SceneRegion{region.Name, d.Desks[i], region.Operator, region.Registrars[0]})
+		scene.Regions = append(scene.Regions, SceneRegion{region.Name, d.Desks[i], region.Operator, region.Registrars[0], region.Treasurer})
 	}
 	return scene
 }

@@ -22,6 +22,11 @@ func (n *Network) SetInflowCap(limit charter.Amount) []byte {
 	return n.enact(charter.Amendment{InflowCap: limit})
 }
 
+// SetTreasuryLimit returns the amendment that says what one officer may spend in a day.
+func (n *Network) SetTreasuryLimit(limit charter.Amount) []byte {
+	return n.enact(charter.Amendment{TreasuryLimit: limit})
+}
+
 // capMinutes are the trustees' own record of the caps that they have ordered, by region and source.
 type capMinutes map[[2]charter.RegionID]charter.Amount
 

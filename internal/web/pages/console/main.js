@@ -4,6 +4,7 @@ import { invitations, leaveIfSignedOut, officerKeys, signIn, signOut } from "/co
 import { alarms, audit, flood, nodes, peers, stuck, summary } from "/console/panels.js";
 import { plot } from "/console/plot.js";
 import { regions } from "/console/regions.js";
+import { sectionLinks, sectionScreens } from "/console/sections.js";
 import { Watch } from "/console/watch.js";
 import { h, live } from "/lib/dom.js";
 import { route } from "/lib/router.js";
@@ -12,7 +13,7 @@ import { poll } from "/lib/wait.js";
 import { count } from "/lib/words.js";
 
 function overview({ network, keys }, _, signal) {
-  const title = h("div.titlebar", h("h1", `${network.here.title} console`), !network.demo && signOut(network));
+  const title = [h("div.titlebar", h("h1", `${network.here.title} console`), !network.demo && signOut(network)), sectionLinks({ network, keys }, signal)];
   const inviting = h("section.card.stack", h("h2", "Invite a member"), invitations(network, keys.registrar));
   if (!keys.overseer)
     return [title, inviting, h("a", { href: "#sign-in" }, "Add an operator's or a treasurer's key to see the region")];
@@ -65,6 +66,6 @@ function legend() {
 
 start(async (network) => {
   const keys = await officerKeys(network);
-  poll(undefined, 500, () => leaveIfSignedOut(network, keys.overseer, keys.registrar));
-  return route({ network, keys }, { "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn, regions });
+  poll(undefined, 500, () => leaveIfSignedOut(network, ...keys.all));
+  return route({ network, keys }, { ...sectionScreens, "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn, regions });
 });

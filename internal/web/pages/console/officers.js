@@ -7,17 +7,19 @@ import { copyButton, field, form, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
 
 function rolesOf({ operators, treasurers, registrars }, key) {
-  return { overseer: [operators, treasurers].flat().includes(key.id), registrar: registrars?.includes(key.id) };
+  const [treasurer, registrar] = [treasurers?.includes(key.id), registrars?.includes(key.id)];
+  return { overseer: treasurer || operators?.includes(key.id), treasurer, registrar, approver: treasurer || registrar };
 }
 
-/** Returns { overseer, registrar }: whichever of those keys this browser holds, by the charter as it is now. */
+/** Returns { overseer, treasurer, registrar, approver }: whichever of those keys this browser holds, and `all` of them, by the charter as it is now. */
 export async function officerKeys({ demo, here, shelf }) {
   const samples = demo?.regions.find(({ name }) => name === here.name);
   const held = samples
-    ? await Promise.all([samples.operator, samples.registrar].map(keyFromSeed))
+    ? await Promise.all([samples.operator, samples.registrar, samples.treasurer].map(keyFromSeed))
     : ((await shelf.get("officers")) ?? []);
   const holding = (role) => held.find((key) => rolesOf(here, key)[role]);
-  return { overseer: holding("overseer"), registrar: holding("registrar") };
+  const roles = ["overseer", "treasurer", "registrar", "approver"];
+  return { ...Object.fromEntries(roles.map((role) => [role, holding(role)])), all: held };
 }
 
 export function signIn({ network }) {

@@ -29,7 +29,12 @@ export async function exportScreen(app, { address, id }, signal) {
     if (sent.state !== state) account.refresh().catch(console.debug);
     state = sent.state;
     const mayCancel = sent.state === "pending" && account.spends;
-    show(actions, mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"));
+    const mayAskBack = sent.state === "imported" && sent.purpose === "payment" && account.spends && app.home;
+    show(
+      actions,
+      mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"),
+      mayAskBack && h("a.button.quiet", { href: link("ask-back", { address, party: sent.payee, amount: sent.amount, reference: id }) }, "Paid by mistake? Ask for it back"),
+    );
     return Boolean(sent.settled);
   });
   return [heading("Between islands"), h("section.card", status), actions, h("a.button.quiet", { href: "#" }, "Close")];

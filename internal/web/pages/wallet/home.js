@@ -7,6 +7,7 @@ import { sentence, takesNoPayments } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
 import { raiseNote, setFirstLimit } from "/wallet/limit.js";
+import { requestNotes } from "/wallet/mistakes.js";
 import { asOf, describeRecall, whyUnread } from "/wallet/purse-words.js";
 import { purseList } from "/wallet/purses.js";
 import { onlyLooks, removedFrom } from "/wallet/rights.js";
@@ -25,6 +26,7 @@ export function home(wallet, _, signal) {
     warnings(wallet, account, signal),
     wallet.safeguards.warning(signal),
     reminders(wallet, signal),
+    requestNotes(wallet, signal),
     live(h("nav.actions", { "aria-label": "Wallet" }), account, signal, () => !account.removed && homeActions(account)),
     purseList(wallet, holdings, signal),
     pendingExports(wallet, holdings, account, signal),

@@ -9,6 +9,7 @@ import { addDevice, devices, lostKey, nameDevice, removeDevice } from "/wallet/d
 import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
+import { askBack, giveBack } from "/wallet/mistakes.js";
 import { Names } from "/wallet/names.js";
 import { newPayment, receive } from "/wallet/pay.js";
 import { loadPurse, sendHome } from "/wallet/purses.js";
@@ -49,6 +50,8 @@ start(async (network) => {
     "name-device": nameDevice,
     scan,
     line: details,
+    "ask-back": unlessRemoved(askBack),
+    "give-back": unlessRemoved(giveBack),
     search,
     contacts,
     contact,

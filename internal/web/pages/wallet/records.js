@@ -10,6 +10,7 @@ import { inconclusive } from "/lib/problem.js";
 import { link, replace } from "/lib/router.js";
 import { count, moment, plural } from "/lib/words.js";
 import { byDay, describeMemo, nameOn, titleOf } from "/wallet/history.js";
+import { mistakeLink } from "/wallet/mistakes.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 
@@ -51,6 +52,7 @@ export async function details(wallet, query) {
         ["Order", line.order],
       ),
     ),
+    mistakeLink(account, line),
     isPerson && account.spends && h("a.button.quiet", { href: link("new-payment", { to: counterparty }) }, "Pay this address"),
     isPerson && !names.contact(counterparty) && h("a.button.quiet", { href: link("contact", { address: counterparty }) }, "Save as a contact"),
   ];

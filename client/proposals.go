@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"kestrelsound.coop/islandline/charter"
+)
+
+// A Proposal is some of a treasury's spending that one treasurer has signed, and left for a second officer. See [order.Propose].
+type Proposal struct {
+	Number   uint64          `json:"number"`
+	Title    string          `json:"title" doc:"The proposer's own words"`
+	By       charter.Key     `json:"by"`
+	Made     charter.Time    `json:"made"`
+	State    string          `json:"state" enum:"waiting,approved,declined,refused,lapsed,mixed" doc:"It is waiting while any of its orders is, and mixed if they ended in different ways"`
+	Payments int             `json:"payments"`
+	Total    charter.Amount  `json:"total" doc:"A standing allowance counts as its cap"`
+	Waiting  charter.Amount  `json:"waiting" doc:"The part of the total that still waits"`
+	Orders   []ProposedOrder `json:"orders,omitempty" doc:"Left out of a list"`
+}
+
+// The states of a proposed order.
+const (
+	ProposalWaiting  = "waiting"
+	ProposalApproved = "approved"
+	ProposalDeclined = "declined"
+	ProposalRefused  = "refused" // It was approved, and could not be carried out.
+	ProposalLapsed   = "lapsed"
+)
+
+// A ProposedOrder is one order of a proposal.
+type ProposedOrder struct {
+	Order    []byte            `json:"order" doc:"As signed. To approve it, add a signature and send it. To decline it, send it as it is"`
+	Kind     string            `json:"kind" enum:"pay,pay_many,refund,standing"`
+	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed" doc:"lapsed: it has expired, the region has been restarted, or another order took its id"`
+	Refusal  string            `json:"refusal,omitempty" doc:"Why it was refused, in words"`
+	Payments []ProposedPayment `json:"payments"`
+}
+
+// A ProposedPayment is what one payee would get.
+type ProposedPayment struct {
+	To     string         `json:"to"`
+	Name   string         `json:"name,omitempty" doc:"Known only for an account of this region"`
+	Amount charter.Amount `json:"amount"`
+	Memo   string         `json:"memo,omitempty"`
+}
+
+// A ProposalPage has some of the last seven days' proposals, newest first.
+type ProposalPage struct {
+	Proposals []Proposal `json:"proposals"`
+	More      bool       `json:"more" doc:"Ask again with the last number as before"`
+}
+
+// Proposals reads, for a treasurer or a registrar, the page that follows a number. Zero gives the first.
+func (c *Client) Proposals(ctx context.Context, before uint64) (ProposalPage, error) {
+	return fetchJSON[ProposalPage](ctx, c, get(fmt.Sprint("/v1/proposals?before=", before)))
+}
+
+// Proposal reads one, with its orders.
+func (c *Client) Proposal(ctx context.Context, number uint64) (Proposal, error) {
+	return fetchJSON[Proposal](ctx, c, get(fmt.Sprint("/v1/proposals/", number)))
+}

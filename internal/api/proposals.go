@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
+)
+
+// proposalsAtOnce keeps a page to some 5 MB of orders, since each is read to learn its state.
+const proposalsAtOnce = 20
+
+func (s *Server) addProposalRoutes() {
+	serve(s, route{pattern: "GET /v1/proposals", name: "proposals", summary: "List the treasury's spending that was left for a second officer", access: approver}, s.listProposals)
+	serve(s, route{pattern: "GET /v1/proposals/{number}", name: "proposal", summary: "Read one proposal, with its payees' names and its orders", access: approver}, s.getProposal)
+}
+
+// readProposals is read for the last seven days', newest first.
+func (s *Server) readProposals(ctx context.Context, read func(*store.View, []ledger.Proposal) error) error {
+	return s.read(ctx, func(view *store.View) error {
+		var recent []ledger.Proposal
+		if s.node.Charter().TreasuryLimit != 0 { // Otherwise to decline an order would pay it.
+			recent = view.Proposals(s.regionIn(view.View).Treasurers, s.node.Now())
+		}
+		return read(view, recent)
+	})
+}
+
+type proposalsQuery struct {
+	Before uint64 `query:"before" doc:"Unless 0, only proposals with a smaller number"`
+}
+
+func (s *Server) listProposals(ctx context.Context, in *proposalsQuery) (page client.ProposalPage, err error) {
+	page.Proposals = []client.Proposal{}
+	err = s.readProposals(ctx, func(view *store.View, recent []ledger.Proposal) error {
+		recent = slices.DeleteFunc(recent, func(p ledger.Proposal) bool { return in.Before != 0 && p.Number >= in.Before })
+		page.More = len(recent) > proposalsAtOnce
+		for _, p := range recent[:min(len(recent), proposalsAtOnce)] {
+			page.Proposals = append(page.Proposals, s.proposal(view, p, false))
+		}
+		return nil
+	})
+	return page, err
+}
+
+type proposalPath struct {
+	Number uint64 `path:"number"`
+}
+
+func (s *Server) getProposal(ctx context.Context, in *proposalPath) (out client.Proposal, err error) {
+	err = s.readProposals(ctx, func(view *store.View, recent []ledger.Proposal) error {
+		at := slices.IndexFunc(recent, func(p ledger.Proposal) bool { return p.Number == in.Number })
+		if at < 0 {
+			return refuse(client.CodeNotFound, "no proposal of the last seven days has the number %d", in.Number)
+		}
+		out = s.proposal(view, recent[at], true)
+		return nil
+	})
+	return out, err
+}
+
+// proposal shows one that is unfit to be approved as empty and lapsed.
+func (s *Server) proposal(view *store.View, p ledger.Proposal, inFull bool) client.Proposal {
+	body := view.Proposed(p)
+	out := client.Proposal{Number: p.Number, Title: body.Title, By: p.By, Made: p.Made, State: client.ProposalLapsed}
+	drafts, _ := body.Drafts(s.node.Charter().Network, s.node.Region())
+	if slices.ContainsFunc(drafts, func(draft *order.Signed) bool { return draft.Signers[0].Key != p.By }) {
+		return out
+	}
+	for i, draft := range drafts {
+		state, refusal := s.stateOfDraft(view, draft)
+		if i == 0 || state == client.ProposalWaiting {
+			out.State = state
+		} else if state != out.State && out.State != client.ProposalWaiting {
+			out.State = "mixed"
+		}
+		out.Total += order.Commits(draft.Body)
+		if state == client.ProposalWaiting {
+			out.Waiting += order.Commits(draft.Body)
+		}
+		payroll, _ := draft.Body.(order.PayMany)
+		out.Payments += max(len(payroll.Shares), 1)
+		if inFull {
+			out.Orders = append(out.Orders, client.ProposedOrder{
+				Order: draft.Bytes(), Kind: draft.Body.Kind().String(), State: state, Refusal: refusal, Payments: s.paymentsOf(view, draft.Body),
+			})
+		}
+	}
+	return out
+}
+
+func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, refusal string) {
+	receipt, taken, decided := view.Answered(draft)
+	switch {
+	case decided && receipt.Refusal == ledger.Accepted:
+		return client.ProposalApproved, ""
+	case decided && receipt.Refusal == ledger.NeedsApproval:
+		return client.ProposalDeclined, ""
+	case decided:
+		return client.ProposalRefused, receipt.Refusal.Error()
+	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
+		return client.ProposalLapsed, ""
+	case refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
+		return client.ProposalLapsed, ""
+	}
+	return client.ProposalWaiting, ""
+}
+
+// refundsNothing picks out the refund of a line that is yet to be written, whose payee nobody could be shown.
+func refundsNothing(view *store.View, body order.Body) bool {
+	refund, is := body.(order.Refund)
+	return is && refund.Posting > view.Postings(charter.Treasury)
+}
+
+func (s *Server) paymentsOf(view *store.View, body order.Body) (payments []client.ProposedPayment) {
+	add := func(to charter.Address, amount charter.Amount, memo string) {
+		payment := client.ProposedPayment{To: s.format(to), Amount: amount, Memo: memo}
+		if to.Region == s.node.Region() {
+			payment.Name = s.node.Names().Of(to.Account)
+		}
+		payments = append(payments, payment)
+	}
+	switch body := body.(type) {
+	case order.Pay:
+		add(body.To, body.Amount, body.Memo)
+	case order.PayMany:
+		for _, share := range body.Shares {
+			add(charter.Address{Region: s.node.Region(), Account: share.To}, share.Amount, share.Memo)
+		}
+	case order.Refund:
+		original, _ := view.Posting(charter.Treasury, body.Posting)
+		add(original.Counterparty, body.Amount, body.Memo)
+	case order.Standing:
+		add(charter.Address{Region: body.Region}, body.Cap, "")
+	}
+	return payments
+}

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+type approvalCommand struct {
+	List    listProposalsCommand `cmd:"" help:"List the last seven days' proposals."`
+	Show    showProposalCommand  `cmd:"" help:"Show one, with its payees' names."`
+	Approve approveCommand       `cmd:"" help:"Add your signature to one, which pays it."`
+	Decline declineCommand       `cmd:"" help:"Refuse one for good, or withdraw your own."`
+}
+
+var approver = role{"treasurers or registrar", func(r *charter.Region) []charter.Key { return slices.Concat(r.Treasurers, r.Registrars) }}
+
+type listProposalsCommand struct{}
+
+func (listProposalsCommand) Run(s *session) error {
+	officer, err := s.officer(approver)
+	if err != nil {
+		return err
+	}
+	all, err := client.AllProposals(s.patience(), officer.Client)
+	if err != nil {
+		return err
+	}
+	if len(all) == 0 {
+		return s.report([]client.Proposal{}, "Nothing has been proposed in the last seven days.")
+	}
+	var p page
+	p.line("number\tmade\tby\tpayments\t%15s\tstate\ttitle", "total")
+	for _, proposal := range all {
+		p.line("%d\t%s\t%.8s\t%d\t%15s\t%s\t%s", proposal.Number, when(proposal.Made), proposal.By, proposal.Payments,
+			s.charter.Currency.Number(proposal.Total), proposal.State, oneLine(proposal.Title))
+	}
+	return s.report(all, "%s", &p)
+}
+
+type showProposalCommand struct {
+	Number uint64 `arg:"" help:"As the list gives it."`
+}
+
+func (c showProposalCommand) Run(s *session) error {
+	officer, proposal, err := c.read(s)
+	if err != nil {
+		return err
+	}
+	text, err := s.describeProposal(officer.region, proposal)
+	if err != nil {
+		return err
+	}
+	return s.report(proposal, "%s", text)
+}
+
+func (c showProposalCommand) read(s *session) (*actor, client.Proposal, error) {
+	officer, err := s.officer(approver)
+	if err != nil {
+		return nil, client.Proposal{}, err
+	}
+	proposal, err := officer.Proposal(s.patience(), c.Number)
+	return officer, proposal, err
+}
+
+// readWaiting fails unless some of the proposal still waits.
+func (c showProposalCommand) readWaiting(s *session) (*actor, client.Proposal, []*order.Signed, error) {
+	officer, proposal, err := c.read(s)
+	if err != nil {
+		return nil, proposal, nil, err
+	}
+	drafts, err := proposal.WaitingOrders()
+	if err == nil && len(drafts) == 0 {
+		err = failf("proposal %d no longer waits: it is %s. This command changed nothing.", c.Number, proposal.State).hinting(`"islandline approval show %d" has each payment`, c.Number)
+	}
+	return officer, proposal, drafts, err
+}
+
+// describeProposal takes payees and amounts from the bytes that are to be signed. Only names and states are the node's word.
+func (s *session) describeProposal(region *charter.Region, proposal client.Proposal) (*page, error) {
+	var p page
+	var payments int
+	var total charter.Amount
+	p.line("Proposal %d, %q, by the treasurer %s, at %s:", proposal.Number, proposal.Title, proposal.By, when(proposal.Made))
+	for _, proposed := range proposal.Orders {
+		draft, err := order.Parse(proposed.Order)
+		if err != nil {
+			return nil, err
+		}
+		if draft.CheckFor(s.charter.Network, region.ID) != nil || draft.Account != charter.Treasury || !draft.ID.IsDraft() || order.Commits(draft.Body) == 0 {
+			return nil, failf("the proposal holds an order that is no spending of this treasury's. Tell the trustees")
+		}
+		names := map[string]string{}
+		for _, payment := range proposed.Payments {
+			names[payment.To] = payment.Name
+		}
+		row := func(to string, amount charter.Amount, note string) {
+			payments++
+			p.line("  %s\t%s\t%15s\t%s\t%s %s", to, oneLine(names[to]), s.charter.Currency.Number(amount), note, proposed.State, proposed.Refusal)
+		}
+		switch body := draft.Body.(type) {
+		case order.Pay:
+			row(s.charter.FormatAddress(body.To), body.Amount, fmt.Sprintf("%q", body.Memo))
+		case order.PayMany:
+			for _, share := range body.Shares {
+				row(s.charter.FormatAddress(charter.Address{Region: region.ID, Account: share.To}), share.Amount, fmt.Sprintf("%q", share.Memo))
+			}
+		case order.Refund:
+			for to := range names {
+				row(to, body.Amount, fmt.Sprintf("a refund of line %d, %q", body.Posting, body.Memo))
+			}
+		case order.Standing:
+			row(s.regionName(body.Region)+"'s treasury", body.Cap, fmt.Sprintf("at most, in top-ups to %s whenever it is below %s", s.money(body.High), s.money(body.Low)))
+		}
+		total += order.Commits(draft.Body)
+	}
+	p.line("That is %s, of %s in all.", count(payments, "payment"), s.money(total))
+	return &p, nil
+}
+
+type approveCommand struct {
+	Which showProposalCommand `embed:""`
+	Yes   bool                `short:"y" help:"Do not ask."`
+}
+
+func (c approveCommand) Run(s *session) error {
+	officer, proposal, drafts, err := c.Which.readWaiting(s)
+	if err != nil {
+		return err
+	}
+	if drafts[0].Signers[0].Key == officer.key.Public() {
+		return usagef("the key %s made this proposal, so another officer must approve it. Nothing was paid.", officer.key.name).hinting("--as names another key")
+	}
+	text, err := s.describeProposal(officer.region, proposal)
+	if err != nil {
+		return err
+	}
+	var total charter.Amount
+	for _, draft := range drafts {
+		total += order.Commits(draft.Body)
+	}
+	if !c.Yes && !s.confirm(fmt.Sprintf("%sApprove %s from the treasury of %s, as %s?", text, s.money(total), officer.region.Name, officer.key.name)) {
+		return failf("not approved. Nothing was paid.")
+	}
+	for _, draft := range drafts {
+		draft.Countersign(officer.key.Secret)
+	}
+	if err := s.decide(officer, proposal, drafts, ""); err != nil {
+		return err
+	}
+	return s.report(fields{"proposal": proposal.Number, "total": total}, "Approved %s.", s.money(total))
+}
+
+type declineCommand struct {
+	Which showProposalCommand `embed:""`
+}
+
+func (c declineCommand) Run(s *session) error {
+	officer, proposal, drafts, err := c.Which.readWaiting(s)
+	if err == nil {
+		_, err = s.describeProposal(officer.region, proposal) // It makes sure that one signature cannot pay them.
+	}
+	if err == nil {
+		err = s.decide(officer, proposal, drafts, client.CodeNeedsApproval)
+	}
+	if err != nil {
+		return err
+	}
+	return s.report(fields{"proposal": proposal.Number}, "Declined %s, for good.", s.money(proposal.Waiting))
+}
+
+// decide sends a proposal's orders, and fails unless each gets the answer that is wanted. No refusal is the empty code.
+func (s *session) decide(officer *actor, proposal client.Proposal, drafts []*order.Signed, wanted client.Code) (err error) {
+	var done int
+	for _, result := range s.submitAll(officer, drafts) {
+		switch code := client.CodeOf(result.Err); {
+		case code == wanted:
+			done++
+		case result.Err == nil:
+			err = worse(err, failf("another officer approved it first"))
+		case code == client.CodeNeedsApproval:
+			err = worse(err, failf("it was declined first"))
+		default:
+			err = worse(err, result.Err)
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	f := failureOf(err)
+	f.Message = fmt.Sprintf("only %d of the proposal's %s went as you asked: %s", done, count(len(drafts), "order"), sentence(cause(err)))
+	return f.hinting(`"islandline approval show %d" has the state of each payment. To run this command again is safe`, proposal.Number)
+}

@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// payersBooks are [payroll.Books] read through the API. Each request has the session's patience.
+type payersBooks struct {
+	s     *session
+	payer *actor
+	// asker looks payees up. It is a stranger unless names are wanted, since a member is told only so many.
+	asker *client.Client
+}
+
+func (b payersBooks) Account(context.Context) (client.Account, error) {
+	return b.payer.Account(b.s.patience(), b.payer.account)
+}
+
+func (b payersBooks) History(_ context.Context, query client.HistoryQuery) (client.HistoryPage, error) {
+	return b.payer.History(b.s.patience(), b.payer.account, query)
+}
+
+func (b payersBooks) Pending(_ context.Context, after *client.ExportID) (client.ExportPage, error) {
+	return b.payer.PendingExports(b.s.patience(), b.payer.account, after)
+}
+
+func (b payersBooks) Waiting(context.Context) ([]*order.Signed, error) {
+	return b.s.waitingOrders(b.payer)
+}
+
+func (b payersBooks) Used(ctx context.Context, ids []order.ID) ([]bool, error) {
+	return askEach(ctx, b.s.Timeout, ids, func(ctx context.Context, id order.ID) (bool, error) {
+		_, err := b.payer.Order(ctx, b.payer.account, id)
+		return err == nil, err
+	})
+}
+
+func (b payersBooks) Payees(ctx context.Context, accounts []charter.AccountID) ([]client.Payee, error) {
+	return askEach(ctx, b.s.Timeout, accounts, b.asker.Payee)
+}
+
+// askEach leaves an answer zero if it is not found.
+func askEach[Key, Answer any](ctx context.Context, timeout time.Duration, keys []Key, ask func(context.Context, Key) (Answer, error)) ([]Answer, error) {
+	answers := make([]Answer, len(keys))
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(16)
+	for i, key := range keys {
+		asking.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if answers[i], err = ask(ctx, key); client.CodeOf(err) == client.CodeNotFound {
+				return nil
+			}
+			return err
+		})
+	}
+	return answers, asking.Wait()
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet"
+)
+
+// mostRowsShown bounds a list that goes with an error.
+const mostRowsShown = 20
+
+func (r *payrollRun) rowsThat(match func(payroll.Row) bool) []payroll.Row {
+	return slices.DeleteFunc(slices.Clone(r.Rows), func(row payroll.Row) bool { return !match(row) })
+}
+
+func (r *payrollRun) preview(plan payroll.Plan) error {
+	var p page
+	if plan.Obstacle != nil {
+		p.line("It cannot be paid: %s.", plan.Obstacle.Detail)
+	} else if plan.NeedsApproval {
+		p.line("That takes a second officer: add --propose.")
+	}
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval},
+		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
+}
+
+func (r *payrollRun) list(rows []payroll.Row, most int) *page {
+	var p page
+	for _, row := range rows[:min(len(rows), most)] {
+		p.line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.charter.Currency.Number(row.Amount), oneLine(row.Memo), r.stateOf(row))
+	}
+	if len(rows) > most {
+		p.line("  and %d more, up to line %d", len(rows)-most, rows[len(rows)-1].Line)
+	}
+	return &p
+}
+
+// nameOn never lets the file's name for a payee pass for the account's.
+func nameOn(row payroll.Row) string {
+	if row.Listed == "" || sheet.PlainWords(row.Listed) == sheet.PlainWords(row.Name) {
+		return oneLine(row.Name)
+	}
+	return fmt.Sprintf("%s (listed as %s)", oneLine(row.Name), oneLine(row.Listed))
+}
+
+var stateWords = map[payroll.State]string{
+	payroll.Due: "due", payroll.Returned: "sent back", payroll.Paid: "paid", payroll.OnItsWay: "on its way", payroll.Waiting: "awaits approval",
+	payroll.Changed: "paid another amount", payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
+}
+
+func (r *payrollRun) stateOf(row payroll.Row) string {
+	switch {
+	case row.State == payroll.Changed:
+		return fmt.Sprintf("was paid %s instead, %s", r.s.money(row.PaidThen), when(row.Time))
+	case row.State == payroll.Due && row.Time != 0:
+		return "due; another period's was paid " + when(row.Time)
+	case row.Time != 0:
+		return stateWords[row.State] + ", " + when(row.Time)
+	}
+	return stateWords[row.State]
+}
+
+// summary is empty if every row is due.
+func (r *payrollRun) summary() *page {
+	var states []payroll.State
+	rows, totals := map[payroll.State]int{}, map[payroll.State]charter.Amount{}
+	for _, row := range r.Rows {
+		if rows[row.State]++; rows[row.State] == 1 {
+			states = append(states, row.State)
+		}
+		totals[row.State] += row.Amount
+	}
+	var p page
+	for _, state := range states {
+		if rows[payroll.Due] < len(r.Rows) {
+			p.line("%s:\t%s\t%s", stateWords[state], count(rows[state], "row"), r.s.money(totals[state]))
+		}
+	}
+	return &p
+}
+
+func (r *payrollRun) tellStanding() {
+	if standing := r.rowsThat(func(row payroll.Row) bool { return row.State == payroll.Due && row.Time != 0 }); len(standing) > 0 {
+		fmt.Fprintf(r.s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", r.File, r.list(standing, mostRowsShown))
+	}
+}
+
+// nameUnpayable adds to a refusal the rows that caused it, which the ledger does not say.
+func (r *payrollRun) nameUnpayable(refusal *failure) error {
+	for _, row := range r.rowsThat(func(row payroll.Row) bool { return row.State.IsUnpayable() }) {
+		refusal.Message += fmt.Sprintf("\n  %s, line %d: %s %s", r.File, row.Line, row.Address, stateWords[row.State])
+	}
+	return refusal
+}

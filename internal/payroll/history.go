@@ -1,0 +1,127 @@
+package payroll
+
+import (
+	"context"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Books are what the paying account may read of its region's.
+type Books interface {
+	Account(context.Context) (client.Account, error)
+	History(context.Context, client.HistoryQuery) (client.HistoryPage, error)
+	Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error)
+	// Waiting returns the treasury's orders that wait for a second officer.
+	Waiting(context.Context) ([]*order.Signed, error)
+	// Used reports whether an order has been decided under each id.
+	Used(context.Context, []order.ID) ([]bool, error)
+	// Payees leaves the state of an account empty if there is none.
+	Payees(context.Context, []charter.AccountID) ([]client.Payee, error)
+}
+
+// repeatWindow is how much of an account's history, back from its newest line, is searched
+// for a payroll's rows. It covers a yearly payment, and keeps the search from growing for ever.
+const repeatWindow = 400 * 24 * time.Hour
+
+// A past is what a file's payees have been paid lately.
+type past struct {
+	runs     []earlierRun // newest first
+	returned earlierRun
+	newest   charter.Time
+	// retried is set if the order that is only being sent again is among them.
+	retried bool
+
+	payees map[string]charter.Address
+	runAt  map[order.ID]int
+	memos  wordings
+}
+
+// readPast reads what waits before what is paid, so that an order which is approved meanwhile is seen as one or the other.
+func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past, error) {
+	found := &past{payees: map[string]charter.Address{}, runAt: map[order.ID]int{}, memos: wordings{}}
+	for _, row := range p.Rows {
+		found.payees[row.Address] = row.to
+	}
+	waiting, err := books.Waiting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, draft := range waiting {
+		for _, row := range paymentsOf(draft.Body, from.Address.Region) {
+			found.add(draft.ID, earlierPayment{row.to, row.amount, found.memos.of(row.memo), draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds()), Waiting})
+		}
+	}
+	pending, err := readPending(ctx, books)
+	if err != nil {
+		return nil, err
+	}
+	return found, found.readHistory(ctx, books, pending, from.Retried)
+}
+
+func (p *past) add(id order.ID, paid earlierPayment) {
+	run := runOf(id)
+	if _, known := p.runAt[run]; !known {
+		p.runAt[run] = len(p.runs)
+		p.runs = append(p.runs, nil)
+	}
+	p.runs[p.runAt[run]] = append(p.runs[p.runAt[run]], paid)
+}
+
+func readPending(ctx context.Context, books Books) (map[client.ExportID]bool, error) {
+	pending := map[client.ExportID]bool{}
+	var after *client.ExportID
+	for {
+		page, err := books.Pending(ctx, after)
+		for _, export := range page.Exports {
+			pending[export.ID], after = true, &export.ID
+		}
+		if err != nil || !page.More {
+			return pending, err
+		}
+	}
+}
+
+func (p *past) readHistory(ctx context.Context, books Books, pending map[client.ExportID]bool, retried *order.ID) error {
+	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
+	cameBack := map[client.ExportID]bool{}
+	for {
+		history, err := books.History(ctx, query)
+		if err != nil {
+			return err
+		}
+		recent := false
+		for _, line := range history.Lines {
+			if query.Before == 0 {
+				p.newest = line.Time
+			}
+			query.Before, query.History = line.Seq, line.History
+			if p.newest-line.Time > charter.Time(repeatWindow.Milliseconds()) {
+				continue
+			}
+			recent = true
+			to, isPayee := p.payees[line.Counterparty]
+			if isPayee && line.Kind == client.KindReturned {
+				cameBack[*line.Export] = true
+			}
+			if !isPayee || line.Kind != client.KindPaid && line.Kind != client.KindExported {
+				continue
+			}
+			p.retried = p.retried || retried != nil && line.Order == *retried
+			paid := earlierPayment{to, -line.Amount, p.memos.of(line.Memo), line.Time, Paid}
+			if line.Export != nil && cameBack[*line.Export] {
+				p.returned = append(p.returned, paid)
+				continue
+			}
+			if line.Export != nil && pending[*line.Export] {
+				paid.state = OnItsWay
+			}
+			p.add(line.Order, paid)
+		}
+		if !history.More || !recent {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,140 @@
+// Package payroll reads a file of payments, finds from the ledger which of its rows have been paid, and
+// makes the orders that pay the rest. The command line uses it, and so does a node on behalf of the console.
+//
+// It keeps nothing. A run that was cut short is taken up by reading the file again, on any machine.
+package payroll
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Payroll is a file's payments.
+type Payroll struct {
+	Titles []sheet.Row // the lines that were passed over
+	Rows   []Row
+	Total  charter.Amount
+
+	network *charter.Charter
+	rowOf   map[payment]int // keyed by sameRow
+}
+
+// A Row is one payment of a file. The fields from State on are set by [Payroll.Plan].
+type Row struct {
+	Line    int            `json:"line"`
+	Address string         `json:"to"`
+	Amount  charter.Amount `json:"amount"`
+	Memo    string         `json:"memo,omitempty"`
+	Listed  string         `json:"listed,omitempty" doc:"The name that the file gives"`
+
+	State    State          `json:"state" enum:"due,returned,paid,on_its_way,waiting,changed,closed,no_account"`
+	Name     string         `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
+	Time     charter.Time   `json:"time,omitempty" doc:"When it was paid. On a row that is due, when it was paid in another period's payroll"`
+	PaidThen charter.Amount `json:"paid_then,omitempty" doc:"For a changed row, the amount that was paid"`
+
+	to charter.Address
+}
+
+// A State says what has become of a row.
+type State string
+
+// The states.
+const (
+	Due       State = "due"
+	Returned  State = "returned" // Another region sent it back, so it is due again.
+	Paid      State = "paid"
+	OnItsWay  State = "on_its_way"
+	Waiting   State = "waiting" // for a second officer
+	Changed   State = "changed" // The payee has had another amount for the same period.
+	Closed    State = "closed"
+	NoAccount State = "no_account"
+)
+
+// IsDue reports whether a run pays the row.
+func (s State) IsDue() bool { return s == Due || s == Returned }
+
+// IsUnpayable reports whether the row keeps the whole file from being paid.
+func (s State) IsUnpayable() bool { return s == Closed || s == NoAccount }
+
+type payment struct {
+	to     charter.Address
+	amount charter.Amount
+	memo   string
+}
+
+func (r *Row) payment() payment { return payment{r.to, r.Amount, r.Memo} }
+
+// mostFaults is how many of a file's faulty rows are named.
+const mostFaults = 20
+
+// Read adds a period, unless it is empty, to every memo. Its error has a line for each faulty row.
+func Read(content []byte, period string, network *charter.Charter, parseAddress func(string) (charter.Address, error)) (*Payroll, error) {
+	table := sheet.Amounts(func(cell string) bool {
+		_, err := parseAddress(cell)
+		return err == nil
+	})
+	table.Columns = append(table.Columns, sheet.Column{Name: "name", Words: []string{"employee", "worker", "member"}, Headed: true})
+	titles, records, err := table.Parse(content)
+	if err != nil {
+		return nil, err
+	}
+	p := &Payroll{Titles: titles, network: network, rowOf: map[payment]int{}}
+	var faults []error
+	for _, record := range records {
+		if err := p.add(record, period, parseAddress); err != nil {
+			faults = append(faults, fmt.Errorf("line %d: %w", record.Line, err))
+		}
+	}
+	if len(faults) > mostFaults {
+		faults = append(faults[:mostFaults], fmt.Errorf("and %d more rows have faults", len(faults)-mostFaults))
+	}
+	return p, errors.Join(faults...)
+}
+
+var totalLabel = regexp.MustCompile(`(?i)^((sub|grand) ?)?(totals?|sum)\b`)
+
+func (p *Payroll) add(record sheet.Row, period string, parseAddress func(string) (charter.Address, error)) error {
+	to, err := parseAddress(record.Cells[0])
+	if err != nil && totalLabel.MatchString(record.Cells[0]) {
+		return errors.New("it is a line of totals, and no payment: delete it")
+	} else if err != nil {
+		return err
+	}
+	amount, err := p.network.Currency.Parse(record.Cells[1])
+	if err == nil && !amount.Payable() {
+		err = fmt.Errorf("%q is nothing to pay", record.Cells[1])
+	}
+	row := Row{
+		Line: record.Line, to: to, Address: p.network.FormatAddress(to), Amount: amount,
+		Memo: withPeriod(record.Cells[2], period), Listed: record.Cells[3], State: Due,
+	}
+	if err := cmp.Or(err, order.CheckText("memo", row.Memo)); err != nil {
+		return err
+	}
+	same := sameRow(row.payment())
+	if earlier, repeats := p.rowOf[same]; repeats {
+		return fmt.Errorf("it repeats line %d; if both are meant, give them different memos", p.Rows[earlier].Line)
+	}
+	if amount > charter.MaxAmount-p.Total {
+		return errors.New("with it the total is more than any account can hold")
+	}
+	p.Total += amount
+	p.rowOf[same] = len(p.Rows)
+	p.Rows = append(p.Rows, row)
+	return nil
+}
+
+// withPeriod brackets the period, so that the row is still known if its file is run again without one.
+func withPeriod(memo, period string) string {
+	if period = strings.Trim(period, " []"); period != "" {
+		memo += " [" + period + "]"
+	}
+	return strings.TrimSpace(memo)
+}

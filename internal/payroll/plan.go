@@ -1,0 +1,137 @@
+package payroll
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A Payer is the account that a payroll is paid from.
+type Payer struct {
+	Address charter.Address
+	// Secret, if there is one, makes the orders' ids harder to guess. Runs share their ids only if they share it.
+	Secret []byte
+	// Retried is the id of an order that is being sent again. If that paid any row, every row counts as due.
+	Retried *order.ID
+}
+
+// A Plan says how to pay the rows that are due.
+type Plan struct {
+	Parts    []Part
+	Payments int
+	Total    charter.Amount
+	Account  client.Account
+	// NeedsApproval is set if the total is more than one officer may still spend from a treasury.
+	NeedsApproval bool
+	// Obstacle, if there is one, is why the ledger would refuse some part.
+	Obstacle *client.Problem
+}
+
+// Plan gives each row its state. It asks the ledger, so it does not matter who paid, from which machine, or from which file.
+//
+// The ids are found before the history is read. An order that is decided in between then either holds its id, or shows in the history.
+func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan, err error) {
+	parts := p.Divide(from.Address.Region)
+	if err := p.name(ctx, books, from, parts); err != nil {
+		return plan, err
+	}
+	earlier, err := p.readPast(ctx, books, from)
+	if err != nil {
+		return plan, err
+	}
+	if earlier.retried {
+		return Plan{Parts: parts, Payments: len(p.Rows), Total: p.Total}, nil
+	}
+	p.judge(earlier)
+	if err := p.LookUp(ctx, books, from.Address.Region); err != nil {
+		return plan, err
+	}
+	for _, whole := range parts {
+		if due := slices.DeleteFunc(whole.Rows, func(at int) bool { return !p.Rows[at].State.IsDue() }); len(due) > 0 {
+			part := p.partOf(due, from.Address.Region)
+			part.ID = whole.ID
+			plan.Parts = append(plan.Parts, part)
+			plan.Payments += len(due)
+			plan.Total += order.Commits(part.Body)
+		}
+	}
+	if plan.Account, err = books.Account(ctx); err != nil {
+		return plan, err
+	}
+	overLimit := plan.Account.Limit != nil && plan.Total > plan.Account.Limit.Left
+	plan.NeedsApproval = overLimit && from.Address.Account == charter.Treasury
+	plan.Obstacle = p.obstacle(plan, overLimit && !plan.NeedsApproval)
+	return plan, nil
+}
+
+func (p *Payroll) judge(earlier *past) {
+	repeated, standing := p.compare(earlier.runs)
+	changed := p.changed(earlier.runs, earlier.newest)
+	returned, _ := p.compare([]earlierRun{earlier.returned})
+	for at := range p.Rows {
+		row := &p.Rows[at]
+		row.State, row.Time, row.PaidThen = Due, standing[at].time, 0
+		if paid, found := repeated[at]; found {
+			row.State, row.Time = paid.state, paid.time
+		} else if paid, found := changed[at]; found {
+			row.State, row.Time, row.PaidThen = Changed, paid.time, paid.amount
+		} else if paid, found := returned[at]; found {
+			row.State, row.Time = Returned, paid.time
+		}
+	}
+}
+
+// LookUp names the local payees, and marks the rows that are due and cannot be paid.
+func (p *Payroll) LookUp(ctx context.Context, books Books, here charter.RegionID) error {
+	var accounts []charter.AccountID
+	for _, row := range p.Rows {
+		if row.to.Region == here {
+			accounts = append(accounts, row.to.Account)
+		}
+	}
+	slices.Sort(accounts)
+	accounts = slices.Compact(accounts)
+	payees, err := books.Payees(ctx, accounts)
+	if err != nil {
+		return err
+	}
+	for at := range p.Rows {
+		row := &p.Rows[at]
+		i, found := slices.BinarySearch(accounts, row.to.Account)
+		if !found || row.to.Region != here {
+			continue
+		}
+		row.Name = payees[i].Name
+		if row.State.IsDue() && payees[i].State == "" {
+			row.State = NoAccount
+		} else if row.State.IsDue() && payees[i].State == "closed" {
+			row.State = Closed
+		}
+	}
+	return nil
+}
+
+func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
+	money := p.network.Currency.Format
+	refusal := func(code ledger.Refusal, format string, args ...any) *client.Problem {
+		return client.NewProblem(client.Code(code.Code()), fmt.Sprintf(format, args...))
+	}
+	switch {
+	case slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == Closed }):
+		return refusal(ledger.PayeeClosed, "a payee's account is closed")
+	case slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == NoAccount }):
+		return refusal(ledger.UnknownPayee, "a payee's account has never been opened")
+	case plan.Account.Fenced:
+		return client.NewProblem(client.CodeFenced, "the region was restored from a backup or was long off, and takes no payments yet")
+	case plan.Total > plan.Account.Balance:
+		return refusal(ledger.InsufficientFunds, "the balance is %s and the payroll is %s", money(plan.Account.Balance), money(plan.Total))
+	case overLimit:
+		return refusal(ledger.OverDailyLimit, "the daily limit has %s left and the payroll is %s", money(plan.Account.Limit.Left), money(plan.Total))
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package payroll
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// books carry out any part under a new id. They call beforeRead as each read begins.
+type books struct {
+	network    *charter.Charter
+	lines      []client.Line
+	used       map[order.ID]bool
+	beforeRead func()
+}
+
+func (b *books) carryOut(part Part) {
+	if b.used[part.ID] {
+		return
+	}
+	b.used[part.ID] = true
+	for _, row := range paymentsOf(part.Body, 1) {
+		b.lines = append(b.lines, client.Line{Kind: client.KindPaid, Amount: -row.amount, Counterparty: b.network.FormatAddress(row.to), Order: part.ID, Memo: row.memo})
+	}
+}
+
+func (b *books) History(_ context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
+	b.beforeRead()
+	lines := slices.Clone(b.lines)
+	if !q.NewestFirst {
+		return client.HistoryPage{Lines: lines[:1]}, nil
+	}
+	slices.Reverse(lines)
+	return client.HistoryPage{Lines: lines}, nil
+}
+
+func (b *books) Used(_ context.Context, ids []order.ID) (used []bool, _ error) {
+	b.beforeRead()
+	for _, id := range ids {
+		used = append(used, b.used[id])
+	}
+	return used, nil
+}
+
+func (b *books) Payees(_ context.Context, accounts []charter.AccountID) ([]client.Payee, error) {
+	b.beforeRead()
+	return slices.Repeat([]client.Payee{{State: "open"}}, len(accounts)), nil
+}
+
+func (b *books) Account(context.Context) (client.Account, error) {
+	return client.Account{Balance: charter.MaxAmount}, nil
+}
+func (b *books) Waiting(context.Context) ([]*order.Signed, error) { return nil, nil }
+func (b *books) Pending(context.Context, *client.ExportID) (client.ExportPage, error) {
+	return client.ExportPage{}, nil
+}
+
+func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
+	network := chartertest.New("payroll", 2).Charter
+	var rows []string
+	for i := range order.MaxList + 5 {
+		rows = append(rows, fmt.Sprintf("%s,0.01,wages\n", network.FormatAddress(charter.Address{Region: charter.RegionID(1 + i/(order.MaxList+3)), Account: charter.AccountID(1 + i)})))
+	}
+	plan := func(b *books) []Part {
+		slices.Reverse(rows)
+		wages, err := Read([]byte(strings.Join(rows, "")), "", network, network.ParseAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		made, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return made.Parts
+	}
+	for lands := range 8 {
+		b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
+		first := plan(b)
+		b.carryOut(first[0])
+		b.used[first[2].ID] = true // It was refused.
+		reads := 0
+		b.beforeRead = func() {
+			if reads++; reads == lands {
+				b.carryOut(first[1])
+			}
+		}
+		for _, part := range slices.Concat(plan(b), first) {
+			b.carryOut(part)
+		}
+		if paid := len(b.lines) - 1; paid != len(rows) || len(plan(b)) != 0 {
+			t.Errorf("if it lands before read %d, %d rows are paid %d times", lands, len(rows), paid)
+		}
+	}
+}

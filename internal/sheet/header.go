@@ -1,0 +1,142 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// A Column is known in a header by its name, or by one of its other words.
+type Column struct {
+	Name     string
+	Words    []string
+	IsAmount bool
+	// Headed is set if the column is read only from a file whose header names it.
+	Headed bool
+}
+
+// Amounts returns the table of address, amount and memo.
+func Amounts(isAddress func(cell string) bool) Table {
+	return Table{Required: 2, Names: isAddress, Columns: []Column{
+		{Name: "address", Words: []string{"account", "payee", "recipient"}},
+		{Name: "amount", Words: []string{"sum", "pay", "wage", "wages", "salary", "correction"}, IsAmount: true},
+		{Name: "memo", Words: []string{"note", "notes", "description", "reference", "comment", "reason", "details"}},
+	}}
+}
+
+func (t Table) describe() string {
+	var names []string
+	for _, column := range t.Columns {
+		if !column.Headed {
+			names = append(names, column.Name)
+		}
+	}
+	return strings.Join(names[:t.Required], ", ") + " and an optional " + strings.Join(names[t.Required:], ", ")
+}
+
+// namePattern is an address, a key or a key's file, however mistyped.
+const namePattern = `\pL[\pL\d]*\p{Pd}\w+\p{Pd}\w{3,5}|[[:xdigit:]]{16,}|\S+\.pub`
+
+var (
+	someName  = regexp.MustCompile(namePattern)
+	wholeName = regexp.MustCompile(`^(` + namePattern + `)$`)
+)
+
+// layout returns the first record that is no title or header, and the place of each column in the rest.
+// A record that may be somebody's row, however damaged, is never taken for a title.
+func (t Table) layout(records []Row) (first int, places []int, err error) {
+	named := slices.IndexFunc(records, func(r Row) bool {
+		return slices.ContainsFunc(r.Cells, func(cell string) bool { return someName.MatchString(cell) || t.Names(cell) })
+	})
+	if named < 0 {
+		named = min(1, len(records))
+	}
+	for at, record := range slices.Backward(records[:named]) {
+		if t.isHeader(record) {
+			places, err = t.placesByHeader(record)
+			return at + 1, places, err
+		}
+	}
+	for first < named && t.isTitle(records[first]) {
+		first++
+	}
+	return first, t.placesByOrder(records[first:]), nil
+}
+
+// headed returns the column that a heading names, or -1. Its last known word decides, as in "member's key".
+func (t Table) headed(heading string) int {
+	words := strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
+	for _, word := range slices.Backward(words) {
+		if at := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == word || slices.Contains(c.Words, word) }); at >= 0 {
+			return at
+		}
+	}
+	return -1
+}
+
+// isHeader reports whether a record names every required column.
+func (t Table) isHeader(record Row) bool {
+	for i := range t.Required {
+		if !slices.ContainsFunc(record.Cells, func(cell string) bool { return t.headed(cell) == i }) {
+			return false
+		}
+	}
+	return true
+}
+
+// isTitle is for a record that names nobody. It takes a header in unknown words for a title too.
+func (t Table) isTitle(record Row) bool {
+	at := slices.IndexFunc(record.Cells, filled)
+	lead, rest := record.Cells[at], strings.Join(record.Cells[at+1:], "")
+	if t.Required > 1 {
+		return strings.ContainsFunc(lead, unicode.IsLetter) && !strings.ContainsFunc(rest, unicode.IsDigit) &&
+			(at == 0 || !strings.ContainsFunc(lead, unicode.IsDigit))
+	}
+	// A word in small letters may be the mistyped name of a key.
+	return rest == "" && (strings.ContainsAny(lead, " =") || lead != strings.ToLower(lead))
+}
+
+func (t Table) placesByHeader(header Row) ([]int, error) {
+	places := slices.Repeat([]int{-1}, len(t.Columns))
+	for at, heading := range header.Cells {
+		switch column := t.headed(heading); {
+		case heading == "":
+		case column < 0:
+			return nil, fmt.Errorf("line %d: the header has a column %q, which would not be used. Rename or delete it: a row is %s", header.Line, heading, t.describe())
+		case places[column] >= 0:
+			return nil, fmt.Errorf("line %d: in the header, both %q and %q may be the %s", header.Line, header.Cells[places[column]], heading, t.Columns[column].Name)
+		default:
+			places[column] = at
+		}
+	}
+	return places, nil
+}
+
+// placesByOrder passes over empty columns, but not where a required one
+// should be: if the amounts are missing, the next column must not be paid.
+func (t Table) placesByOrder(records []Row) (places []int) {
+	nextUsed := func(from int) int {
+		next := -1
+		for _, record := range records {
+			if at := slices.IndexFunc(record.Cells[min(from, len(record.Cells)):], filled); at >= 0 && (next < 0 || at < next) {
+				next = at
+			}
+		}
+		return from + max(next, 0)
+	}
+	at := 0
+	for i, column := range t.Columns {
+		if column.Headed {
+			places = append(places, -1)
+			continue
+		}
+		if i == 0 || i >= t.Required {
+			at = nextUsed(at)
+		}
+		places = append(places, at)
+		at++
+	}
+	return places
+}

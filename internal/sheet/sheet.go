@@ -1,0 +1,166 @@
+// Package sheet reads the text and the tables that people save from a spreadsheet, or type.
+package sheet
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Table describes a kind of file that people save from a spreadsheet or type.
+type Table struct {
+	// Columns are in the order that they have in a file with no header. The first names somebody.
+	Columns []Column
+	// Required is how many of the first columns every row must fill.
+	Required int
+	// Names reports whether a cell is a sound value for the first column.
+	Names func(cell string) bool
+}
+
+// A Row is one record of such a file.
+type Row struct {
+	Line  int
+	Cells []string
+	// afterComma is set for each cell that is unquoted and follows a comma, and so may be the rest of a number.
+	afterComma []bool
+}
+
+func (r Row) cell(at int) string {
+	if at < 0 || at >= len(r.Cells) {
+		return ""
+	}
+	return r.Cells[at]
+}
+
+// Text returns a title as it was written, near enough.
+func (r Row) Text() string { return strings.TrimSpace(strings.Join(r.Cells, " ")) }
+
+func filled(cell string) bool { return cell != "" }
+
+// Parse returns the lines that it took for titles, and at least one row, each with a cell for every column.
+func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
+	text, err := DecodeText(content)
+	if err != nil {
+		return nil, nil, err
+	}
+	records, err := splitRecords(string(text), t.separatorOf(string(text)), math.MaxInt)
+	if err != nil {
+		return nil, nil, err
+	}
+	first, places, err := t.layout(records)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, record := range records[first:] {
+		cells, err := t.pick(record, places)
+		if err != nil {
+			return nil, nil, fmt.Errorf("line %d: %w", record.Line, err)
+		}
+		rows = append(rows, Row{Line: record.Line, Cells: cells})
+	}
+	if len(rows) == 0 {
+		return nil, nil, fmt.Errorf("there are no rows of %s", t.describe())
+	}
+	return records[:first], rows, nil
+}
+
+// separatorOf returns the separator under which the most rows name somebody. No address
+// or key holds a separator, so what memos and amounts hold cannot mislead it.
+func (t Table) separatorOf(text string) rune {
+	const sample = 100
+	best, most := ',', 0
+	for _, separator := range ",;\t|" {
+		records, _ := splitRecords(text, separator, sample) // The error comes again if this one is chosen.
+		score := 0
+		for _, record := range records {
+			if slices.ContainsFunc(record.Cells, func(cell string) bool { return wholeName.MatchString(cell) || t.Names(cell) }) {
+				score++
+			}
+		}
+		if score > most {
+			best, most = separator, score
+		}
+	}
+	return best
+}
+
+// comment matches a line of # alone, or of # and then a space. Anything else that begins
+// with # may be a spreadsheet's error, such as #N/A, where somebody's address should be.
+var comment = regexp.MustCompile(`^#([ \t].*|[,;]*)$`)
+
+// splitRecords returns the records that hold anything, up to a limit, or those before an error.
+func splitRecords(text string, separator rune, limit int) (records []Row, err error) {
+	lines := strings.Split(text, "\n")
+	for i, line := range lines {
+		if strings.HasPrefix(line, "#") && !comment.MatchString(line) {
+			return nil, fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", i+1, line)
+		}
+	}
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.TrimLeadingSpace = separator != '\t'
+	for len(records) < limit {
+		cells, err := reader.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return records, fmt.Errorf("line %d: a quotation mark is not closed, or is inside a cell and not doubled", bad.StartLine)
+		} else if err != nil {
+			break
+		}
+		record := Row{Cells: cells}
+		record.Line, _ = reader.FieldPos(0)
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
+			line, column := reader.FieldPos(i)
+			record.afterComma = append(record.afterComma, separator == ',' && !strings.HasPrefix(lines[line-1][min(column-1, len(lines[line-1])):], `"`))
+		}
+		if slices.ContainsFunc(cells, filled) {
+			records = append(records, record)
+		}
+	}
+	return records, nil
+}
+
+// pick returns a record's cells in the table's order, given the place of each column.
+func (t Table) pick(record Row, places []int) (cells []string, err error) {
+	for i, column := range t.Columns {
+		cell := record.cell(places[i])
+		if cell == "" && i < t.Required {
+			return nil, fmt.Errorf("it has no %s; a row is %s, with commas, semicolons or tabs between", column.Name, t.describe())
+		}
+		if column.IsAmount {
+			if err := record.checkAmountIsWhole(places[i]); err != nil {
+				return nil, err
+			}
+		}
+		cells = append(cells, cell)
+	}
+	for at, cell := range record.Cells {
+		if cell != "" && !slices.Contains(places, at) {
+			return nil, fmt.Errorf("%.40q, in column %d, is one cell too many; a row is %s, and a cell with a comma in it needs quotes", cell, at+1, t.describe())
+		}
+	}
+	return cells, nil
+}
+
+var (
+	// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50: any digit, but for
+	// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
+	restOfAmount = regexp.MustCompile(`^(\d{1,3}(\D|$)|\d{4}([^-]|-\D|-?$))`)
+	// endOfAmount matches decimals, or a currency's code, which nothing more can follow.
+	endOfAmount = regexp.MustCompile(`([.,]\d{1,2}|\pL)$`)
+)
+
+// checkAmountIsWhole fails if a comma within an amount may have made its rest
+// the next cell, and left a smaller amount that looks sound.
+func (r Row) checkAmountIsWhole(at int) error {
+	amount, note := r.cell(at), r.cell(at+1)
+	if restOfAmount.MatchString(note) && r.afterComma[at+1] && !endOfAmount.MatchString(amount) {
+		return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is a note, put it in quotes or give the amount its decimals",
+			amount+","+note, note)
+	}
+	return nil
+}

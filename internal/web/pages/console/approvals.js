@@ -1,0 +1,117 @@
+// @ts-check
+// The treasury's spending that waits for a second officer.
+
+import { paymentsTable } from "/console/payments-table.js";
+import { countersign, sendAll } from "/console/spending.js";
+import { fromBase64 } from "/lib/bytes.js";
+import { consentForm } from "/lib/consent.js";
+import { h, show } from "/lib/dom.js";
+import { fingerprint } from "/lib/keys.js";
+import * as money from "/lib/money.js";
+import { badge, facts, figure, form, heading, note } from "/lib/parts.js";
+import { link, replace } from "/lib/router.js";
+import { poll } from "/lib/wait.js";
+import { moment, plural, sentence } from "/lib/words.js";
+
+/** @typedef {import("/console/sections.js").Console} Console */
+/** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string }[] }} Proposed */
+/** @typedef {{ number: number, title: string, by: string, made: number, state: string, payments: number, total: number, waiting: number, orders?: Proposed[] }} Proposal */
+
+/** @type {Record<string, [tone: string, words: string]>} */
+const states = {
+  waiting: ["wait", "Waiting"],
+  approved: ["good", "Approved"],
+  declined: ["plain", "Declined"],
+  refused: ["bad", "Not paid"],
+  lapsed: ["plain", "Lapsed"],
+  mixed: ["bad", "Mixed"],
+};
+
+/** @type {Record<string, string>} */
+const kinds = { refund: "A refund.", standing: "A standing allowance: that treasury may draw up to this in all." };
+
+/** @param {Console} app */
+async function readAll({ network, keys }) {
+  /** @type {Proposal[]} */
+  const all = [];
+  for (;;) {
+    const { proposals, more } = await network.here.ask(`/v1/proposals?before=${all.at(-1)?.number ?? 0}`, { key: keys.approver });
+    all.push(...proposals);
+    if (!more) return all;
+  }
+}
+
+const isWaiting = (/** @type {{ state: string }} */ { state }) => state === "waiting";
+
+/** @param {Console} app @param {AbortSignal} signal */
+export function approvalsBadge(app, signal) {
+  const element = h("span");
+  poll(signal, 15_000, async () => {
+    const { length } = (await readAll(app)).filter(isWaiting);
+    show(element, length > 0 && badge("wait", `${length} waiting`));
+  });
+  return element;
+}
+
+/** @param {Console} app */
+export async function approvals(app) {
+  const all = await readAll(app);
+  /** @param {Proposal} listed */
+  const row = ({ number, title, made, payments, total, state }) =>
+    h(
+      "li",
+      h(
+        "a.row",
+        { href: link("proposal", { number }) },
+        h("span.what", h("b", h("bdi", title || `Proposal ${number}`), " ", badge(...states[state])), h("small", `${plural(payments, "payment")} · ${moment(made)}`)),
+        h("b.sum", money.format(total)),
+      ),
+    );
+  const list = (/** @type {string} */ name, /** @type {Proposal[]} */ some) => some.length > 0 && [h("h2", name), h("ul.card.rows", some.map(row))];
+  return [
+    heading("Approvals"),
+    !all.some(isWaiting) && note("plain", "Nothing is waiting for a second officer."),
+    list("Waiting for a second officer", all.filter(isWaiting)),
+    list("The last seven days", all.filter((listed) => !isWaiting(listed))),
+  ];
+}
+
+/** @param {Console} app @param {{ number: string }} query @param {AbortSignal} signal */
+export async function proposal({ network, keys }, query, signal) {
+  const { here } = network;
+  const trouble = history.state?.trouble;
+  /** @type {Proposal} */
+  const { number, title, by, made, state, total, waiting, orders = [] } = await here.ask(`/v1/proposals/${Number(query.number)}`, { key: keys.approver });
+  const payments = orders.flatMap(({ kind, state, refusal, payments }) =>
+    payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: refusal ? sentence(refusal) : kinds[kind] })),
+  );
+  const drafts = orders.filter(isWaiting).map(({ order }) => fromBase64(order));
+  const second = keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && [here.treasurers, here.registrars].flat().includes(id));
+
+  // The screen is read again, so that it shows what the ledger did and not what was asked.
+  /** @param {any[]} problems */
+  const showOutcome = (problems) => signal.aborted || replace("proposal", { number }, /** @type {any} */ ({ trouble: problems[0]?.message }));
+  const approve = async () => showOutcome(await sendAll(network, second, drafts, (draft) => countersign(draft, second)));
+  const decline = async () => showOutcome((await sendAll(network, keys.approver, drafts, (draft) => draft)).filter(({ code }) => code !== "needs_approval"));
+
+  const abroad = payments.filter(({ to }) => !to.startsWith(`${here.name}-`)).length;
+  return [
+    heading(`Proposal ${number}`, "#approvals"),
+    trouble && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
+    h(
+      "section.card.stack",
+      h("div.centred", figure(total), badge(...states[state])),
+      facts(["Title", title], ["From", `The treasury of ${here.title}`], ["By the treasurer", fingerprint(by)], ["Made", moment(made)]),
+      abroad > 0 && note("plain", `Names on other islands cannot be checked from here. That is ${plural(abroad, "payment")}.`),
+      paymentsTable(payments, `proposal-${number}.csv`, true),
+    ),
+    drafts.length > 0 &&
+      h(
+        "section.card.stack",
+        second
+          ? consentForm(approve, { consent: "I have checked the payees and the amounts", signal }, h("button", `Approve ${money.format(waiting)}`))
+          : note("plain", "You made this proposal. Another treasurer or a registrar must approve it, within seven days."),
+        form(decline, h("button.quiet", second ? "Decline for good" : "Withdraw for good")),
+      ),
+  ];
+}

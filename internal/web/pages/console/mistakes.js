@@ -1,0 +1,125 @@
+// @ts-check
+// The treasury's mistaken payments, and those that were made to it.
+
+import { newPart, openTreasury, Signer } from "/console/spending.js";
+import { largestPage } from "/lib/account.js";
+import { consentForm } from "/lib/consent.js";
+import { h, show } from "/lib/dom.js";
+import { canBeAskedBack, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
+import * as money from "/lib/money.js";
+import * as orders from "/lib/orders.js";
+import { facts, figure, heading, memoText, note } from "/lib/parts.js";
+import { lineAt, matches } from "/lib/period.js";
+import { link } from "/lib/router.js";
+import { moment } from "/lib/words.js";
+
+/** @typedef {import("/lib/period.js").Line} Line */
+/** @typedef {import("/lib/mistakes.js").Claim} Claim */
+/** @typedef {import("/console/sections.js").Console} Console */
+
+const mostShown = 20;
+
+/** Lists the true and unanswered requests among the treasury's newest lines, and its payments. @param {any} account @param {AbortSignal} signal */
+export async function mistakes(account, signal) {
+  /** @type {{ lines: Line[] }} */
+  const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}`);
+  return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(lines.filter(canBeAskedBack)) };
+}
+
+/** @param {any} account @param {Line[]} requests newest first @param {AbortSignal} signal */
+async function requestNotes(account, requests, signal) {
+  const lines = requests.length ? await linesSince(account, requests[requests.length - 1].time, signal) : [];
+  const each = new Map(requests.map((request) => [`${request.counterparty} ${request.memo}`, request]));
+  return [...each.values()].map((request) => {
+    const left = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee")?.left;
+    const href = link("give-back", { seq: request.seq, history: request.history });
+    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, h("a", { href }, "See the request"));
+  });
+}
+
+/** @param {Line[]} payments */
+function paymentList(payments) {
+  /** @param {Line} line */
+  const row = (line) =>
+    h(
+      "li.row",
+      h("span.what", h("b", memoText(line.memo ?? "Payment")), h("small", `${moment(line.time)} · ${line.counterparty}`)),
+      h("span.end", h("b.sum", money.digits(-line.amount)), " ", h("a", { href: link("ask-back", claimOn(line)) }, "Ask back")),
+    );
+  const list = h("ul.card.rows");
+  const draw = (words = "") => show(list, payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
+  const search = h("input", { type: "search", oninput: (/** @type {any} */ { target }) => draw(target.value) });
+  draw();
+  return payments.length > 0 && [h("h2", "Recent payments"), h("label.field", h("span", "Find by address, memo or amount"), search), list];
+}
+
+/**
+ * A card that gives one order, or proposes it if one officer may not spend so much.
+ *
+ * @param {Console} app
+ * @param {{ account: any, generation: number, body: Uint8Array, amount: number, done: string, label: string, signal: AbortSignal }} order
+ * @param {...unknown} details
+ */
+async function orderCard({ network, keys }, { account, generation, body, amount, done, label, signal }, ...details) {
+  const { limit } = await account.ask("");
+  const needsApproval = limit && amount > limit.left;
+  const card = h("section.card", { role: "status" });
+  async function give() {
+    const signer = new Signer(network, keys.treasurer, generation);
+    const [problem] = await (needsApproval ? signer.propose([newPart(body)], label) : signer.pay([newPart(body)]));
+    if (problem) throw new Error(`${problem.message} Open this page again to see where it stands.`);
+    show(card, note("good", needsApproval ? "Proposed. It waits under Approvals for another treasurer or a registrar." : done));
+  }
+  show(card, consentForm(give, { consent: "I have checked the details", signal }, ...details, h("button", needsApproval ? `Propose: ${label}` : label)));
+  return card;
+}
+
+/** @param {Line} payment */
+const detailsOf = (payment) => facts(["Name", payment.name], ["Address", payment.counterparty], ["Memo", payment.memo], ["Time", moment(payment.time)]);
+
+/** @param {Console} app @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function askBack(app, { party, amount, reference }, signal) {
+  const { here } = app.network;
+  const account = await openTreasury(app.network, app.keys.treasurer);
+  const claim = { party, amount: Number(amount), reference };
+  const standing = standingIn(await linesSince(account, await here.time(), signal), claim, "payer");
+  const title = heading("Ask for it back", "#treasury");
+  if (!standing) return [title, note("plain", "Only a payment of the last 90 days can be asked back here.")];
+  const { payment, isAsked, left } = standing;
+  if (!left) return [title, note("good", "That payment has been returned.")];
+  const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
+  const order = { account, generation: here.generation, signal };
+  const details = [h("div.centred", figure(claim.amount)), detailsOf(payment)];
+  if (sent?.state === "pending") {
+    const [, destination, index] = sent.id.split("-").map(Number);
+    const cancel = { ...order, body: orders.cancel(destination, index), amount: 0, label: "Ask to cancel", done: "Asked. If the request gets there first, the money comes back." };
+    return [title, await orderCard(app, cancel, ...details, h("p", "It is still on its way, so its island may yet refuse it. If it arrives first, ask again here."))];
+  }
+  const body = orders.pay(app.network.locate(party), leastAmount, requestMemo(claim));
+  return [
+    title,
+    isAsked && note("wait", "It has been asked for already."),
+    await orderCard(
+      app,
+      { ...order, body, amount: leastAmount, label: "Send the request", done: "Asked. The payee's wallet shows the request." },
+      ...details,
+      h("p", `The payee decides: no officer can take it from their account. The request goes as a payment of ${money.format(leastAmount)}.`),
+    ),
+  ];
+}
+
+/** @param {Console} app @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function giveBack(app, query, signal) {
+  const account = await openTreasury(app.network, app.keys.treasurer);
+  const [{ claim, standing }, { generation }] = await app.network.here.pin(async () => {
+    const request = await lineAt(account, query);
+    const claim = requestIn(request);
+    return { claim, standing: claim && standingIn(await linesSince(account, request.time, signal), claim, "payee") };
+  });
+  const title = heading("A request to return", "#treasury");
+  if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
+  const { payment, left } = standing;
+  if (!left) return [title, note("good", "That payment has been returned.")];
+  const order = { account, generation, signal, body: orders.refund(payment.seq, left, returnMemo(claim)), amount: left, label: "Return it", done: "Returned." };
+  return [title, await orderCard(app, order, h("div.centred", figure(left)), detailsOf(payment))];
+}

@@ -1,0 +1,127 @@
+// @ts-check
+// A payroll's preview, its payment, and its rows' states afterwards. A node reads the file and judges the rows, by the
+// command line's own code, so either can take up what the other began.
+
+import { paymentsTable } from "/console/payments-table.js";
+import { Signer } from "/console/spending.js";
+import { fromBase64 } from "/lib/bytes.js";
+import { consentForm } from "/lib/consent.js";
+import { h, show } from "/lib/dom.js";
+import * as money from "/lib/money.js";
+import { form, heading, note } from "/lib/parts.js";
+import { declined } from "/lib/problem.js";
+import { count, moment, plural, sentence } from "/lib/words.js";
+
+/** @typedef {import("/console/sections.js").Console} Console */
+/** @typedef {{ title: string, content: Uint8Array, period?: string, isTyped?: boolean }} Source */
+/** @typedef {{ line: number, to: string, amount: number, state: string, time?: number, paid_then?: number }} Row */
+/** @typedef {{ titles: string[], rows: Row[], parts: { id: string, draft_id: string, body: string }[], total: number, needs_approval: boolean, obstacle?: string, generation: number }} Plan */
+
+/** @type {Record<string, [tone: string, words: string]>} */
+const states = {
+  due: ["plain", "Due"],
+  returned: ["bad", "Sent back"],
+  paid: ["good", "Paid"],
+  on_its_way: ["wait", "On its way"],
+  waiting: ["wait", "Awaits approval"],
+  changed: ["bad", "Paid another amount"],
+  closed: ["bad", "Account closed"],
+  no_account: ["bad", "No such account"],
+};
+
+// As a node allows.
+const mostBytes = 8 << 20;
+const patience = 2 * 60 * 1000;
+
+const isDue = (/** @type {Row} */ { state }) => state === "due" || state === "returned";
+
+/** Asks one node at a time, since the file may be large. @param {Console} app @param {Source} source @returns {Promise<Plan>} */
+async function readPlan({ network: { here }, keys }, { content, period = "", isTyped }) {
+  if (!content.length) throw new Error("The file is empty.");
+  if (content.length > mostBytes) throw new Error("The file is larger than 8 MB. Divide it, or pay it with the command line.");
+  await here.ask("/readyz");
+  let silence;
+  for (const door of here.doors) {
+    try {
+      return await here.attempt(`/v1/payrolls?${new URLSearchParams({ period })}`, { key: keys.treasurer, body: content, door, within: patience });
+    } catch (problem) {
+      const { message } = /** @type {Error} */ (problem);
+      if (declined(problem)) throw new Error(isTyped ? sentence(message.replace(/^Line \d+: /, "")) : message, { cause: problem });
+      silence = problem;
+    }
+  }
+  throw silence;
+}
+
+/** @param {Console} app @param {Source} source @param {AbortSignal} signal */
+export async function reviewPayroll(app, source, signal) {
+  const screen = h("div.screen");
+  const progress = h("p", { role: "status" });
+
+  /** @param {Plan} shown */
+  async function carryOut(shown) {
+    progress.textContent = "Checking the rows again…";
+    const plan = await readPlan(app, source).finally(() => (progress.textContent = ""));
+    const dueLines = (/** @type {Plan} */ { rows }) => rows.filter(isDue).map(({ line }) => line).join();
+    if (plan.obstacle || plan.needs_approval !== shown.needs_approval || dueLines(plan) !== dueLines(shown))
+      return draw(plan, note("wait", "Something has changed since the preview, so nothing was sent. Check it again."));
+
+    const signer = new Signer(app.network, app.keys.treasurer, plan.generation);
+    const parts = plan.parts.map(({ id, draft_id: draftID, body }) => ({ id, draftID, body: fromBase64(body) }));
+    progress.textContent = "Sending…";
+    const problems = await (plan.needs_approval
+      ? signer.propose(parts, `${source.title} ${source.period ?? ""}`.trim())
+      : signer.pay(parts, (done) => (progress.textContent = `Sent ${count(done)} of ${plural(parts.length, "order")}…`)));
+    const success = plan.needs_approval ? "Proposed. Nothing is paid until another treasurer or a registrar approves it, under Approvals." : `Paid ${money.format(plan.total)}.`;
+    const outcome = problems.length ? note("bad", `This was cut short. ${problems[0].message} To go on is safe: no row is paid twice.`) : note("good", success);
+    progress.textContent = "";
+    await refresh(outcome).catch(() => show(screen, title(), outcome, note("wait", "The rows' states cannot be read just now."), checkAgain()));
+  }
+
+  /** @param {Element} [outcome] */
+  const refresh = async (outcome) => draw(await readPlan(app, source), outcome);
+  const checkAgain = () => form(() => refresh(), h("button.quiet", "Check the rows again"));
+  // A preview has no address of its own, and a link to the present one would do nothing.
+  const title = () => heading(source.isTyped ? "Payment" : h("bdi", source.title), location.hash === "#treasury" ? "#treasury?" : "#treasury");
+
+  /** @param {Plan} plan @param {Element} [outcome] */
+  function draw(plan, outcome) {
+    const due = plan.rows.filter(isDue).length;
+    const what = `${plural(due, "payment")}, ${money.format(plan.total)} in all`;
+    const label = `${plan.needs_approval ? "Propose" : "Pay"} ${due < plan.rows.length ? "the remaining " : ""}${what}`;
+    // Forms are never kept from the last drawing, whose plan they hold.
+    screen.replaceChildren();
+    show(
+      screen,
+      title(),
+      h("div.stack", { role: "status" }, outcome, warnings(plan, source, Boolean(outcome))),
+      h("section.card.stack", paymentsTable(plan.rows.map(describe), "payroll.csv")),
+      due > 0 && !plan.obstacle && h("section.card", consentForm(() => carryOut(plan), { consent: "I have checked the payees and the amounts", signal }, progress, h("button", label))),
+      checkAgain(),
+    );
+  }
+  await refresh();
+  return screen;
+}
+
+/** @param {Plan} plan @param {Source} source @param {boolean} hasRun */
+function warnings({ rows, titles, obstacle, needs_approval: needsApproval }, { isTyped }, hasRun) {
+  const among = (/** @type {string[]} */ ...wanted) => rows.filter(({ state }) => wanted.includes(state)).length;
+  const [done, changed] = [among("paid", "on_its_way", "waiting"), among("changed")];
+  const again = isTyped ? "To pay it a second time, give it another memo." : "If they are due again in a new month or week, name that period.";
+  return [
+    !isTyped && titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
+    obstacle && note("bad", `Nothing can be paid: ${obstacle}.`),
+    done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
+    changed > 0 && note("bad", `Paid another amount for the same period, and not paid again: ${plural(changed, "payee")}. Pay any difference under another memo.`),
+    needsApproval && !obstacle && note("plain", "This is more than one officer may spend today, so another treasurer or a registrar must approve it."),
+  ];
+}
+
+/** @param {Row} row */
+function describe(row) {
+  const [tone, state] = states[row.state];
+  const when = row.time && moment(row.time);
+  const detail = when && ({ due: `Another period's was paid ${when}`, changed: `${money.format(row.paid_then ?? 0)}, ${when}` }[row.state] ?? when);
+  return { ...row, tone, state, detail: detail || undefined };
+}

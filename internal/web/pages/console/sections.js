@@ -1,0 +1,44 @@
+// @ts-check
+// The console's sections, beside its overview. To add one, write its screens in a file of its own, and list it here.
+
+import { approvals, approvalsBadge, proposal } from "/console/approvals.js";
+import { askBack, giveBack } from "/console/mistakes.js";
+import { treasury } from "/console/treasury.js";
+import { h } from "/lib/dom.js";
+import { heading, note } from "/lib/parts.js";
+
+/** @typedef {{ network: any, keys: any }} Console */
+/** @typedef {(app: Console, query: any, signal: AbortSignal) => unknown} Screen */
+
+/**
+ * @typedef {object} Section
+ * @property {string} title
+ * @property {"overseer" | "treasurer" | "registrar" | "approver"} role the key that it needs
+ * @property {Record<string, Screen>} screens by their names in the address. The first is the one that is linked to
+ * @property {(app: Console, signal: AbortSignal) => Element} [badge] stands beside its link
+ */
+
+/** @type {Section[]} */
+const sections = [
+  { title: "Treasury", role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
+  { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
+];
+
+const keyNames = { overseer: "an operator's or a treasurer's", treasurer: "a treasurer's", registrar: "a registrar's", approver: "a treasurer's or a registrar's" };
+
+/** @param {Section} section @param {Screen} screen @returns {Screen} */
+const guarded =
+  ({ title, role }, screen) =>
+  (app, query, signal) =>
+    app.keys[role] ? screen(app, query, signal) : [heading(title), note("plain", `This needs ${keyNames[role]} key. `, h("a", { href: "#sign-in" }, "Add one"))];
+
+export const sectionScreens = Object.fromEntries(
+  sections.flatMap((section) => Object.entries(section.screens).map(([name, screen]) => [name, guarded(section, screen)])),
+);
+
+/** @param {Console} app @param {AbortSignal} signal */
+export function sectionLinks(app, signal) {
+  const open = sections.filter(({ role }) => app.keys[role]);
+  const link = (/** @type {Section} */ { title, screens, badge }) => h("a.button.quiet", { href: `#${Object.keys(screens)[0]}` }, title, badge?.(app, signal));
+  return open.length > 0 && h("nav.sections", { "aria-label": "Sections" }, open.map(link));
+}

@@ -1,0 +1,151 @@
+// @ts-check
+// Asking for a mistaken payment back, and giving one back. Only the payee can return it.
+
+import { cursor, largestPage } from "/lib/account.js";
+import { h, show } from "/lib/dom.js";
+import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, settles, standingIn } from "/lib/mistakes.js";
+import * as money from "/lib/money.js";
+import { orderForm } from "/lib/order-form.js";
+import * as orders from "/lib/orders.js";
+import { facts, figure, form, heading, note } from "/lib/parts.js";
+import { lineAt } from "/lib/period.js";
+import { link, replace } from "/lib/router.js";
+import { moment } from "/lib/words.js";
+import { nameOn } from "/wallet/history.js";
+
+/** @typedef {import("/lib/period.js").Line} Line */
+/** @typedef {import("/lib/mistakes.js").Claim} Claim */
+/** @typedef {{ history?: string, seen: number, open: Line[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
+
+const shelfName = (/** @type {any} */ { address }) => `requests/${address}`;
+const claimIn = (/** @type {Line} */ request) => /** @type {Claim} */ (requestIn(request));
+const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty === b.counterparty && a.memo === b.memo;
+
+/** The link from a payment's details. @param {any} account @param {Line} line */
+export function mistakeLink(account, line) {
+  const { address, spends } = account;
+  if (spends && requestIn(line)) return h("a.button", { href: link("give-back", { address, seq: line.seq, history: line.history }) }, "See the request");
+  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
+}
+
+/** The first screen's word of each request. It asks the region for nothing, unless the feed has left lines out. @param {any} wallet @param {AbortSignal} signal */
+export function requestNotes(wallet, signal) {
+  const { home, network } = wallet;
+  const element = h("div.stack", { role: "status" });
+  /** @param {Line} request */
+  const noteOf = (request) =>
+    note(
+      "wait",
+      h("bdi", nameOn(wallet, request) ?? request.counterparty),
+      ` asks you to return ${money.format(claimIn(request).amount)}, paid by mistake. `,
+      h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, "See the request"),
+    );
+  let isLooking = false;
+  let hasReadGap = false;
+  async function look() {
+    if (isLooking || signal.aborted) return;
+    isLooking = true;
+    try {
+      /** @type {Requests} */
+      let known = (await network.shelf.get(shelfName(home))) ?? { seen: 0, open: [] };
+      while (home.contact === "live" && home.lines.length && !signal.aborted) {
+        const { seq, history } = home.lines.at(-1);
+        if (history !== known.history) known = { history, seen: 0, open: [] };
+        if (seq <= known.seen) break;
+        const hasGap = home.lines[0].seq > known.seen + 1 && !hasReadGap;
+        const fresh = hasGap ? await linesUpTo(home, seq, known) : home.lines.filter((/** @type {Line} */ line) => line.seq > known.seen);
+        hasReadGap ||= hasGap;
+        known = { history, seen: seq, open: await stillOpen(home, known.open, fresh, signal) };
+        await network.shelf.put(shelfName(home), known);
+      }
+      show(element, home.spends && !home.removed && known.open.map(noteOf));
+    } finally {
+      isLooking = false;
+    }
+  }
+  const tryLooking = () => look().catch(console.debug);
+  home.addEventListener("change", tryLooking, { signal });
+  tryLooking();
+  return element;
+}
+
+/** @param {any} account @param {number} seq @param {Requests} known @returns {Promise<Line[]>} */
+async function linesUpTo(account, seq, { seen, history }) {
+  const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}&after=${seen}&${cursor("before", { seq: seq + 1, history })}`);
+  return lines.reverse();
+}
+
+/** Shows no request until the history bears it out, so that nobody is asked for money that she never had. @param {any} account @param {Line[]} open @param {Line[]} fresh @param {AbortSignal} signal */
+async function stillOpen(account, open, fresh, signal) {
+  const now = account.region.clock.now();
+  const requests = [...open, ...fresh.filter(requestIn)].filter((request, i, all) => now - request.time < claimLife && all.findIndex((other) => isSame(other, request)) === i);
+  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => settles(line, claimIn(request)) || (line.refunds && line.counterparty === request.counterparty));
+  if (!requests.length || !fresh.some(mayAnswer)) return requests;
+  const lines = await linesSince(account, requests[0].time, signal);
+  return requests.filter((request) => standingIn(lines, claimIn(request), "payee")?.left);
+}
+
+/** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function askBack(wallet, { address, party, amount, reference }, signal) {
+  const account = await (wallet.owns(address) ? wallet.account(address) : wallet.home);
+  const claim = { party, amount: Number(amount), reference };
+  const standing = standingIn(await linesSince(account, await account.region.time(), signal), claim, "payer");
+  const title = heading("Ask for it back");
+  if (!standing) return [title, note("plain", "Only a payment that you made in the last 90 days can be asked back here.")];
+  const { payment, isAsked, left } = standing;
+  if (!left) return [title, note("good", "That payment has been returned.")];
+  const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
+  if (sent?.state === "pending") return [title, note("wait", "That payment is still on its way. ", h("a", { href: link("cancel", { address, id: sent.id }) }, "Ask to cancel it"))];
+  const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)]];
+  const about = { title: "Request to return", done: "Asked", amount: leastAmount, facts: [...details, ["Asked back", money.format(claim.amount)]] };
+  const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
+  return [
+    title,
+    isAsked && note("wait", "You have asked already, and it has not been returned as asked. Any refund is in your history."),
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose, consent: "I paid this by mistake", signal },
+        h("div.centred", figure(claim.amount)),
+        facts(...details),
+        h("p", `The payee decides: nobody else can take it from their account. Your request goes to them as a payment of ${money.format(leastAmount)}.`),
+        h("button", isAsked ? "Ask again" : "Send the request"),
+      ),
+    ),
+  ];
+}
+
+/** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
+export async function giveBack(wallet, query, signal) {
+  const account = await (wallet.owns(query.address) ? wallet.account(query.address) : wallet.home);
+  const [{ request, standing }, pin] = await account.region.pin(async () => {
+    const request = await lineAt(account, query);
+    return { request, standing: requestIn(request) && standingIn(await linesSince(account, request.time, signal), claimIn(request), "payee") };
+  });
+  const title = heading("A request to return");
+  if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
+  const { payment, left } = standing;
+  if (!left) return [title, note("good", "You have returned that payment.")];
+  const details = [["From", nameOn(wallet, payment)], ["Address", payment.counterparty], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
+  const compose = () => [account, orders.refund(payment.seq, left, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount: left, facts: details, pin }];
+  async function keep() {
+    await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
+    replace("");
+  }
+  return [
+    title,
+    h(
+      "section.card",
+      orderForm(
+        wallet,
+        { compose, consent: "I mean to give this money back", signal },
+        h("div.centred", figure(left)),
+        facts(...details),
+        h("p", "They say that they paid this by mistake. It can go back only to the account that it came from. If it was due to you, keep it."),
+        h("button", "Return it"),
+      ),
+    ),
+    form(keep, h("button.quiet", "Keep it")),
+  ];
+}
