@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 102 | 0 | 4 |
 | Wrong answers | 185 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
-| Security | 75 | 3 | 0 |
+| Security | 76 | 3 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -465,6 +465,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)

@@ -65,6 +65,12 @@ func (w *world) judgeMoney() {
 	windfall := earned - spent
 	waived := w.thief.waived && windfall > 0 && windfall <= w.thief.minted && windfall%forgedLoad == 0
 	honoured := (w.honours || w.spares) && windfall > 0 && windfall <= w.kept()
+	// Level 1 has the purse's treasury repay what a thief spent there, and lets his payee keep it.
+	bearer := w.cai.Region
+	amends := w.region(holder).View.Indexes().Amends[w.purse().Account]
+	if windfall > 0 && windfall == amends.Repaid-amends.Charged {
+		honoured, bearer = true, holder
+	}
 	demand(windfall == 0 || waived || honoured, "money: the traders have not gained what Ada has lost", earned, spent)
 
 	// Home pays her purse's debts, unless she spent a load of which it has no record: one that was forged, or that both ends forgot.
@@ -82,7 +88,7 @@ func (w *world) judgeMoney() {
 		demand(loss == 0, "money: some is booked as lost, or as held twice", loss)
 		for _, r := range w.Ledgers {
 			bears := charter.Amount(0)
-			if r.ID == w.cai.Region {
+			if r.ID == bearer {
 				bears = windfall
 			}
 			demand(r.Treasury().Balance() == treasuryFunds-bears, "money: a treasury is not whole", r.ID, r.Treasury().Balance())
@@ -218,8 +224,8 @@ func (w *world) judgePurse() {
 	}
 	// A purse that sent home what was forged or forgotten owes that, and a later load pays: a stated limit.
 	for _, t := range w.all("load", "gift") {
-		// No correction charges for a load that both its ends have forgotten.
-		isForgotten := !w.remembers(t) && (t.signed.Region == holder || t.verb == "load" && w.fate(holder).lost)
+		// No correction charges for an export that both its ends have forgotten.
+		isForgotten := !w.remembers(t) && w.fate(holder).lost
 		if t.step < everAsked && (t.byThief || isForgotten) {
 			least -= t.amount
 		}
@@ -249,6 +255,9 @@ func (w *world) judgePurse() {
 func (w *world) wentHomeTwice() bool {
 	homecomings := slices.DeleteFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool { return line.Kind != ledger.MovedIn })
 	f := w.fate(holder) // After a restart, a thief's copy passes for a lost history.
+	if f.lost && len(homecomings) > max(len(w.all("ask", "home")), 1) {
+		return true
+	}
 	return (f.setbacks > 1 || f.robbed && f.lost) && len(homecomings) > 1
 }
 
