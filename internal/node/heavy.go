@@ -45,7 +45,8 @@ func (n *Node) proposeHeavy(ctx context.Context, r *request) {
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	requests := []*request{r}
-	verdicts, err := n.verify(ctx, schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, r.payerOf(0))}, requests)
+	job := schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, r.payerOf(0)), MayBorrow: !n.signatures.metForgeries()}
+	verdicts, err := n.verify(ctx, job, requests)
 	if genuine := slices.Index(verdicts, nil); genuine >= 0 {
 		// A copy of another's order is genuine too, so callers take turns within a payer's.
 		sender := schedule.Sender{Group: r.payerOf(genuine), Member: ctx.Value(callerKey{})}

@@ -63,11 +63,15 @@ type Job struct {
 	Size int
 	// Patience is how long it is worth keeping. Zero means for ever.
 	Patience time.Duration
+	// MayBorrow lets a lengthy job have an idle core beyond its half. It holds no room there:
+	// a short job that comes meanwhile begins at once, and the kernel divides the core.
+	MayBorrow bool
 	// Owner is the caller's, to find its way back from a job.
 	Owner any
 
 	flow           *flow
 	waiting        bool
+	borrows        bool
 	arrived, began time.Duration
 	charged        time.Duration // in advance
 }
@@ -77,7 +81,9 @@ type Job struct {
 type Scheduler struct {
 	// free is the room that no job holds, and lengthyFree what lengthy jobs may still take.
 	free, lengthyFree int
-	classes           [Classes]class
+	// lent is the part of the free room that jobs have borrowed.
+	lent    int
+	classes [Classes]class
 	// clock is the virtual time at which a class begins to wait.
 	clock    time.Duration
 	arrivals uint64
@@ -139,6 +145,7 @@ func (s *Scheduler) Next(now time.Duration) (job *Job, shed bool) {
 	if job.Size > s.free {
 		return nil, false // Nothing overtakes it for being smaller, or it could wait for ever.
 	}
+	job.borrows = s.isBeyondHalf(job)
 	s.hold(job, +1)
 	s.clock = later(s.clock, c.used)
 	job.waiting = false
@@ -155,7 +162,7 @@ func (s *Scheduler) nextClass() (next *class) {
 	var soonest time.Duration
 	for i := range Classes {
 		c := &s.classes[i]
-		if c.waiting == 0 || i.lengthy() && s.lengthyFree <= 0 {
+		if c.waiting == 0 || s.isBeyondHalf(c.first()) && !s.canLend(c.first()) {
 			continue
 		}
 		ends := c.used + c.first().cost(c.usual)<<i
@@ -166,6 +173,10 @@ func (s *Scheduler) nextClass() (next *class) {
 	}
 	return next
 }
+
+func (s *Scheduler) isBeyondHalf(job *Job) bool { return job.Class.lengthy() && s.lengthyFree <= 0 }
+
+func (s *Scheduler) canLend(job *Job) bool { return job.MayBorrow && job.Size <= s.free-s.lent }
 
 func (c *class) hasWaitedTooLong(job *Job, now time.Duration) bool {
 	patience := job.Patience
@@ -205,6 +216,10 @@ func (s *Scheduler) Withdraw(job *Job) bool {
 func (s *Scheduler) Totals(of Class) Totals { return s.classes[of].totals }
 
 func (s *Scheduler) hold(job *Job, sign int) {
+	if job.borrows {
+		s.lent += sign * job.Size
+		return
+	}
 	s.free -= sign * job.Size
 	if job.Class.lengthy() {
 		s.lengthyFree -= sign * job.Size

@@ -81,6 +81,33 @@ func TestLengthyJobsLeaveACoreForShortOnes(t *testing.T) {
 	}
 }
 
+func TestABorrowedCoreIsAnIdleOneAndKeepsNoPaymentWaiting(t *testing.T) {
+	s := ForCores(2)
+	begins := func(job *Job) bool {
+		s.Add(job, 0)
+		next, _ := s.Next(0)
+		return next == job
+	}
+	batch := func() *Job { return &Job{Class: Batch, MayBorrow: true} }
+	borrower, payment, late := batch(), &Job{Class: Payment}, batch()
+	switch {
+	case !begins(&Job{Class: Read}) || !begins(borrower):
+		t.Fatal("the second core stayed idle")
+	case begins(late):
+		t.Fatal("one core was lent twice")
+	case !begins(payment):
+		t.Fatal("a payment waited behind two lengthy jobs")
+	}
+	s.Done(borrower, 0)
+	if job, _ := s.Next(0); job != nil {
+		t.Error("the payment's core was lent")
+	}
+	s.Done(payment, 0)
+	if job, _ := s.Next(0); job != late {
+		t.Error("the core was not lent again")
+	}
+}
+
 func TestABurstWaitsButOverloadIsShedQuickly(t *testing.T) {
 	const patience = 2 * time.Second
 	c := core{Scheduler: New(1)}
