@@ -48,7 +48,7 @@ type rhythm struct {
 func (c *Core) noteRound(entries []*pb.Entry) {
 	r, now := &c.rhythm, c.config.Steady()
 	gapMs := now - r.last
-	// Fast bulk does not wait for a rest. While it brings rounds sooner, nobody can tell when the next is due.
+	// Bulk does not wait for a rest. While it brings rounds sooner, nobody can tell when the next is due.
 	periodMs := c.restMs()
 	regular := min(gapMs, r.lastGapMs) >= periodMs-aheadMs
 	r.last, r.lastGapMs, r.beat = now, gapMs, beat{}

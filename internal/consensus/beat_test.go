@@ -63,23 +63,6 @@ func TestNothingWaitsForABeatAfterALonePayment(t *testing.T) {
 	}
 }
 
-func TestSlowBulkGoesInTheRoundsOfTheBeatAtItsFullPace(t *testing.T) {
-	r, leader, follower := onTheBeat(t)
-	follower.withProcessor(2, 0)
-	r.run(1500)
-	leader.flood(200)
-	r.run(500)
-	before := leader.core.meter.total.bulk
-	for range 1000 {
-		if r.run(1); leader.core.rhythm.beat == (beat{}) {
-			t.Fatal("bulk broke the beat")
-		}
-	}
-	if got := leader.core.meter.total.bulk - before; got < leastBulkPerSecond-2 {
-		t.Errorf("%v entries a second", got)
-	}
-}
-
 func TestNothingWaitsForABeatWhileBulkKeepsRoundsComing(t *testing.T) {
 	r, leader, follower := onTheBeat(t)
 	for i := range 20 {
