@@ -45,7 +45,8 @@ func (n *Node) proposeHeavy(ctx context.Context, r *request) {
 	defer cancel()
 	defer context.AfterFunc(n.life, cancel)()
 	requests := []*request{r}
-	job := schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, r.payerOf(0)), MayBorrow: !n.signatures.metForgeries()}
+	job := schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, r.payerOf(0))}
+	job.MayBorrow = schedule.HasSpareThreads() && !n.signatures.metForgeries()
 	verdicts, err := n.verify(ctx, job, requests)
 	if genuine := slices.Index(verdicts, nil); genuine >= 0 {
 		// A copy of another's order is genuine too, so callers take turns within a payer's.

@@ -81,6 +81,8 @@ type Job struct {
 type Scheduler struct {
 	// free is the room that no job holds, and lengthyFree what lengthy jobs may still take.
 	free, lengthyFree int
+	// strictFree is what would be left of the half if no job were of those that may borrow.
+	strictFree int
 	// lent is the part of the free room that jobs have borrowed.
 	lent    int
 	classes [Classes]class
@@ -107,12 +109,13 @@ type Totals struct {
 }
 
 // New returns a Scheduler with so much room.
-func New(room int) *Scheduler { return &Scheduler{free: room, lengthyFree: room} }
+func New(room int) *Scheduler { return &Scheduler{free: room, lengthyFree: room, strictFree: room} }
 
 // ForCores returns a Scheduler with a turn for each core, and at least two. A turn is never
 // cut short, so reads and all that come after them together get only half.
 func ForCores(cores int) *Scheduler {
-	return &Scheduler{free: max(cores, 2), lengthyFree: max(cores/2, 1)}
+	half := max(cores/2, 1)
+	return &Scheduler{free: max(cores, 2), lengthyFree: half, strictFree: half}
 }
 
 // Add queues a job, whose size must not exceed the room.
@@ -145,7 +148,7 @@ func (s *Scheduler) Next(now time.Duration) (job *Job, shed bool) {
 	if job.Size > s.free {
 		return nil, false // Nothing overtakes it for being smaller, or it could wait for ever.
 	}
-	job.borrows = s.isBeyondHalf(job)
+	job.borrows = job.Class.lengthy() && s.lengthyFree <= 0
 	s.hold(job, +1)
 	s.clock = later(s.clock, c.used)
 	job.waiting = false
@@ -162,7 +165,7 @@ func (s *Scheduler) nextClass() (next *class) {
 	var soonest time.Duration
 	for i := range Classes {
 		c := &s.classes[i]
-		if c.waiting == 0 || s.isBeyondHalf(c.first()) && !s.canLend(c.first()) {
+		if c.waiting == 0 || i.lengthy() && !s.hasRoomForLengthy(c.first()) {
 			continue
 		}
 		ends := c.used + c.first().cost(c.usual)<<i
@@ -174,9 +177,11 @@ func (s *Scheduler) nextClass() (next *class) {
 	return next
 }
 
-func (s *Scheduler) isBeyondHalf(job *Job) bool { return job.Class.lengthy() && s.lengthyFree <= 0 }
-
-func (s *Scheduler) canLend(job *Job) bool { return job.MayBorrow && job.Size <= s.free-s.lent }
+// hasRoomForLengthy lends a core to any job whose place a borrower has taken. Those
+// that may not borrow still never have more than half between them.
+func (s *Scheduler) hasRoomForLengthy(job *Job) bool {
+	return (job.MayBorrow || s.strictFree > 0) && (s.lengthyFree > 0 || job.Size <= s.free-s.lent)
+}
 
 func (c *class) hasWaitedTooLong(job *Job, now time.Duration) bool {
 	patience := job.Patience
@@ -216,6 +221,9 @@ func (s *Scheduler) Withdraw(job *Job) bool {
 func (s *Scheduler) Totals(of Class) Totals { return s.classes[of].totals }
 
 func (s *Scheduler) hold(job *Job, sign int) {
+	if job.Class.lengthy() && !job.MayBorrow {
+		s.strictFree -= sign * job.Size
+	}
 	if job.borrows {
 		s.lent += sign * job.Size
 		return

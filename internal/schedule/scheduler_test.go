@@ -81,6 +81,26 @@ func TestLengthyJobsLeaveACoreForShortOnes(t *testing.T) {
 	}
 }
 
+func TestAReadPassesABatchButReadsNeverHaveBothCores(t *testing.T) {
+	s := ForCores(2)
+	batch, first, second := &Job{Class: Batch, MayBorrow: true}, &Job{Class: Read}, &Job{Class: Read}
+	for _, job := range []*Job{batch, first} {
+		s.Add(job, 0)
+		if next, _ := s.Next(0); next != job {
+			t.Fatalf("a job of class %s waited beside an idle core", job.Class)
+		}
+	}
+	s.Add(second, 0)
+	s.Done(batch, 0)
+	if job, _ := s.Next(0); job != nil {
+		t.Error("two reads have a turn")
+	}
+	s.Done(first, 0)
+	if job, _ := s.Next(0); job != second {
+		t.Error("the second read has none")
+	}
+}
+
 func TestABorrowedCoreIsAnIdleOneAndKeepsNoPaymentWaiting(t *testing.T) {
 	s := ForCores(2)
 	begins := func(job *Job) bool {

@@ -37,6 +37,9 @@ func NewCores() *Turns { return &Turns{began: time.Now(), scheduler: ForCores(Co
 // Cores returns how many the process may use, which can be fewer than its machine has.
 func Cores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
 
+// HasSpareThreads reports whether a short job would find a thread while long ones keep every core busy.
+func HasSpareThreads() bool { return runtime.GOMAXPROCS(0) > runtime.NumCPU() }
+
 // Acquire waits for a job's turn. The error is ErrShed or the context's.
 func (t *Turns) Acquire(ctx context.Context, job Job) (*Turn, error) {
 	turn := &Turn{job: job, turns: t}
