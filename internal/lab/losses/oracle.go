@@ -65,12 +65,12 @@ func (w *world) judgeMoney() {
 	windfall := earned - spent
 	waived := w.thief.waived && windfall > 0 && windfall <= w.thief.minted && windfall%forgedLoad == 0
 	honoured := (w.honours || w.spares) && windfall > 0 && windfall <= w.kept()
-	// Level 1 has the purse's treasury repay what a thief spent there, and lets his payee keep it.
-	bearer := w.cai.Region
-	amends := w.region(holder).View.Indexes().Amends[w.purse().Account]
-	if windfall > 0 && windfall == amends.Repaid-amends.Charged {
-		honoured, bearer = true, holder
+	// Level 1 repays what a thief spent of a purse, lets his payee keep it, and books it as held twice.
+	var heldTwice charter.Amount
+	for _, amends := range w.region(holder).View.Indexes().Amends {
+		heldTwice += amends.Repaid
 	}
+	windfall -= heldTwice
 	demand(windfall == 0 || waived || honoured, "money: the traders have not gained what Ada has lost", earned, spent)
 
 	// Home pays her purse's debts, unless she spent a load of which it has no record: one that was forged, or that both ends forgot.
@@ -85,10 +85,10 @@ func (w *world) judgeMoney() {
 
 	loss := w.judgeSupply()
 	if owed == 0 && !w.ever("rob") && !w.thief.waived {
-		demand(loss == 0, "money: some is booked as lost, or as held twice", loss)
+		demand(loss == -heldTwice, "money: some is booked as lost, or as held twice", loss)
 		for _, r := range w.Ledgers {
 			bears := charter.Amount(0)
-			if r.ID == bearer {
+			if r.ID == w.cai.Region {
 				bears = windfall
 			}
 			demand(r.Treasury().Balance() == treasuryFunds-bears, "money: a treasury is not whole", r.ID, r.Treasury().Balance())
