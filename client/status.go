@@ -127,6 +127,7 @@ type PeerStatus struct {
 	ID            charter.RegionID `json:"id"`
 	LastHeard     charter.Time     `json:"last_heard,omitempty"`
 	Linked        bool             `json:"linked,omitempty" doc:"This node has a link to it now"`
+	Idle          bool             `json:"idle,omitempty" doc:"It has none only because there is nothing to send. It will call when there is"`
 	Paused        bool             `json:"paused,omitempty"`
 	SentBytes     uint64           `json:"sent_bytes,omitempty" doc:"By this node since it started, as is received_bytes"`
 	ReceivedBytes uint64           `json:"received_bytes,omitempty"`

@@ -69,6 +69,7 @@ func (s *Server) addLinks(status *client.Status) {
 		for i := range status.Peers {
 			if peer := &status.Peers[i]; peer.ID == link.Region {
 				peer.Linked, peer.Paused, peer.LastHeard = link.Connected, link.Paused, max(peer.LastHeard, link.LastHeard)
+				peer.Idle = link.Idle
 				peer.SentBytes, peer.ReceivedBytes = link.SentBytes, link.ReceivedBytes
 			}
 		}

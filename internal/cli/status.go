@@ -248,6 +248,8 @@ func (s *session) describePeers(p *page, status client.Status) {
 		heard, pending, oldest := ago(peer.LastHeard, status.Time), "none", ""
 		if peer.Linked {
 			heard = "linked now"
+		} else if peer.Idle {
+			heard += ", nothing to send"
 		}
 		if peer.Pending > 0 {
 			pending, oldest = fmt.Sprintf("%d for %s", peer.Pending, s.money(peer.PendingAmount)), ago(peer.OldestPending, status.Time)

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"os"
 	"time"
 
@@ -15,59 +16,99 @@ import (
 var (
 	errElsewhere = errors.New("another node leads that region")
 	errStranger  = errors.New("one end does not know the other's key; an amendment may be missing")
+	errNoNeed    = errors.New("there is nothing to send")
 )
 
-// keepLink calls a peer's leader and sends it cargo, again and again, until ctx
-// ends. Whatever was cut off is worked out afresh from the peer's next answer.
+// reconsiderEvery is how soon a peer that waits to be called notices that other links have gone.
+const reconsiderEvery = 10 * time.Second
+
+// keepLink calls a peer's leader whenever there is a reason to, and sends it cargo, until
+// ctx ends. Whatever was cut off is worked out afresh from the peer's next answer.
 func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	p.keeper.Lock()
 	defer p.keeper.Unlock()
+	p.last = lastCall{}
 	var (
 		search       search
 		redirected   bool
 		failingSince = time.Now()
 	)
-	for ctx.Err() == nil {
+	for c.awaitReason(ctx, p, &search) {
 		began := time.Now()
-		node := search.next(p, c.node.Charter().Region(p.region).Nodes)
-		welcomed, err := c.call(ctx, p, node, &search)
+		welcomed, err := c.call(ctx, p, &search)
 		wait := redialAfter(time.Since(failingSince))
 		switch {
-		case welcomed:
+		case welcomed || errors.Is(err, errNoNeed):
 			failingSince = time.Now()
 			wait = redialAfter(0)
-			c.config.Log.Info("link down", "peer", p.region, "why", err)
+			if !errors.Is(err, errNoNeed) {
+				c.config.Log.Info("link down", "peer", p.region, "why", err)
+			}
 		case errors.Is(err, errUnreachable):
 			failingSince = time.Now()
-			wait = jitter(c.probeInterval()) - time.Since(began)
+			wait = 0
 		case errors.Is(err, errElsewhere) && !redirected:
-			redirected = true
+			redirected, search.notBefore = true, began
+			p.inReach.Store(true)
 			continue
 		case !errors.Is(err, errElsewhere):
-			c.config.Log.Debug("no link", "peer", p.region, "node", node.ID, "why", err)
+			c.config.Log.Debug("no link", "peer", p.region, "node", search.node, "why", err)
 			if !errors.Is(err, errOutage) {
-				p.leader.CompareAndSwap(uint64(node.ID), 0)
+				p.leader.CompareAndSwap(uint64(search.node), 0)
 			}
 		}
-		redirected = false
-		search.invited = awaitRedial(ctx, p, wait)
+		redirected, search.notBefore = false, time.Now().Add(wait)
+		c.noteEnd(p, errors.Is(err, errNoNeed))
 		rest(ctx, linger-time.Since(began)) // However often it calls.
 	}
 }
 
-// awaitRedial reports whether the wait ended because the peer called.
-func awaitRedial(ctx context.Context, p *peer, wait time.Duration) (invited bool) {
-	select {
-	case <-p.calling:
-		return true
-	default:
+// noteEnd records that a call is over. An errand gets one try, and another at its next turn.
+func (c *Courier) noteEnd(p *peer, needless bool) {
+	p.errand.Store(false)
+	p.inReach.Store(false)
+	if needless {
+		p.answers.Store(false)
 	}
-	select {
-	case <-p.calling:
-		return true
-	case <-p.windowOpening:
-	case <-time.After(wait):
-	case <-ctx.Done():
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.routes.uncalled[p.region] = needless
+}
+
+// awaitReason returns when a peer is to be called, or false when ctx has ended.
+func (c *Courier) awaitReason(ctx context.Context, p *peer, s *search) bool {
+	s.invited, s.routine = false, false
+	// The first wait is any part of the whole, so that peers which fell silent together are probed in turn.
+	part := 0.875 + rand.Float64()/4
+	if s.misses == 1 {
+		part = rand.Float64()
+	}
+	for opening := false; ctx.Err() == nil; {
+		wait := reconsiderEvery
+		if c.wants(p) {
+			due := s.notBefore
+			if s.misses > 0 {
+				due = s.probedAt.Add(time.Duration(part * float64(c.probeWait(p))))
+			}
+			if wait = min(wait, time.Until(due)); wait <= 0 || s.invited || opening {
+				s.invited = s.invited || taken(p.calling)
+				s.routine = s.misses > 0 && !s.invited && !opening
+				return true
+			}
+		} else if s.invited {
+			*s = search{}
+			c.noteEnd(p, true)
+		}
+		opening = false
+		select {
+		case <-p.calling:
+			s.invited = true
+		case <-p.windowOpening:
+			opening = true
+		case <-p.work:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
 	}
 	return false
 }
@@ -80,9 +121,11 @@ func redialAfter(failing time.Duration) time.Duration {
 
 func jitter(wait time.Duration) time.Duration { return wait - wait/8 + rand.N(wait/4) }
 
-// call runs one session until it fails.
-func (c *Courier) call(ctx context.Context, p *peer, node charter.Node, search *search) (welcomed bool, err error) {
-	conn, err := c.probe(ctx, p, node, search)
+// call runs one session until it fails, or is no longer needed.
+func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed bool, err error) {
+	afterBreak := search.misses > 0 || p.hungUp
+	conn, opened, err := c.connectInTurn(ctx, p, search)
+	defer opened()
 	if err != nil {
 		p.answers.Store(false)
 		return false, err
@@ -90,19 +133,54 @@ func (c *Courier) call(ctx context.Context, p *peer, node charter.Node, search *
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	c.running.Go(func() { watchForOutage(ctx, conn, end) })
-	line, err := c.shakeHands(ctx, &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}, tls.Client)
+	// A peer that is slow to answer keeps its call, but not its place.
+	defer time.AfterFunc(dialTime, opened).Stop()
+	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}
+	meter.ahead.Store(2 * callBytes)
+	line, err := c.shakeHands(ctx, meter, tls.Client)
 	p.answers.Store(err == nil)
 	if err != nil {
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
+	c.noteThinness(p, line)
 	s := c.newSession(p, line)
-	err = s.run()
+	err = s.run(afterBreak, opened)
 	err = cmp.Or(context.Cause(ctx), err)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
 		p.patience = min(2*p.patience, mostPatience)
 	}
+	p.hungUp = errors.Is(err, errNoNeed)
+	if s.welcomed {
+		p.last = lastCall{line.node.ID, time.Now(), s.cleared}
+		p.linkedAt.Store(time.Now().UnixNano())
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.routes.lost(time.Now(), p.region)
+	c.routes.uncalled[p.region] = p.hungUp
 	return s.welcomed, err
 }
+
+// connectInTurn returns with a place at the turnstile, which opened gives up. A routine
+// probe will most likely find nobody, so it takes one only once it has been answered.
+func (c *Courier) connectInTurn(ctx context.Context, p *peer, search *search) (conn net.Conn, opened func(), err error) {
+	opened = func() {}
+	if !search.routine {
+		opened = c.turnstile.enter(ctx, p.worth)
+		if !c.wants(p) {
+			return nil, opened, errNoNeed
+		}
+		search.invited = search.invited || taken(p.calling)
+	}
+	p.calledAt.Store(time.Now().UnixNano())
+	// Nor does one keep its place while it waits for an answer that is overdue.
+	overdue := time.AfterFunc(probeTime, opened)
+	conn, err = c.probe(ctx, p, c.nodesOf(p), search)
+	if placeKept := overdue.Stop() && !search.routine; err == nil && !placeKept {
+		p.inReach.Store(true)
+		opened = c.turnstile.enter(ctx, p.worth)
+	}
+	return conn, opened, err
+}
+
+func (c *Courier) nodesOf(p *peer) []charter.Node { return c.node.Charter().Region(p.region).Nodes }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -20,7 +22,31 @@ const linger = 200 * time.Millisecond
 const (
 	leastParcelBytes = 1550
 	signingShare     = 0.05
+	// Where that would keep a payee waiting for longer than longestTurn, they may have hurriedShare.
+	longestTurn  = 2 * time.Second
+	hurriedShare = 0.5
 )
+
+// A signingPace paces all links together. Each new checkpoint ends in a part-filled
+// parcel, which costs much the same however little it holds.
+type signingPace struct{ thrifty, hurried *rate.Limiter }
+
+func newSigningPace(config Config) signingPace {
+	at := func(share float64) *rate.Limiter {
+		return rate.NewLimiter(rate.Every(config.timeToSend(leastParcelBytes, share)), 16)
+	}
+	return signingPace{at(signingShare), at(hurriedShare)}
+}
+
+// book returns the wait for a turn.
+func (p signingPace) book(now time.Time) time.Duration {
+	turn := p.thrifty.ReserveN(now, 1)
+	if wait := turn.DelayFrom(now); wait <= longestTurn {
+		return wait
+	}
+	turn.CancelAt(now)
+	return max(longestTurn, p.hurried.ReserveN(now, 1).DelayFrom(now))
+}
 
 // ownLacking returns the first records that the peer lacks in each of this
 // region's streams, and has them certified when their turn has come. A pair's
@@ -114,7 +140,7 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 // whether it has come. Records that gather meanwhile travel for almost nothing.
 func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 	to, gap := s.destinations[region], linger
-	if region != s.peer.region {
+	if region != s.peer.region && !to.prompt {
 		// Each parcel takes a block of the relay's quota, so they come ever less often in a long window.
 		gap = min(now.Sub(s.began)/4, s.config.RelayAfter/2)
 		gap = max(gap, s.routes.grace/2)
@@ -124,7 +150,7 @@ func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 		if !s.reached(now, to.signedAt.Add(gap)) {
 			return false
 		}
-		booked[region] = now.Add(s.signing.ReserveN(now, 1).DelayFrom(now))
+		booked[region] = now.Add(s.signing.book(now))
 	}
 	if !s.reached(now, booked[region]) {
 		return false

@@ -177,6 +177,7 @@ func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then fu
 		return errors.New("the call has too much to remember, and starts afresh")
 	}
 	s.sentBytes += len(parcel.frame)
+	s.usedAt = time.Now()
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
 	return s.sendFrame(parcel.frame, func(result cargo.Delivery) {

@@ -14,18 +14,21 @@ import (
 
 // greetings is how far a session has got with hellos and notices.
 type greetings struct {
-	greetedAt  time.Time
-	unanswered bool
+	greetedAt, gossipedAt time.Time
+	unanswered            bool
 	// offered holds each notice that was offered: true once the peer has it.
 	offered map[offer]bool
+	named   map[charter.RegionID]bool // the authors of those
 	queued  []ledger.Notice
 }
 
-func newGreetings() greetings { return greetings{offered: make(map[offer]bool)} }
+func newGreetings() greetings {
+	return greetings{offered: make(map[offer]bool), named: make(map[charter.RegionID]bool)}
+}
 
 // introduce finds out whether this is the node to send cargo to. Whoever it is,
 // it gets the amendments that it lacks: they may be why one end is a stranger.
-func (s *session) introduce() error {
+func (s *session) introduce(afterBreak bool) error {
 	s.amendedTo = s.node.Charter().Number
 	if err := s.refreshBoard(); err != nil {
 		return err
@@ -35,17 +38,22 @@ func (s *session) introduce() error {
 		reply answer
 	)
 	known := s.line.leadsTo(s.peer.region)
-	offers, _ := s.offers()
+	offers, _ := s.offers(false)
 	if known {
 		first = s.hello(time.Now(), offers, []charter.RegionID{s.peer.region})
 	}
 	keep := func(body []byte) (err error) { reply, err = parseAnswer(body); return err }
-	if err := errors.Join(s.send(kindHello, kindAnswer, first.encode(), keep), s.drain()); err != nil {
+	if err := s.send(kindHello, kindAnswer, first.encode(), keep); err != nil {
+		return err
+	}
+	early, err := s.consignEarly(known && afterBreak)
+	if err := errors.Join(err, s.drainTo(len(s.awaited)-1)); err != nil {
 		return err
 	}
 	lacked := lackedBy(reply, s.node.Charter())
 	for _, notice := range s.board.list() {
 		if notice.Kind == ledger.Amendment && lacked.Contains(notice.Number) {
+			early = nil // Their receipts come first.
 			if err := errors.Join(s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {}), s.drain()); err != nil {
 				return err
 			}
@@ -56,7 +64,9 @@ func (s *session) introduce() error {
 		s.welcomed = true
 		s.resumeFrom(reply.begun)
 		s.peer.leader.Store(uint64(s.line.node.ID))
-		return s.heed(reply, offers, first.asks)
+		err := s.heed(reply, offers, first.asks)
+		s.sent.Add(early...)
+		return err
 	case known && reply.standing == elsewhere && reply.leader != 0:
 		s.peer.leader.Store(uint64(reply.leader))
 		return errElsewhere
@@ -65,6 +75,28 @@ func (s *session) introduce() error {
 	default:
 		return errStranger
 	}
+}
+
+// consignEarly sends a small parcel of each kind behind the first hello, which saves a round
+// trip. It does so only to the node that welcomed the last call, under this same charter.
+func (s *session) consignEarly(allowed bool) (sent []cargo.Span, err error) {
+	last := s.peer.last
+	s.peer.last.node = 0
+	if !allowed || last.node != s.line.node.ID {
+		return nil, nil
+	}
+	s.destinations[s.peer.region] = &destination{open: true}
+	s.sent.Add(last.cleared.List()...)
+	for range controlFirst {
+		s.peer.parcelRecords = firstParcelRecords
+		if busy, err := s.consign(time.Now()); !busy || err != nil {
+			return sent, err
+		}
+		if newest := len(s.peer.unreceipted) - 1; len(s.awaited) > 1+len(sent) {
+			sent = append(sent, s.peer.unreceipted[newest].Span)
+		}
+	}
+	return sent, nil
 }
 
 // branchOf tells apart two charters that have had as many amendments. It is only
@@ -104,11 +136,15 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 	if s.unanswered {
 		return false, nil
 	}
-	offers, urgent := s.offers()
+	gossips := s.isStanding() && s.reached(now, s.gossipAt())
+	offers, urgent := s.offers(gossips)
 	asks := s.reviewRelaying(now)
 	if !urgent && len(asks) == 0 && !s.reached(now, s.greetedAt.Add(s.config.RelayAfter)) &&
-		(len(offers) == 0 || !s.reached(now, s.greetedAt.Add(s.gossipEvery()))) {
+		(len(offers) == 0 || !gossips && !s.reached(now, s.greetedAt.Add(s.gossipEvery()))) {
 		return false, nil
+	}
+	if gossips {
+		s.gossipedAt = now
 	}
 	return true, s.send(kindHello, kindAnswer, s.hello(now, offers, asks).encode(), func(body []byte) error {
 		reply, err := parseAnswer(body)
@@ -119,25 +155,41 @@ func (s *session) greet(now time.Time) (sent bool, err error) {
 	})
 }
 
-// gossipEvery paces offers of third regions' statements. Each peer is offered
-// every region's, so this holds their share of the terminal the same at any size.
-func (c *Courier) gossipEvery() time.Duration {
-	const offerBytes, share = 20, 0.0008
-	peers := len(c.node.Charter().Regions) - 1
-	return max(time.Second, c.config.timeToSend(peers*peers*offerBytes, share))
+// gossipAt is when the peer may next be offered every region's statement. A call's first parcels go before that.
+func (s *session) gossipAt() time.Time {
+	if s.gossipedAt.IsZero() {
+		return s.greetedAt.Add(linger)
+	}
+	return s.gossipedAt.Add(s.gossipEvery())
 }
 
-// offers returns the statements that the peer may lack. This region's own is urgent
-// until it has been offered. The peer is offered its own statement too: if it lacks that, it has been rolled back.
-func (s *session) offers() (notices []ledger.Notice, urgent bool) {
+// gossipEvery holds the share of the terminal that those offers take the same at any size.
+func (s *session) gossipEvery() time.Duration {
+	const offerBytes, share = 20, 0.0008
+	peers := len(s.node.Charter().Regions) - 1
+	return max(time.Second, s.paceOf(s.peer).timeToSend(min(peers, standingLinks)*peers*offerBytes, share))
+}
+
+// offers returns the statements that the peer may lack: all of them, or only those that bear on this link.
+// Those are this region's, which is urgent until it has been offered; those of the regions whose cargo it
+// is to take; and its own, since if it lacks that, it has been rolled back.
+func (s *session) offers(all bool) (notices []ledger.Notice, urgent bool) {
+	home, held := s.node.Region(), s.heldFor()
+	bearing := append(s.hold.sourcesFor(s.peer.region), home, s.peer.region)
 	for _, notice := range s.board.list() {
 		hasIt, offered := s.offered[offerOf(notice)]
-		if notice.Kind == ledger.Statement && !hasIt && len(notices) < maxListed {
+		bears := slices.Contains(bearing, notice.Region) || held[notice.Region] != nil
+		if notice.Kind == ledger.Statement && !hasIt && (all || bears) && len(notices) < maxListed {
 			notices = append(notices, notice)
-			urgent = urgent || !offered && notice.Region == s.node.Region()
+			urgent = urgent || !offered && bears && (notice.Region == home || s.awaitsFirstOffer(notice.Region))
 		}
 	}
 	return notices, urgent
+}
+
+// awaitsFirstOffer reports whether no statement of a third region's has been offered in this call.
+func (s *session) awaitsFirstOffer(region charter.RegionID) bool {
+	return region != s.peer.region && !s.named[region]
 }
 
 func (s *session) hello(now time.Time, notices []ledger.Notice, asks []charter.RegionID) hello {
@@ -145,13 +197,13 @@ func (s *session) hello(now time.Time, notices []ledger.Notice, asks []charter.R
 	// Copying only what is on the board forgets statements that were superseded.
 	offered := make(map[offer]bool)
 	for _, notice := range s.board.list() {
-		if s.offered[offerOf(notice)] {
-			offered[offerOf(notice)] = true
+		if hasIt, found := s.offered[offerOf(notice)]; found {
+			offered[offerOf(notice)] = hasIt
 		}
 	}
 	greeting := hello{asks: asks}
 	for _, notice := range notices {
-		offered[offerOf(notice)] = false
+		offered[offerOf(notice)], s.named[notice.Region] = false, true
 		greeting.offers = append(greeting.offers, offerOf(notice))
 	}
 	s.offered = offered
@@ -168,6 +220,9 @@ func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.Reg
 		s.offered[offerOf(notice)] = reply.interests[i] == haveIt
 		if reply.interests[i] == sendIt {
 			s.queued = append(s.queued, notice)
+		}
+		if notice.Region == s.node.Region() {
+			s.peer.unstated.Store(false)
 		}
 	}
 	network := s.node.Charter()

@@ -62,13 +62,13 @@ func TestAStreamThatIsRelayedInCrumbsIsNotRememberedForEver(t *testing.T) {
 }
 
 func TestAPeerThatKeepsHangingUpBooksOnlyOneTurnToCertify(t *testing.T) {
-	c, p, now := &Courier{signing: rate.NewLimiter(8, 1)}, newPeer(2), time.Unix(1e9, 0)
+	c, p, now := &Courier{signing: signingPace{rate.NewLimiter(8, 1), rate.NewLimiter(8, 1)}}, newPeer(2), time.Unix(1e9, 0)
 	for range 1000 {
 		s := c.newSession(p, &line{meter: &meteredConn{}})
 		s.destinations[p.region] = &destination{}
 		s.mayCertify(now, p.region)
 	}
-	if wait := c.signing.ReserveN(now, 1).DelayFrom(now); wait > time.Second {
+	if wait := c.signing.book(now); wait > time.Second {
 		t.Errorf("another peer waits %v for its checkpoint", wait)
 	}
 }

@@ -57,10 +57,14 @@ func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(
 	config.NextProtos = []string{linkProtocol}
 	// writeMessage chooses the size of records.
 	config.DynamicRecordSizingDisabled = true
+	wait := meter.patience
+	if c.config.isThin() || meter.peer != nil && meter.peer.thin.Load() {
+		config.CurvePreferences, wait = []tls.CurveID{tls.X25519}, max(wait, thinPatience)
+	}
 	ration := lobby.NewRation(meter)
 	l.Conn = side(ration, config)
 	l.data = ration.Renewing(l.Conn)
-	limit := time.AfterFunc(meter.patience, l.hangUp)
+	limit := time.AfterFunc(wait, l.hangUp)
 	defer limit.Stop()
 	err := l.Handshake()
 	if err == nil && l.ConnectionState().NegotiatedProtocol != linkProtocol {

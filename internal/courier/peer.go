@@ -27,12 +27,20 @@ type peer struct {
 	leader                   atomic.Uint64 // the node to call first
 	answers                  atomic.Bool   // the latest call to it got as far as a handshake
 	lastHeard                atomic.Int64
+	calledAt, linkedAt       atomic.Int64  // when a call to it last began, and one that it welcomed ended
+	waiting                  atomic.Uint64 // records for it, when its keeper last looked
+	inReach                  atomic.Bool   // it has called or answered since the last call to it ended
+	unstated                 atomic.Bool   // it has yet to be offered what this region's statement says of it
+	errand                   atomic.Bool   // it is to be called, though no cargo waits
+	thin                     atomic.Bool   // see thin.go
 	sentBytes, receivedBytes atomic.Uint64
 
 	// One goroutine at a time keeps the link, and owns what it has learned.
 	keeper      sync.Mutex
 	patience    time.Duration
 	unreceipted []sealed
+	last        lastCall
+	hungUp      bool // the last call ended for want of anything to send
 	// parcelRecords bounds the next parcel, and doubles whenever it binds.
 	parcelRecords uint64
 	// signAt is when each destination's next checkpoint has been booked for. A
@@ -47,6 +55,7 @@ type peer struct {
 	// Guarded by Courier.mu.
 	link   *link
 	hangUp func() // ends the call that it made to us
+	stated uint64 // changes with what this region's statement says of it
 }
 
 // A link is a span of time in which this node may talk to a peer: it leads, no
@@ -81,6 +90,19 @@ func signal(to chan struct{}) {
 	}
 }
 
+func taken(from chan struct{}) bool {
+	select {
+	case <-from:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *peer) worth() worth {
+	return worth{p.inReach.Load(), p.waiting.Load(), time.Unix(0, p.linkedAt.Load())}
+}
+
 func (p *peer) heard(now charter.Time) { p.lastHeard.Store(int64(now)) }
 
 func (c *Courier) superviseLinks() {
@@ -96,6 +118,10 @@ func (c *Courier) superviseLinks() {
 func (c *Courier) arrangeLinks() {
 	network, pauses, leads := c.node.Charter(), c.node.Pauses(), c.leads() && c.ctx.Err() == nil
 	fenced := c.node.Fenced()
+	c.routes.hub = 0
+	if hub := network.RegionNamed(c.config.RelayThrough); hub != nil {
+		c.routes.hub = hub.ID
+	}
 	for i := range network.Regions {
 		id := network.Regions[i].ID
 		if id == c.node.Region() {
@@ -109,7 +135,10 @@ func (c *Courier) arrangeLinks() {
 			p.link.end()
 			p.link = nil
 		}
-		if p.link == nil && wanted {
+		if !wanted {
+			delete(c.routes.uncalled, id)
+		} else if p.link == nil {
+			c.routes.uncalled[id] = true
 			ctx, end := context.WithCancel(c.ctx)
 			p.link = &link{ctx, end, network.Number, fenced}
 			c.running.Go(func() { c.keepLink(ctx, p) })
@@ -122,6 +151,9 @@ func (c *Courier) wake(region charter.RegionID) {
 	defer c.mu.Unlock()
 	if p := c.peers[region]; p != nil {
 		signal(p.work)
+	}
+	if c.routes.handsOver(region) {
+		signal(c.peers[c.routes.hub].work)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	probeBytes = 170
 	// probeShare of the terminal goes on probes, when every peer is out of reach.
 	probeShare = 0.007
+	// eagerShare more goes on the few of them for which cargo waits, and that were reached last.
+	eagerShare = 0.05
 	// probeTime ends a probe before its third SYN.
 	probeTime = 1900 * time.Millisecond
 	// keepAliveAfter costs a thin terminal little even when forty peers use it.
@@ -31,7 +33,7 @@ const (
 	outageAfter = 6 * time.Second
 	// firstParcelRecords lets a window's first credits through in about a second on the
 	// thinnest link, where a full parcel can take half of the window.
-	firstParcelRecords = 256
+	firstParcelRecords = 64
 )
 
 var (
@@ -39,9 +41,26 @@ var (
 	errOutage      = errors.New("nothing that is sent is acknowledged")
 )
 
-func (c *Courier) probeInterval() time.Duration {
-	peers := len(c.node.Charter().Regions) - 1
-	return max(probeTime, c.config.timeToSend(peers*probeBytes, probeShare))
+func (c *Courier) probeInterval() time.Duration { return c.config.probeInterval(c.node.Charter()) }
+
+func (c Config) probeInterval(network *charter.Charter) time.Duration {
+	return max(probeTime, c.timeToSend((len(network.Regions)-1)*probeBytes, probeShare))
+}
+
+// probeWait is the time between two probes of a peer that is out of reach.
+func (c *Courier) probeWait(p *peer) time.Duration {
+	own, ahead := p.worth(), 0
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, other := range c.peers {
+		if !c.routes.connected[other.region] && cmp.Or(other.worth().compare(own), cmp.Compare(p.region, other.region)) > 0 {
+			ahead++
+		}
+	}
+	if own.records == 0 || ahead >= standingLinks {
+		return c.probeInterval()
+	}
+	return min(c.probeInterval(), max(probeTime, c.config.timeToSend(standingLinks*probeBytes, eagerShare)))
 }
 
 // A search is the looking for one peer's leader.
@@ -49,6 +68,10 @@ type search struct {
 	misses  int  // probes in a row that nothing answered
 	turn    int  // among its nodes
 	invited bool // it has just called
+	routine bool // nothing suggests that the next probe will be answered
+
+	node                charter.NodeID // that was called last
+	probedAt, notBefore time.Time
 }
 
 // next returns the node to call. Silence is far more often a closed window than a dead
@@ -71,7 +94,9 @@ func (s *search) timeout() time.Duration {
 }
 
 // probe connects to a peer's node. If the peer calls meanwhile, it gives way to a fresh attempt.
-func (c *Courier) probe(ctx context.Context, p *peer, node charter.Node, search *search) (net.Conn, error) {
+func (c *Courier) probe(ctx context.Context, p *peer, nodes []charter.Node, search *search) (net.Conn, error) {
+	node := search.next(p, nodes)
+	search.node, search.probedAt = node.ID, time.Now()
 	dialing, cancel := context.WithTimeout(ctx, search.timeout())
 	defer cancel()
 	if !search.invited {
@@ -84,7 +109,14 @@ func (c *Courier) probe(ctx context.Context, p *peer, node charter.Node, search 
 			}
 		})
 	}
+	toLeader := c.connectAside(dialing, nodes, charter.NodeID(p.leader.Load()), node.ID)
 	conn, err := c.connect(dialing, node)
+	if leader, instead := toLeader(); instead != nil {
+		if err == nil {
+			conn.Close()
+		}
+		search.node, conn, err = leader, instead, nil
+	}
 	if err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
 		if dialing.Err() != context.Canceled {
 			search.misses++
@@ -99,18 +131,40 @@ func (c *Courier) probe(ctx context.Context, p *peer, node charter.Node, search 
 	return conn, err
 }
 
+// connectAside calls the last leader too, while another node is being probed. If both answer, it
+// saves the three round trips in which the other would only name it. Result must be called.
+func (c *Courier) connectAside(ctx context.Context, nodes []charter.Node, leader, probed charter.NodeID) (result func() (charter.NodeID, net.Conn)) {
+	at := slices.IndexFunc(nodes, func(node charter.Node) bool { return node.ID == leader })
+	if at < 0 || leader == probed {
+		return func() (charter.NodeID, net.Conn) { return 0, nil }
+	}
+	ctx, giveUp := context.WithCancel(ctx)
+	answered := make(chan net.Conn, 1)
+	c.running.Go(func() {
+		conn, _ := c.connect(ctx, nodes[at])
+		answered <- conn
+	})
+	return func() (charter.NodeID, net.Conn) {
+		defer giveUp()
+		defer time.AfterFunc(linger, giveUp).Stop()
+		return leader, <-answered
+	}
+}
+
 func (c *Courier) connect(ctx context.Context, node charter.Node) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTime, Control: tuneForSatellite, KeepAliveConfig: net.KeepAliveConfig{
-		Enable: true, Idle: max(keepAliveAfter, c.probeInterval()), Interval: outageAfter / 3, Count: 5,
-	}}
+	dialer := net.Dialer{Timeout: dialTime, Control: tuneForSatellite, KeepAliveConfig: keepAlive(max(keepAliveAfter, c.probeInterval()))}
 	return dialer.DialContext(ctx, "tcp", cmp.Or(c.config.Via[node.Link], node.Link))
+}
+
+func keepAlive(idle time.Duration) net.KeepAliveConfig {
+	return net.KeepAliveConfig{Enable: true, Idle: idle, Interval: outageAfter / 3, Count: 5}
 }
 
 // probeAll is due when a peer has come within reach, since it may be our own window that has opened.
 func (c *Courier) probeAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.probedAll) < c.probeInterval() {
+	if since := time.Since(c.probedAll); since < probeTime || since < c.probeInterval() && len(c.routes.connected) > 0 {
 		return
 	}
 	c.probedAll = time.Now()

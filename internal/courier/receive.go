@@ -102,7 +102,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.begun)}
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.
-		if network.Region(o.region) != nil {
+		if network.Region(o.region) != nil && c.affords(now, o) {
 			wanted = c.board.consider(now, o, o.region == from)
 		}
 		reply.interests = append(reply.interests, wanted)
@@ -114,7 +114,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 	}
 	if slices.Contains(greeting.asks, home) {
 		err = c.node.Glance(func(view ledger.View) error {
-			reply.have = received(view, network, home, from)
+			reply.have = received(view, network, home, from, greeting.offers)
 			return nil
 		})
 	}
@@ -130,13 +130,14 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 	return reply.encode(), err
 }
 
-// received lists what home has of every stream to it: the caller's first, and
-// then those that the caller may be relaying. Crumbs are left out, since the
+// received lists what home has of the caller's streams to it, and then of those that the caller
+// may be relaying, whose sources' statements it offers. Crumbs are left out, since the
 // caller would bridge them anyway.
-func received(view ledger.View, network *charter.Charter, home, caller charter.RegionID) (spans []cargo.Span) {
+func received(view ledger.View, network *charter.Charter, home, caller charter.RegionID, offers []offer) (spans []cargo.Span) {
 	sources := []charter.RegionID{caller}
 	for _, region := range network.Regions {
-		if region.ID != caller && region.ID != home {
+		offered := slices.ContainsFunc(offers, func(o offer) bool { return o.region == region.ID })
+		if region.ID != caller && region.ID != home && (offered || len(network.Regions)-1 <= standingLinks) {
 			sources = append(sources, region.ID)
 		}
 	}

@@ -19,10 +19,15 @@ type role struct {
 	sample bool
 	// held is set if it takes what this region holds for others, besides this region's own.
 	held bool
+	// prompt is set if it is expected to pass cargo on at once.
+	prompt bool
 }
 
 // roleOf reports whether a peer is to relay for a destination, and how.
 func (r *routes) roleOf(now time.Time, peer, destination charter.RegionID) (_ role, relays bool) {
+	if r.handsOver(destination) {
+		return role{held: true, prompt: true}, peer == r.hub
+	}
 	chosen, guess := r.relays(now, destination)
 	if len(chosen) == 0 {
 		return role{}, false

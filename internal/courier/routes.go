@@ -26,9 +26,14 @@ type routes struct {
 	// One that is itself shorter does not count as the previous.
 	opened, previouslyOpened, lastLost time.Time
 
+	// hub, if not zero, is the relay that takes everything while it is connected.
+	hub charter.RegionID
+
 	connected map[charter.RegionID]bool
-	lastLink  map[charter.RegionID]time.Time
-	lastBoat  map[charter.RegionID]time.Time // less boatHops
+	// uncalled has the regions that are presumed to be within reach: no call has failed since one was last needed.
+	uncalled map[charter.RegionID]bool
+	lastLink map[charter.RegionID]time.Time
+	lastBoat map[charter.RegionID]time.Time // less boatHops
 	// through holds, by peer and destination, when that way was last open.
 	through map[charter.RegionID]map[charter.RegionID]time.Time
 	chosen  map[charter.RegionID][]charter.RegionID
@@ -41,6 +46,7 @@ func newRoutes(hop time.Duration) *routes {
 		hop:       hop,
 		grace:     min(hop/10, 10*time.Second),
 		connected: make(map[charter.RegionID]bool),
+		uncalled:  make(map[charter.RegionID]bool),
 		lastLink:  make(map[charter.RegionID]time.Time),
 		lastBoat:  make(map[charter.RegionID]time.Time),
 		through:   make(map[charter.RegionID]map[charter.RegionID]time.Time),
@@ -78,13 +84,20 @@ func (r *routes) settled(now time.Time) bool { return now.Sub(r.opened) >= r.gra
 func (r *routes) closed(now time.Time, region charter.RegionID) bool {
 	last := r.lastLink[region]
 	switch {
-	case r.connected[region]:
+	case r.connected[region], r.uncalled[region]:
 		return false
 	case last.Before(r.previouslyOpened): // A whole window has gone by without it.
 		return true
 	default:
 		return r.settled(now) && now.Sub(last) >= r.hop
 	}
+}
+
+// handsOver reports whether a region's cargo is left to the hub. It is not once some is overdue,
+// so a hub that swallows cargo only delays it.
+func (r *routes) handsOver(region charter.RegionID) bool {
+	d := r.detours[region]
+	return r.connected[r.hub] && region != r.hub && !r.connected[region] && (d == nil || !d.overdue)
 }
 
 func (r *routes) boatCame(at time.Time, from charter.RegionID) {

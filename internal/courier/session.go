@@ -31,6 +31,7 @@ type session struct {
 	awaited      []awaited
 	awaitedBytes int
 	lastReply    time.Time
+	usedAt       time.Time // by a parcel
 	// due is when there will next be something to do, unless woken sooner.
 	due time.Time
 
@@ -59,18 +60,23 @@ type awaited struct {
 
 func (c *Courier) newSession(p *peer, line *line) *session {
 	return &session{
-		Courier: c, peer: p, line: line, ctx: line.meter.ctx,
+		Courier: c, peer: p, line: line, ctx: line.meter.ctx, usedAt: time.Now(),
 		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(time.Now()),
 	}
 }
 
-// run sends whatever there is to send, and returns only on failure.
-func (s *session) run() error {
+// run sends whatever there is to send, and returns on failure, or errNoNeed. It calls opened
+// once it has been answered.
+func (s *session) run(afterBreak bool, opened func()) error {
 	s.running.Go(s.readReplies)
-	if err := s.introduce(); err != nil {
+	err := s.introduce(afterBreak)
+	opened()
+	if err != nil {
 		return err
 	}
-	s.config.Log.Info("link up", "peer", s.peer.region)
+	if !s.peer.hungUp {
+		s.config.Log.Info("link up", "peer", s.peer.region)
+	}
 	for {
 		now := time.Now()
 		s.due = now.Add(s.config.RelayAfter)
@@ -79,6 +85,9 @@ func (s *session) run() error {
 			if sent, err = s.greet(now); !sent && err == nil {
 				sent, err = s.consign(now)
 			}
+		}
+		if !sent && err == nil && s.isSpent(now) {
+			return errNoNeed
 		}
 		if !sent && err == nil {
 			err = s.wait()
@@ -119,8 +128,11 @@ func (s *session) wait() error {
 }
 
 // drain waits for every reply that is outstanding.
-func (s *session) drain() error {
-	for len(s.awaited) > 0 {
+func (s *session) drain() error { return s.drainTo(0) }
+
+// drainTo waits until only so many are.
+func (s *session) drainTo(outstanding int) error {
+	for len(s.awaited) > outstanding {
 		s.due = time.Now().Add(mostPatience)
 		if err := s.wait(); err != nil {
 			return err

@@ -25,6 +25,8 @@ type Status struct {
 type PeerStatus struct {
 	Region            charter.RegionID
 	Connected, Paused bool
+	// Idle is set if it is not connected only because there is nothing to send it, or a relay takes that.
+	Idle bool
 	// LastHeard is by the region's time, or zero for never.
 	LastHeard                charter.Time
 	SentBytes, ReceivedBytes uint64
@@ -41,6 +43,7 @@ func (c *Courier) Status() Status {
 		p := c.peers[id]
 		status.Peers = append(status.Peers, PeerStatus{
 			Region: id, Connected: c.routes.connected[id], Paused: pauses.Covers(id),
+			Idle:      !c.routes.connected[id] && c.routes.uncalled[id] && len(c.routes.connected) > 0,
 			LastHeard: charter.Time(p.lastHeard.Load()),
 			SentBytes: p.sentBytes.Load(), ReceivedBytes: p.receivedBytes.Load(),
 		})

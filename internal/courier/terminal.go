@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +56,9 @@ type meteredConn struct {
 	// patience bounds each turn of a write, not counting the wait for that turn.
 	patience  time.Duration
 	renewedAt time.Time
+	// ahead is how many more bytes are paid for without queueing. A call's first words
+	// would otherwise wait a round of every busy link at each step.
+	ahead atomic.Int64
 }
 
 // keepPace renews a capped socket's pacing before it would pause.
@@ -69,10 +73,18 @@ func (m *meteredConn) keepPace() {
 	m.renewedAt = time.Now()
 }
 
+func (m *meteredConn) pay(meter *rate.Limiter, bytes int) error {
+	if m.ahead.Add(-int64(bytes)) < 0 {
+		return meter.WaitN(m.ctx, withHeaders(bytes))
+	}
+	meter.ReserveN(time.Now(), withHeaders(bytes))
+	return nil
+}
+
 func (m *meteredConn) Write(data []byte) (written int, err error) {
 	for turn := range slices.Chunk(data, turnBytes) {
 		if m.terminal != nil {
-			if err := m.terminal.up.WaitN(m.ctx, withHeaders(len(turn))); err != nil {
+			if err := m.pay(m.terminal.up, len(turn)); err != nil {
 				return written, err
 			}
 			m.keepPace()
@@ -98,7 +110,7 @@ func (m *meteredConn) Read(into []byte) (int, error) {
 		m.peer.receivedBytes.Add(uint64(n))
 	}
 	if m.terminal != nil && err == nil {
-		err = m.terminal.down.WaitN(m.ctx, withHeaders(n))
+		err = m.pay(m.terminal.down, n)
 	}
 	return n, err
 }

@@ -26,4 +26,6 @@ var Scenarios = []Scenario{
 }
 
 // NeedsOwnNetwork reports whether the scenario must run in a process from sky.Isolated.
-func (s Scenario) NeedsOwnNetwork(o Options) bool { return s.Name == "windows" || o.onMobile() }
+func (s Scenario) NeedsOwnNetwork(o Options) bool {
+	return s.Name == "windows" || o.Regions > 0 || o.onMobile()
+}

@@ -28,7 +28,12 @@ const (
 )
 
 // wholeNetwork is every region at once, through a split, boats and windows.
-func wholeNetwork(ctx context.Context, d *Drill) error { return d.playNetwork(ctx, wholeRegions) }
+func wholeNetwork(ctx context.Context, d *Drill) error {
+	if d.Regions > 0 {
+		return d.playNation(ctx)
+	}
+	return d.playNetwork(ctx, wholeRegions)
+}
 
 func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 	// The story has twelve beats, and lasts as long as it must if they overrun.

@@ -27,6 +27,8 @@ type timetable struct {
 	lengths []time.Duration
 	// The first two regions of this window have a backlog that outlasts it, unless bulk is zero.
 	bulkWindow, bulk int
+	// absent is how many more regions the charter has, which never run.
+	absent int
 }
 
 var eightIslands = timetable{
@@ -48,6 +50,19 @@ var eightIslands = timetable{
 	bulkWindow: 2, bulk: 400_000,
 }
 
+// thinIsland is a second region with a thin, lossy terminal, which meets the first and the third by turns.
+var thinIsland = timetable{
+	dishes: []sky.Dish{
+		{BitsPerSecond: 2_000_000},
+		{BitsPerSecond: 128_000, Loss: 0.05},
+		{BitsPerSecond: 2_000_000},
+		{BitsPerSecond: 128_000},
+	},
+	passes:     [][]int{{2, 1, 3}, {2, 1}, {2, 3}},
+	lengths:    slices.Repeat([]time.Duration{25 * time.Second}, 7),
+	bulkWindow: 3, bulk: 80_000,
+}
+
 const (
 	// betweenWindows is long enough for every connection that was in use to die.
 	betweenWindows = 10 * time.Second
@@ -59,7 +74,14 @@ const (
 
 // windows has regions trade by short, thin, lossy satellite windows and one boat, until all
 // is settled. No link ever opens outside the timetable.
-func windows(ctx context.Context, d *Drill) error { return d.playWindows(ctx, eightIslands) }
+func windows(ctx context.Context, d *Drill) error {
+	if !d.Thin {
+		return d.playWindows(ctx, eightIslands)
+	}
+	t := thinIsland
+	t.absent = max(0, d.Regions-len(t.dishes))
+	return d.playWindows(ctx, t)
+}
 
 // An orbit is one run of windows.
 type orbit struct {
@@ -74,6 +96,9 @@ func (d *Drill) playWindows(ctx context.Context, t timetable) (err error) {
 	o := &orbit{Drill: d, timetable: t}
 	if err := o.launch(ctx); err != nil {
 		return err
+	}
+	if o.bulk > 0 {
+		o.makeBacklog(ctx)
 	}
 	runs := o.trade(ctx)
 	var tradeEnded time.Time
@@ -102,43 +127,59 @@ func (d *Drill) playWindows(ctx context.Context, t timetable) (err error) {
 }
 
 func (o *orbit) launch(ctx context.Context) (err error) {
-	if o.Network != "" {
-		return errors.New("this scenario carries the packets between regions, so it must start the nodes itself")
-	}
-	if o.sky, err = sky.Launch(o.dishes); err != nil {
+	if err := o.startUnderSky(ctx); err != nil {
 		return err
 	}
-	o.undo = append(o.undo, o.sky.Close)
-	if o.drive, err = o.TempDir(); err != nil {
-		return err
-	}
-	plan := localnet.Plan{Regions: localnet.Regions(len(o.dishes)), BasePort: 7400}
-	for i := range plan.Regions {
-		plan.Regions[i].Name = fmt.Sprint("isle", i+1)
-	}
-	plan.Tune = func(name string, _ int, config *home.Config) {
-		o.throughSky(plan, 1+slices.IndexFunc(plan.Regions, func(r localnet.RegionPlan) bool { return r.Name == name }), config)
-	}
-	if err := o.Start(ctx, plan); err != nil {
-		return err
-	}
-	for _, region := range o.Net.Regions {
+	for _, region := range o.running() {
 		if err := o.Populate(ctx, region, o.Scaled(5000), usualBalance); err != nil {
 			return err
 		}
 	}
-	return nil
+	o.drive, err = o.TempDir()
+	return err
+}
+
+func (o *orbit) running() []*localnet.Region { return o.Net.Regions[:len(o.dishes)] }
+
+// numbers returns those of the regions that run.
+func (o *orbit) numbers() (all []int) {
+	for i := range o.dishes {
+		all = append(all, i+1)
+	}
+	return all
+}
+
+func (o *orbit) startUnderSky(ctx context.Context) (err error) {
+	if o.Network != "" {
+		return errors.New("this scenario carries the packets between regions, so it must start the nodes itself")
+	}
+	if o.sky, err = sky.Launch(slices.Concat(o.dishes, slices.Repeat([]sky.Dish{{BitsPerSecond: satelliteBits}}, o.absent))); err != nil {
+		return err
+	}
+	o.undo = append(o.undo, o.sky.Close)
+	plan := localnet.Plan{Regions: localnet.Regions(len(o.dishes) + o.absent), BasePort: 7400}
+	for i := range plan.Regions {
+		plan.Regions[i].Name = fmt.Sprint("isle", i+1)
+		plan.Regions[i].Absent = i >= len(o.dishes)
+	}
+	plan.Tune = func(name string, _ int, config *home.Config) {
+		o.throughSky(plan, 1+slices.IndexFunc(plan.Regions, func(r localnet.RegionPlan) bool { return r.Name == name }), config)
+	}
+	return o.Start(ctx, plan)
 }
 
 // throughSky has a node of a region dial every other region by way of the sky. But for its
 // dish's rate, its courier is left as it is shipped.
 func (o *orbit) throughSky(plan localnet.Plan, region int, config *home.Config) {
+	if region > len(o.dishes) {
+		return
+	}
 	config.Small = true
 	config.LinkBitsPerSecond = o.dishes[region-1].BitsPerSecond
 	_, ownPort, _ := net.SplitHostPort(config.Public.Link)
 	config.Listen.Link = ":" + ownPort
 	config.Via = make(map[string]string)
-	for other := 1; other <= len(o.dishes); other++ {
+	for other := 1; other <= len(plan.Regions); other++ {
 		for node := 0; node < charter.RegionSize && other != region; node++ {
 			port := strconv.Itoa(plan.LinkPort(other, node))
 			config.Via[net.JoinHostPort("127.0.0.1", port)] = net.JoinHostPort(sky.Address(region, other), port)
@@ -148,19 +189,21 @@ func (o *orbit) throughSky(plan localnet.Plan, region int, config *home.Config) 
 
 func (o *orbit) region(number int) *localnet.Region { return o.Net.Regions[number-1] }
 
+// makeBacklog has the first region of the bulk window pay the second.
+func (o *orbit) makeBacklog(ctx context.Context) {
+	pair := o.passes[o.bulkWindow%len(o.passes)]
+	spec := o.Usual(o.region(pair[0]))
+	spec.Crossing, spec.Memos, spec.Overdrafts = 1, 1, 0
+	spec.Destinations = []charter.RegionID{o.region(pair[1]).ID}
+	o.Sayf("making a backlog of %d exports", o.Scaled(o.bulk))
+	o.Crowd.Fill(ctx, spec, 0, o.Scaled(o.bulk))
+}
+
 func (o *orbit) trade(ctx context.Context) (runs []*load.Run) {
-	if o.bulk > 0 {
-		pair := o.passes[o.bulkWindow%len(o.passes)]
-		spec := o.Usual(o.region(pair[0]))
-		spec.Crossing, spec.Memos, spec.Overdrafts = 1, 1, 0
-		spec.Destinations = []charter.RegionID{o.region(pair[1]).ID}
-		o.Sayf("making a backlog of %d exports", o.Scaled(o.bulk))
-		o.Crowd.Fill(ctx, spec, 0, o.Scaled(o.bulk))
-	}
-	for _, region := range o.Net.Regions {
+	for _, region := range o.running() {
 		spec := o.Usual(region)
 		spec.Rate, spec.Crossing, spec.Memos, spec.Mischief = cmp.Or(o.Rate, windowsRate*o.Scale), 0.5, 0.5, 0.02
-		for _, other := range o.Net.Regions {
+		for _, other := range o.running() {
 			if other != region {
 				spec.Destinations = append(spec.Destinations, other.ID)
 			}
@@ -181,7 +224,7 @@ func (o *orbit) callAtHarbour(ctx context.Context) error {
 
 // pending counts a region that does not answer as having one.
 func (o *orbit) pending(ctx context.Context) (total uint64) {
-	for _, region := range o.Net.Regions {
+	for _, region := range o.running() {
 		pending, err := o.pendingExports(ctx, region, 0)
 		if total += pending; err != nil {
 			total++

@@ -104,12 +104,8 @@ func (o *orbit) report(ctx context.Context) {
 	o.Figure("idle_windows", o.tally.idle)
 	o.Figure("busy_windows", len(o.tally.firstCredits))
 
-	var all []int
-	for number := range o.dishes {
-		all = append(all, number+1)
-	}
 	var decided, relayed uint64
-	for w, peer := range o.standings(ctx, all) {
+	for w, peer := range o.standings(ctx, o.numbers()) {
 		decided += peer.Decided
 		if !o.meet(w) {
 			relayed += peer.Decided
@@ -124,7 +120,7 @@ func (o *orbit) report(ctx context.Context) {
 
 // countTerms shows whether a busy machine has spoiled the figures, since each new leader calls afresh.
 func (o *orbit) countTerms(ctx context.Context) (terms uint64) {
-	for _, region := range o.Net.Regions {
+	for _, region := range o.running() {
 		status, _ := o.newHarbour(region).office().Status(ctx)
 		terms += status.Term
 	}
@@ -143,20 +139,23 @@ func (o *orbit) measureIdle(ctx context.Context) {
 	if o.Rest == 0 {
 		return
 	}
-	regions := o.passes[0]
-	o.setOpen(regions, true)
-	Sleep(ctx, o.Rest/2)
+	o.setOpen(o.passes[0], true)
+	o.Figure("idle_link_percent", 100*o.fullestAtRest(ctx, o.Rest, o.passes[0]))
+}
+
+// fullestAtRest waits, and returns the share of the fullest beam of some dishes that was used in the second half.
+func (o *orbit) fullestAtRest(ctx context.Context, rest time.Duration, regions []int) (fullest float64) {
+	Sleep(ctx, rest/2)
 	before := make(map[int][2]uint64)
 	for _, number := range regions {
 		up, down := o.sky.Carried(number)
 		before[number] = [2]uint64{up, down}
 	}
-	Sleep(ctx, o.Rest/2)
-	var fullest float64
+	Sleep(ctx, rest/2)
 	for _, number := range regions {
 		up, down := o.sky.Carried(number)
 		bits := 8 * float64(max(up-before[number][0], down-before[number][1]))
-		fullest = max(fullest, bits/(o.Rest/2).Seconds()/float64(o.dishes[number-1].BitsPerSecond))
+		fullest = max(fullest, bits/(rest/2).Seconds()/float64(o.dishes[number-1].BitsPerSecond))
 	}
-	o.Figure("idle_link_percent", 100*fullest)
+	return fullest
 }

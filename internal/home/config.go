@@ -61,6 +61,10 @@ type Config struct {
 	// RelayAfterSeconds is how long a region must be out of reach before its
 	// cargo goes by relay. Zero is the default.
 	RelayAfterSeconds int64 `json:"relay_after_seconds,omitempty"`
+	// RelayThrough names a well-connected region that is handed the cargo for all others while it answers.
+	// It spares a thin terminal a call to each payee's region. It is off since that region then sees who
+	// trades with whom. Set it on all five where a thin terminal trades widely. See journal/links-on-demand.md.
+	RelayThrough string `json:"relay_through,omitempty"`
 	// MemoryMiB is the memory that the node may plan on. Zero is the default.
 	MemoryMiB int64 `json:"memory_mib,omitempty"`
 	// LogKiB is how much of the Raft log is kept for nodes that fall behind. One

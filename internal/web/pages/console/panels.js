@@ -178,6 +178,7 @@ export function peers({ peers, status }) {
     apart: ["wait", "No link"],
     unknown: ["plain", "Unknown"],
     linked: ["good", "Linked"],
+    idle: ["plain", "Nothing to send"],
   };
   const urgency = ({ state }) => Object.keys(states).indexOf(state);
   const amount = (value) => (value ? money.digits(value) : "–");

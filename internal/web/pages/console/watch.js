@@ -91,10 +91,11 @@ export class Watch extends EventTarget {
       });
   }
 
-  #linkState({ halted, linked }) {
+  #linkState({ halted, linked, idle }) {
     if (halted) return "halted";
     if (!this.current) return "unknown";
     if (linked) return "linked";
+    if (idle) return "idle";
     return this.secondHand ? "unknown" : "apart";
   }
 

@@ -1,0 +1,142 @@
+package courier
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+)
+
+// A region calls a peer when it has something for it, and hangs up when it has long had
+// nothing. Only a few links stand, to its neighbours. They carry amendments and statements
+// round the network, and are at hand as relays. So a region's costs follow its trade.
+
+const (
+	// standingLinks is how many neighbours a region has among 256. Up to so many peers, all are.
+	standingLinks = 8
+	// defaultIdleAfter is about when the keepalives of a link have cost as much as a new call.
+	defaultIdleAfter = 5 * time.Minute
+	// visitEvery paces the calls that go round all other peers. They join up a network
+	// whose standing links have fallen into groups that do not trade.
+	visitEvery = 2 * time.Minute
+	// errandShare of the terminal goes on calls that bring only a statement.
+	errandShare = 0.005
+)
+
+// isNeighbour reports whether a peer is 1, 2, 4, … places after home in the charter, which
+// puts any region within a few links of any other.
+func isNeighbour(network *charter.Charter, home, peer charter.RegionID, standing int) bool {
+	regions := len(network.Regions)
+	place := func(id charter.RegionID) int {
+		return slices.IndexFunc(network.Regions, func(region charter.Region) bool { return region.ID == id })
+	}
+	return regions-1 <= standing || bits.OnesCount(uint((place(peer)-place(home)+regions)%regions)) == 1
+}
+
+// A lastCall is what a peer said in the last call that it welcomed. It is a hint, and settles nothing.
+type lastCall struct {
+	node    charter.NodeID
+	ended   time.Time
+	cleared cargo.Spans
+}
+
+// wants reports whether there is a reason to call a peer. Only its keeper may ask.
+func (c *Courier) wants(p *peer) bool {
+	if time.Since(p.last.ended) > 3*c.config.RelayAfter {
+		p.last.cleared = nil // A statement should have borne it out by now.
+	}
+	p.waiting.Store(c.recordsFor(p.region, p.last.cleared))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.routes.handsOver(p.region) {
+		return p.errand.Load()
+	}
+	return p.waiting.Load() > 0 || p.errand.Load() || c.stands(p, len(c.routes.connected))
+}
+
+// stands reports whether a link is kept for its own sake, beside so many others. A region with
+// few takes whoever answers, since that may be its only way out. The caller holds c.mu.
+func (c *Courier) stands(p *peer, others int) bool {
+	if c.routes.handsOver(p.region) {
+		return false
+	}
+	return p.region == c.routes.hub || others < c.config.standing ||
+		isNeighbour(c.node.Charter(), c.node.Region(), p.region, c.config.standing)
+}
+
+// isStanding is stands for a link that is up.
+func (s *session) isStanding() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stands(s.peer, len(s.routes.connected)-1)
+}
+
+// recordsFor counts what waits for a region. Each source whose cargo is held for it counts as one.
+func (c *Courier) recordsFor(region charter.RegionID, cleared cargo.Spans) (records uint64) {
+	_ = c.node.Glance(func(view ledger.View) error { // A node that cannot read has stopped, and says why.
+		for _, kind := range controlFirst {
+			stream := certificate.Stream{Source: c.node.Region(), Destination: region, Kind: kind}
+			for _, span := range cleared.Lacking(unsettledIn(view, stream)) {
+				records += span.Records.Len()
+			}
+		}
+		return nil
+	})
+	return records + uint64(len(c.hold.sourcesFor(region)))
+}
+
+// isSpent reports whether the call has long carried nothing, and has no other use.
+func (s *session) isSpent(now time.Time) bool {
+	if len(s.awaited) > 0 || !s.reached(now, s.usedAt.Add(s.config.idleAfter)) {
+		return false
+	}
+	s.usedAt = now
+	s.reached(now, now.Add(s.config.idleAfter))
+	return !s.isStanding() && s.recordsFor(s.peer.region, s.cleared) == 0
+}
+
+// sendErrands has one peer called at a time: one that has yet to hear what this region's
+// statement says of it, and now and then whoever has gone longest without a call.
+func (c *Courier) sendErrands() {
+	visited := time.Now()
+	c.whileLeading(func() time.Duration {
+		visitDue := time.Since(visited) >= visitEvery
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		var idle []*peer
+		for _, p := range c.peers {
+			if p.link != nil && !c.routes.connected[p.region] && !p.errand.Load() && (visitDue || p.unstated.Load()) {
+				idle = append(idle, p)
+			}
+		}
+		if len(idle) > 0 {
+			next := slices.MinFunc(idle, func(a, b *peer) int { return cmp.Compare(a.calledAt.Load(), b.calledAt.Load()) })
+			next.errand.Store(true)
+			signal(next.work)
+			visited = time.Now()
+		}
+		return max(linger, c.config.timeToSend(callBytes, errandShare))
+	})
+}
+
+// noteOwnStatement marks the peers of which it says something new.
+func (c *Courier) noteOwnStatement(statement *certificate.Statement) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, with := range statement.Pairs {
+		p := c.peers[with.Peer]
+		progress := with.ExportsReceived.Count() + with.ControlsReceived.Count() + with.ExportsMade + with.ControlsMade
+		if with.Halted {
+			progress++
+		}
+		if p != nil && p.stated != progress {
+			p.stated = progress
+			p.unstated.Store(true)
+		}
+	}
+}
