@@ -32,6 +32,33 @@ type CharterView struct {
 	Here       charter.RegionID `json:"here" doc:"The answering node's region"`
 }
 
+// A BriefCharter is what a wallet or a till uses of the charter. It has no keys, which are most of the whole.
+type BriefCharter struct {
+	Network    charter.NetworkID `json:"network"`
+	Name       string            `json:"name"`
+	Currency   charter.Currency  `json:"currency"`
+	Level      charter.Level     `json:"level"`
+	Regions    []BriefRegion     `json:"regions"`
+	Amendments uint64            `json:"amendments"`
+	Version    string            `json:"version"`
+	Here       charter.RegionID  `json:"here"`
+}
+
+// A BriefRegion says where a region answers.
+type BriefRegion struct {
+	ID         charter.RegionID `json:"id"`
+	Name       string           `json:"name"`
+	Hostname   string           `json:"hostname,omitempty"`
+	Nodes      []BriefNode      `json:"nodes"`
+	Generation uint32           `json:"generation,omitempty"`
+}
+
+// A BriefNode is a node's address for members.
+type BriefNode struct {
+	ID  charter.NodeID `json:"id"`
+	API string         `json:"api"`
+}
+
 // HandIn gives the region a certificate or a refusal. Anyone may, and may again.
 func (c *Client) HandIn(ctx context.Context, slice []byte) (Delivery, error) {
 	r := post("/v1/certificates", slice)

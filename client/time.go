@@ -22,6 +22,9 @@ const EraHeader = "Region-Era"
 // or the pages learns that they have changed without asking.
 const NodeHeader = "Region-Node"
 
+// BriefHeader gives the Version of the node's BriefCharter, on every answer of a network that has switched to level 2.
+const BriefHeader = "Region-Brief"
+
 // GenerationHeader is on every answer too, and gives the generation that the node's books
 // are in. The old machines of a region that has been restored never reach the restore's. On
 // a request it is the least that will do: a node in an earlier one does nothing, and says so.

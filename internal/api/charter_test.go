@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -65,4 +66,25 @@ func TestAnAmendmentThatAMendMadeVoidIsNotSaidToHaveArrived(t *testing.T) {
 		must(0, r.client.PostNotice(r.ctx, amendment))(t)
 	}
 	refused(0, r.client.PostNotice(r.ctx, r.Network.Sign(void)))(t, client.CodeCannot)
+}
+
+func TestTheBriefCharterHasNoKeysAndBearsOutItsOwnVersion(t *testing.T) {
+	r := start(t)
+	if answer := r.request("GET /v1/charter?brief", "", nil); !r.Network.Charter.Switched() {
+		if answer.Header.Get(client.BriefHeader) != "" || !bytes.Equal(answer.body, r.request("GET /v1/charter", "", nil).body) {
+			t.Fatalf("at level 1 the brief is not the whole: %s", answer.body)
+		}
+		t.Skip("the network is at level 1")
+	}
+	answer := r.request("GET /v1/charter?brief", "", nil)
+	version := answer.Header.Get(client.BriefHeader)
+	unversioned := bytes.Replace(bytes.TrimSpace(answer.body), []byte(version), nil, 1)
+	if sum := sha256.Sum256(unversioned); fmt.Sprintf("%x", sum[:16]) != version {
+		t.Errorf("the version %q is not that of %s", version, answer.body)
+	}
+	var brief client.BriefCharter
+	must(0, json.Unmarshal(answer.body, &brief))(t)
+	if want := r.Network.Charter.Regions[1].Nodes[4].API; bytes.Contains(answer.body, []byte("key")) || brief.Regions[1].Nodes[4].API != want {
+		t.Errorf("the brief is %s", answer.body)
+	}
 }

@@ -59,7 +59,7 @@ func TestAPurseIsSpentThoughHomeHasNotHeardOfItsIslandsRestore(t *testing.T) {
 			if (options.body?.slice(-101, -97).join() === "0,0,0,7")
 				return Response.json({ answer: "not_now", code: "before_restore", detail: "restored" }, { status: 409 });
 			const response = await real(url, options);
-			if (!url.endsWith("/v1/charter") || url.includes("holm")) return response;
+			if (!url.includes("/v1/charter") || url.includes("holm")) return response;
 			const charter = await response.json();
 			charter.regions[1].generation = 7;
 			return Response.json(charter);

@@ -143,7 +143,7 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 	// The first attempt is lost, and the second meets a region in its next generation.
 	ada.await(`const real = fetch, answers = [null, { answer: "not_now", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
-			if (url.endsWith("/v1/charter") && !window.sent) {
+			if (url.includes("/v1/charter") && !window.sent) {
 				const charter = await (await real(url)).json();
 				charter.regions[0].generation = 1;
 				return Response.json(charter);

@@ -3,6 +3,11 @@
 
 import { sha256 } from "/lib/bytes.js";
 
+/** Only the console needs the officers' keys. Other pages keep the brief, which has none. */
+export const form = location.pathname.startsWith("/console")
+  ? { path: "/v1/charter", keptAs: "whole charter", isBrief: false }
+  : { path: "/v1/charter?brief", keptAs: "charter", isBrief: true };
+
 /** The version that a region's nodes name if they hold the charter in this text. docs/api.md has the rule. */
 export async function versionOf(text, regionID) {
   const unversioned = text.replace(/"version":"\w*","here":\d+}\s*$/, `"version":"","here":${regionID}}`);

@@ -1,5 +1,6 @@
 import { Backoff } from "/lib/backoff.js";
 import { toHex, utf8 } from "/lib/bytes.js";
+import { form } from "/lib/charter.js";
 import { Clock } from "/lib/clock.js";
 import { Doors } from "/lib/doors.js";
 import { Hedge } from "/lib/hedge.js";
@@ -23,7 +24,7 @@ const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
 /** What an answer says of the node that gave it: its id, its charter's version and its pages' edition. */
 export function servedBy(response) {
   const [node, version, edition] = response.headers.get("Region-Node")?.split(" ") ?? [];
-  return { node: Number(node), version, edition };
+  return { node: Number(node), version: (form.isBrief && response.headers.get("Region-Brief")) || version, edition };
 }
 
 // A node that is busy or out of touch may know neither the time nor the charter.
@@ -91,7 +92,7 @@ export class Region {
       await this.restores.learn(this, charter).catch(console.debug);
       return charter;
     };
-    this.learning ??= this.ask("/v1/charter", { as: "text" })
+    this.learning ??= this.ask(form.path, { as: "text" })
       .then(learn)
       .catch(console.debug)
       .finally(() => (this.learning = undefined));

@@ -80,7 +80,7 @@ export class Restores {
     if (performance.now() < (this.#told.get(door) ?? -Infinity) + tellEvery) return;
     this.#told.set(door, performance.now());
     const request = { door, evenIfOld: true };
-    const { amendments: held } = await region.attempt("/v1/charter", request);
+    const { amendments: held } = await region.attempt("/v1/charter?brief", request);
     /** @type {string[]} */
     const documents = await this.#shelf.get("amendments");
     for (const document of documents.filter((document) => readAmendment(document).number > held)) {
