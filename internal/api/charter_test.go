@@ -70,12 +70,6 @@ func TestAnAmendmentThatAMendMadeVoidIsNotSaidToHaveArrived(t *testing.T) {
 
 func TestTheBriefCharterHasNoKeysAndBearsOutItsOwnVersion(t *testing.T) {
 	r := start(t)
-	if answer := r.request("GET /v1/charter?brief", "", nil); !r.Network.Charter.Switched() {
-		if answer.Header.Get(client.BriefHeader) != "" || !bytes.Equal(answer.body, r.request("GET /v1/charter", "", nil).body) {
-			t.Fatalf("at level 1 the brief is not the whole: %s", answer.body)
-		}
-		t.Skip("the network is at level 1")
-	}
 	answer := r.request("GET /v1/charter?brief", "", nil)
 	version := answer.Header.Get(client.BriefHeader)
 	unversioned := bytes.Replace(bytes.TrimSpace(answer.body), []byte(version), nil, 1)

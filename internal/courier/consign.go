@@ -28,6 +28,7 @@ type consignments struct {
 	sentBytes     int // of parcels
 	share         linkShare
 	sources       fairQueue
+	toReseal      []charter.RegionID
 }
 
 type destination struct {
@@ -100,6 +101,9 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 // consign sends one parcel if there is one to send. This region's own cargo has half of
 // the link, and the regions that it relays for share the rest equally.
 func (s *session) consign(now time.Time) (busy bool, err error) {
+	if busy, err := s.consignResealed(); busy || err != nil {
+		return busy, err
+	}
 	s.offerUnansweredAgain(now)
 	own, err := s.ownLacking(now)
 	if err != nil {

@@ -130,7 +130,7 @@ func (c *Courier) noteOwnStatement(statement *certificate.Statement) {
 	defer c.mu.Unlock()
 	for _, with := range statement.Pairs {
 		p := c.peers[with.Peer]
-		progress := with.ExportsReceived.Count() + with.ControlsReceived.Count() + with.ExportsMade + with.ControlsMade
+		progress := with.ExportsReceived.Count() + with.ControlsReceived.Count() + with.ExportsMade + with.ControlsMade + with.Waiting
 		if with.Halted {
 			progress++
 		}

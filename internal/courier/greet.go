@@ -87,6 +87,12 @@ func (s *session) consignEarly(allowed bool) (sent []cargo.Span, err error) {
 	}
 	s.destinations[s.peer.region] = &destination{open: true}
 	s.sent.Add(last.cleared.List()...)
+	for _, parcel := range s.peer.unreceipted {
+		// It may have come, or most of it, and only the answer will tell.
+		if parcel.Stream.Kind == certificate.Exports && len(parcel.frame) > 2*callBytes {
+			s.sent.Add(parcel.Span)
+		}
+	}
 	for range controlFirst {
 		s.peer.parcelRecords = firstParcelRecords
 		if busy, err := s.consign(time.Now()); !busy || err != nil {
@@ -229,5 +235,6 @@ func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.Reg
 	s.mu.Lock()
 	s.routes.heard(time.Now(), s.peer.region, slices.DeleteFunc(reply.reach, func(r reach) bool { return network.Region(r.region) == nil }))
 	s.mu.Unlock()
+	s.noteOverdue(asks, reply.held)
 	return s.open(asks, append(reply.have, s.noteHeld(asks, reply.held)...))
 }

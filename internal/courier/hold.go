@@ -24,6 +24,8 @@ const (
 	// maxScattered bounds the intervals that are remembered of one relayed stream,
 	// whose source may number its parcels as it likes. It is a megabyte of them.
 	maxScattered = 1 << 16
+	// mostQuotas bounds the hold as a whole, however many sources there are.
+	mostQuotas = 16
 )
 
 // A Hold keeps other regions' parcels, one to a file, until their destination
@@ -38,6 +40,7 @@ type Hold struct {
 	parcels map[certificate.Stream][]heldParcel
 	// charged is by source.
 	charged map[charter.RegionID]map[queue]int64
+	total   int64
 	held    map[sealer]cargo.Spans
 	arrived cargo.Spans // what destinations are known to have
 	// receipted is what they have said by receipts since their last statements.
@@ -75,7 +78,7 @@ type heldParcel struct {
 	bytes   int64
 }
 
-// OpenHold returns the hold in dir, which keeps quota bytes for each source.
+// OpenHold returns the hold in dir, which keeps quota bytes for each source, and mostQuotas times that in all.
 func OpenHold(files vfs.FS, dir string, quota int64) (*Hold, error) {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -125,6 +128,7 @@ func (h *Hold) charge(span heldSpan, bytes int64) {
 		queues = make(map[queue]int64)
 		h.charged[span.Stream.Source] = queues
 	}
+	h.total += bytes
 	queues[span.queue()] += bytes
 	if queues[span.queue()] == 0 {
 		delete(queues, span.queue())
@@ -186,13 +190,18 @@ func (h *Hold) storeWithin(quota int64, piece cargo.Piece) bool {
 	return true
 }
 
-// makeRoom keeps a source within its quota, of which exports leave some for control.
+// makeRoom keeps a source within its quota, of which exports leave some for control, and the
+// hold within its own. Where that is short, the source that holds most gives way.
 func (h *Hold) makeRoom(quota int64, parcel heldParcel) bool {
+	whole := mostQuotas * quota
 	if parcel.Stream.Kind == certificate.Exports {
 		quota = forExports(quota)
 	}
 	queues := h.charged[parcel.Stream.Source]
-	for sum(queues)+parcel.bytes > quota {
+	for sum(queues)+parcel.bytes > quota || h.total+parcel.bytes > whole {
+		if sum(queues)+parcel.bytes <= quota && h.shortenSourceOver(sum(queues)+parcel.bytes) {
+			continue
+		}
 		loser, found := queueToShorten(queues, parcel)
 		if !found {
 			return false
@@ -213,13 +222,36 @@ func (h *Hold) makeRoom(quota int64, parcel heldParcel) bool {
 	return true
 }
 
+// shortenSourceOver drops a parcel of the source that holds most, if that is over so many bytes.
+// It takes the last of its exports before any control, so that none is left without its cancel.
+func (h *Hold) shortenSourceOver(bytes int64) bool {
+	var largest charter.RegionID
+	for _, source := range slices.Sorted(maps.Keys(h.charged)) {
+		if held := sum(h.charged[source]); held > bytes {
+			largest, bytes = source, held
+		}
+	}
+	if largest == 0 {
+		return false
+	}
+	loser, _ := queueToShorten(h.charged[largest], heldParcel{})
+	victim := h.newestIn(largest, loser)
+	exports := h.parcels[certificate.Stream{Source: largest, Destination: loser.destination, Kind: certificate.Exports}]
+	if victim.Stream.Kind == certificate.Controls && len(exports) > 0 {
+		victim = exports[len(exports)-1]
+	}
+	h.evict(victim.Stream, func(held heldParcel) bool { return held == victim })
+	return true
+}
+
 func forExports(quota int64) int64 { return quota - quota/8 }
 
 // isCrowded reports whether a parcel might be refused, or displace another.
 func (h *Hold) isCrowded(quota int64, piece cargo.Piece) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return sum(h.charged[piece.Parcel.Stream.Source])+inBlocks(int64(len(piece.Frame))) > forExports(quota)
+	bytes := inBlocks(int64(len(piece.Frame)))
+	return sum(h.charged[piece.Parcel.Stream.Source])+bytes > forExports(quota) || h.total+bytes > mostQuotas*quota
 }
 
 // lacksCounted reports whether a span has control that is sure to exist, and is neither known to have
@@ -538,11 +570,8 @@ func (h *Hold) arrivedFrom(source charter.RegionID, destinations []charter.Regio
 	return spans
 }
 
-func (h *Hold) bytes() (total int64) {
+func (h *Hold) bytes() int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, queues := range h.charged {
-		total += sum(queues)
-	}
-	return total
+	return h.total
 }

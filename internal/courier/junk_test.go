@@ -14,18 +14,66 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
 func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) { wantHeldBesideJunk(t, 2) }
 
+// The thief has one node's key, and that node's courier is the one that sends. The relay holds his junk for
+// the very records that are to come, and is full of it.
 func TestJunkUnderTheSendersOwnKeyDoesNotKeepItsCargoOffARelay(t *testing.T) {
-	if knownbug.StillFails(t, "the-leaders-stolen-key-keeps-cargo-off-a-relay", `the true parcel is not held`) {
-		return
+	t.Parallel()
+	const junk = 16
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * blockBytes})
+	west, middle, east := islands[0], islands[1], islands[2]
+	stolen := west.leader().node.ID()
+	source := certificatetest.NewSource(west.Network, west.ID, east.ID, certificate.Exports)
+	for index := range uint64(junk) {
+		source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1000})
+		unsigned := certificate.SignedCheckpoint{Checkpoint: certificate.Checkpoint{Stream: source.Stream, Head: source.Head()}}
+		frame, err := cargo.Seal(west.Network.Charter, stolen, west.Configs[stolen].Keys, source.SliceUnder(unsigned, index, index+1))
+		check(t, err)
+		piece, err := cargo.Parse(frame)
+		check(t, err)
+		middle.leader().keepForRelay(piece)
 	}
-	wantHeldBesideJunk(t, 1)
+	west.export(east.ID, 3, noMemo)
+	window(true, west, middle)
+	nodetest.Eventually(t, "the relay to hold the true parcel", func(context.Context) bool {
+		return middle.leader().hold.has(source.Stream, func(held heldSpan) bool { return held.Records.Len() == 3 })
+	})
+	window(false, west, middle)
+	window(true, middle, east)
+	east.awaitBalance(purse + 3)
+}
+
+func TestAHoldIsBoundedAsAWholeAndItsLargestSourceGivesWay(t *testing.T) {
+	const sources, blocks, destination = 3 * mostQuotas, 8, 1000
+	hold, err := OpenHold(vfs.NewMem(), "hold", blocks*blockBytes)
+	check(t, err)
+	store := func(source charter.RegionID, kind certificate.Kind, index uint64) bool {
+		stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
+		label := cargo.Label{Span: cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, Signer: 1}
+		return hold.store(cargo.Piece{Parcel: &cargo.Parcel{Label: label}, Frame: []byte{0}})
+	}
+	for source := range charter.RegionID(sources) {
+		if !store(source+1, certificate.Controls, 0) || !store(source+1, certificate.Exports, 0) {
+			t.Fatalf("source %d found no room beside larger ones", source+1)
+		}
+		for index := range uint64(blocks) {
+			store(source+1, certificate.Exports, index+1)
+		}
+		if hold.bytes() > mostQuotas*blocks*blockBytes {
+			t.Fatalf("%d sources have %d bytes held", source+1, hold.bytes())
+		}
+	}
+	for source := range charter.RegionID(sources) {
+		exports := certificate.Stream{Source: source + 1, Destination: destination, Kind: certificate.Exports}
+		if len(hold.parcels[controlOf(exports)]) != 1 || len(hold.parcels[exports]) == 0 || hold.parcels[exports][0].Records.First != 0 {
+			t.Errorf("source %d has lost its control or its oldest export", source+1)
+		}
+	}
 }
 
 func wantHeldBesideJunk(t *testing.T, sender charter.NodeID) {

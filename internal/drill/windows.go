@@ -60,7 +60,7 @@ var thinIsland = timetable{
 	},
 	passes:     [][]int{{2, 1, 3}, {2, 1}, {2, 3}},
 	lengths:    slices.Repeat([]time.Duration{25 * time.Second}, 7),
-	bulkWindow: 3, bulk: 80_000,
+	bulkWindow: 3, bulk: 140_000,
 }
 
 const (
