@@ -24,6 +24,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
+| [Links on demand](links-on-demand.md) | Two hundred regions on thin terminals |
 | [Short windows, bad relays and one boat](windows.md) | Noticing a link in seconds, going round a liar, and an island with one port |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 | [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |

@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 102 | 0 | 4 |
 | Wrong answers | 185 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
-| Security | 76 | 3 | 0 |
+| Security | 77 | 2 | 0 |
 | Under load | 15 | 0 | 0 |
 | Checks that excused too much | 27 | 0 | 0 |
 
@@ -438,7 +438,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
-- [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 
 **Fixed**
 
@@ -513,6 +512,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A small entry read every root that a statement had vouched for](small-entries-read-every-vouched-root.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)
 - [TLS gathered a quarter of a megabyte for a stranger after the handshake](tls-gathered-a-long-message-after-the-handshake.md)
 - [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)

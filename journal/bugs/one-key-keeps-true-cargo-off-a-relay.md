@@ -15,7 +15,7 @@ A label needs one signature, by a key that may even be retired, and a relay cann
 ## How it was fixed
 
 A relay keeps, lists and forwards each key's parcels by themselves. At the quota, the key that holds most gives way. Its answer says which key sealed what it holds, so a source leaves out only what its own node sealed,
-and another relay only what it holds under the same key. Junk that is skipped makes only its own key's parcels rest. [The leader's own present key](the-leaders-stolen-key-keeps-cargo-off-a-relay.md) is left.
+and another relay only what it holds under the same key. Junk that is skipped makes only its own key's parcels rest. [The leader's own present key](the-leaders-stolen-key-keeps-cargo-off-a-relay.md) was dealt with later.
 
 An answer lists 4,096 spans at most, and at first they were in order of keys. A review found that one key's scattered junk, or a hub's honest copies, then pushed out a caller's own,
 which it would send again at every review. Now each key's first span of a stream comes before any second, and the caller's before others'.
