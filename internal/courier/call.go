@@ -136,7 +136,7 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	// A peer that is slow to answer keeps its call, but not its place.
 	defer time.AfterFunc(dialTime, opened).Stop()
 	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}
-	meter.ahead.Store(2 * callBytes)
+	meter.ahead.Store(openingBytes)
 	line, err := c.shakeHands(ctx, meter, tls.Client)
 	p.answers.Store(err == nil)
 	if err != nil {

@@ -89,7 +89,7 @@ func (s *session) consignEarly(allowed bool) (sent []cargo.Span, err error) {
 	s.sent.Add(last.cleared.List()...)
 	for _, parcel := range s.peer.unreceipted {
 		// It may have come, or most of it, and only the answer will tell.
-		if parcel.Stream.Kind == certificate.Exports && len(parcel.frame) > 2*callBytes {
+		if parcel.Stream.Kind == certificate.Exports && len(parcel.frame) > openingBytes {
 			s.sent.Add(parcel.Span)
 		}
 	}

@@ -10,7 +10,9 @@ import (
 
 const (
 	// callBytes is a handshake, a hello and its answer, in the fuller direction.
-	callBytes = 4 << 10
+	callBytes = 2500
+	// openingBytes is room for both directions, and a small parcel.
+	openingBytes = 8 << 10
 	// callTime is the three round trips that those take, and callShare is their part of the terminal.
 	callTime  = 2 * time.Second
 	callShare = 0.75
