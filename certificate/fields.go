@@ -11,14 +11,17 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version             = 5
-	statementVersion    = 5
+	version          = 5
+	statementVersion = 5
+	// A region at level 2 writes this one, and cuts lines from it. Both are read.
+	divisibleVersion    = 6
 	confirmationVersion = 7
 	// A region at level 2 writes this one. Both are read.
 	switchedConfirmationVersion = 8
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
+	lineTag         = 'L'
 	confirmationTag = 'C'
 	volumeTag       = 'V'
 )
@@ -29,6 +32,11 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	switch tag {
 	case statementTag:
 		current = statementVersion
+		if len(raw) > 1 && raw[1] == divisibleVersion {
+			current = raw[1]
+		}
+	case lineTag:
+		current = divisibleVersion
 	case confirmationTag:
 		current = confirmationVersion
 		if len(raw) > 1 && raw[1] == switchedConfirmationVersion {

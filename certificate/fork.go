@@ -66,7 +66,7 @@ func (s *Statement) ForksFrom(other *Statement) bool {
 	}
 	for i := range other.Pairs {
 		was := &other.Pairs[i]
-		if is := s.Pair(was.Peer); is != nil && is.Generation == was.Generation && is.forgets(was, MostListed(len(s.Pairs))) {
+		if is := s.Pair(was.Peer); is != nil && is.Generation == was.Generation && is.forgets(was, MostListed(s.peers())) {
 			return true
 		}
 	}

@@ -30,17 +30,21 @@ func OpenNotice(c *charter.Charter, raw []byte) (Note, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := quorum.keys(c, statement.author())
-	if err != nil {
-		return nil, err
-	}
-	if err := statement.fits(c); err != nil {
-		return nil, err
-	}
-	if err := new(Verifier).check(statement.Text(), &quorum, keys); err != nil {
+	if err := statement.verify(c, quorum); err != nil {
 		return nil, err
 	}
 	return statement, nil
+}
+
+func (s *Statement) verify(c *charter.Charter, quorum Quorum) error {
+	keys, err := quorum.keys(c, s.author())
+	if err != nil {
+		return err
+	}
+	if err := s.fits(c); err != nil {
+		return err
+	}
+	return new(Verifier).check(s.Text(), &quorum, keys)
 }
 
 // fits keeps a statement to the regions and generations that the charter has. So
@@ -50,6 +54,8 @@ func (s *Statement) fits(c *charter.Charter) error {
 	switch {
 	case s.author().void(c):
 		return ErrVoidKeys
+	case s.Divisible && !c.Switched():
+		return fmt.Errorf("%w (a statement of level 2)", ErrUnknownSigner)
 	case s.Number >= Floor(author.Generation+1):
 		return fmt.Errorf("%w (statement %d of region %d)", ErrUnknownSigner, s.Number, s.Region)
 	}
@@ -72,10 +78,14 @@ func ReopenNotice(raw []byte) (Note, error) {
 	return statement, nil
 }
 
-// PeekNotice returns the region and the epoch that a statement claims as its author's.
+// PeekNotice returns the region and the epoch that a statement or a line claims as its author's.
 // It reads no further, and verifies nothing.
 func PeekNotice(raw []byte) (region charter.RegionID, epoch uint32, err error) {
-	r, err := readTagged(raw, statementTag, MaxNoticeBytes)
+	tag := byte(statementTag)
+	if IsLine(raw) {
+		tag = lineTag
+	}
+	r, err := readTagged(raw, tag, MaxNoticeBytes)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -88,7 +98,7 @@ func readNotice(raw []byte) (*Statement, Quorum, error) {
 	if err != nil {
 		return nil, Quorum{}, err
 	}
-	statement := readStatement(r)
+	statement := readStatement(r, raw[1])
 	quorum := readQuorum(r)
 	return statement, quorum, r.Close()
 }

@@ -29,6 +29,10 @@ type Statement struct {
 	// History stands for every order that the region has answered: see [NextHistory].
 	History Hash
 	Pairs   []Pair // ascending by peer
+	// Divisible is set from level 2. What is signed then has the root of a tree of the pairs in their place: see [CutLine].
+	Divisible bool
+
+	omitted *omitted // nil unless it is a line
 }
 
 // NextHistory adds an order, as it was signed, to a history that begins as zeros. Its signatures
@@ -113,7 +117,13 @@ func (s *Statement) Pair(peer charter.RegionID) *Pair {
 }
 
 // Text implements [Note].
-func (s *Statement) Text() []byte { return noticeText(s.author(), "statement", s.append(nil)) }
+func (s *Statement) Text() []byte {
+	if !s.Divisible {
+		return noticeText(s.author(), "statement", s.append(nil))
+	}
+	root := s.pairsRoot()
+	return noticeText(s.author(), "statement", append(s.appendHead([]byte{statementTag, divisibleVersion}), root[:]...))
+}
 
 func (s *Statement) author() author { return author{s.Network, s.Region, s.Epoch} }
 
@@ -129,29 +139,43 @@ func (s *Statement) UnmarshalBinary(b []byte) error {
 	if err != nil {
 		return err
 	}
-	*s = *readStatement(r)
+	*s = *readStatement(r, b[1])
 	return r.Close()
 }
 
 func (s *Statement) append(b []byte) []byte {
-	b = s.author().append(append(b, statementTag, statementVersion))
-	b = appendNumbers(b, s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances))
-	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
-	b = append(b, s.History[:]...)
-	b = appendNumbers(b, uint64(len(s.Pairs)))
+	version := byte(statementVersion)
+	if s.Divisible {
+		version = divisibleVersion
+	}
+	b = s.appendHead(append(b, statementTag, version))
 	for i := range s.Pairs {
 		b = s.Pairs[i].append(b)
 	}
 	return b
 }
 
-func readStatement(r *wire.Reader) *Statement {
+// appendHead ends with the number of pairs.
+func (s *Statement) appendHead(b []byte) []byte {
+	b = appendNumbers(s.author().append(b), s.Number, uint64(s.Made), uint64(s.Issued), uint64(s.Balances))
+	b = binary.AppendVarint(binary.AppendVarint(b, int64(s.Carried)), int64(s.Loss))
+	return appendNumbers(append(b, s.History[:]...), uint64(s.peers()))
+}
+
+// readStatementHead stops before the number of pairs.
+func readStatementHead(r *wire.Reader) *Statement {
 	by := readAuthor(r)
 	s := &Statement{Network: by.network, Region: by.region, Epoch: by.epoch}
 	s.Number, s.Made = r.Uvarint(), charter.Time(r.Uvarint())
 	s.Issued, s.Balances = readAmount(r), readAmount(r)
 	s.Carried, s.Loss = charter.Amount(r.Varint()), charter.Amount(r.Varint())
 	s.History = readHash(r)
+	return s
+}
+
+func readStatement(r *wire.Reader, version byte) *Statement {
+	s := readStatementHead(r)
+	s.Divisible = version == divisibleVersion
 	peers := r.Count(math.MaxUint16)
 	for i := range peers {
 		pair := readPair(r, MostListed(peers))

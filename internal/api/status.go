@@ -209,13 +209,8 @@ func (s *Server) knownExports(view ledger.View, peer ledger.Peer) uint64 {
 	for interval := range received.All() {
 		end = max(end, interval.End)
 	}
-	for notice := range view.NoticesOf(ledger.Statement, peer.Region) {
-		note, _ := certificate.ReopenNotice(notice.Raw)
-		if statement, ok := note.(*certificate.Statement); ok {
-			if pair := statement.Pair(s.node.Region()); pair != nil && pair.Generation == peer.Generation {
-				end = max(end, pair.ExportsMade)
-			}
-		}
+	if pair := view.SaidBy(peer.Region); pair != nil && pair.Generation == peer.Generation {
+		end = max(end, pair.ExportsMade)
 	}
 	return end - start
 }

@@ -31,7 +31,7 @@ func (c verifyCommand) Run(s *session) error {
 		} else {
 			err = s.verify(document)
 		}
-		if errors.Is(err, certificate.ErrVoidKeys) && !certificate.IsNotice(document) {
+		if errors.Is(err, certificate.ErrVoidKeys) && statementIn(document) == nil {
 			void = fmt.Errorf("%s proves nothing now: %w", file, err)
 		} else if err != nil {
 			return fmt.Errorf("%s does not verify: %w", file, err)
@@ -67,6 +67,9 @@ func (s *session) compare(first, second []byte) error {
 }
 
 func statementIn(document []byte) *certificate.Statement {
+	if line, err := certificate.ReopenLine(document); err == nil {
+		return line
+	}
 	note, _ := certificate.ReopenNotice(document)
 	statement, _ := note.(*certificate.Statement)
 	return statement
@@ -79,18 +82,21 @@ func (s *session) verify(document []byte) error {
 	case charter.IsAmendment(document):
 		return s.verifyAmendment(document)
 	}
-	if certificate.IsNotice(document) {
+	if certificate.IsNotice(document) || certificate.IsLine(document) {
 		return s.verifyStatement(document)
 	}
 	return s.verifySlice(document)
 }
 
 func (s *session) verifyStatement(document []byte) error {
-	notice, err := certificate.OpenNotice(s.charter, document)
+	_, err := certificate.OpenNotice(s.charter, document)
+	if certificate.IsLine(document) {
+		_, err = certificate.OpenLine(s.charter, document)
+	}
 	if err != nil {
 		return err
 	}
-	statement := notice.(*certificate.Statement)
+	statement := statementIn(document)
 	return s.report(fields{"notice": string(statement.Text())}, genuine+"\nStatement %d, of %s: its accounts held %s.",
 		s.regionName(statement.Region), statement.Number, when(statement.Made), s.money(statement.Balances))
 }

@@ -110,7 +110,7 @@ func (c *Courier) sendErrands() {
 		defer c.mu.Unlock()
 		var idle []*peer
 		for _, p := range c.peers {
-			if p.link != nil && !c.routes.connected[p.region] && !p.errand.Load() && (visitDue || p.unstated.Load()) {
+			if p.link != nil && !c.routes.connected[p.region] && !p.errand.Load() && (visitDue || p.unstated()) {
 				idle = append(idle, p)
 			}
 		}
@@ -122,21 +122,4 @@ func (c *Courier) sendErrands() {
 		}
 		return max(linger, c.config.timeToSend(callBytes, errandShare))
 	})
-}
-
-// noteOwnStatement marks the peers of which it says something new.
-func (c *Courier) noteOwnStatement(statement *certificate.Statement) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, with := range statement.Pairs {
-		p := c.peers[with.Peer]
-		progress := with.ExportsReceived.Count() + with.ControlsReceived.Count() + with.ExportsMade + with.ControlsMade + with.Waiting
-		if with.Halted {
-			progress++
-		}
-		if p != nil && p.stated != progress {
-			p.stated = progress
-			p.unstated.Store(true)
-		}
-	}
 }

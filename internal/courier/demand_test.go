@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 func TestEveryRegionIsAFewStandingLinksFromEveryOther(t *testing.T) {
@@ -151,11 +153,33 @@ func TestAStatementThatNothingAwaitsComesOnlyWithinItsShare(t *testing.T) {
 	check(t, c.node.CatchUp(nodetest.Patience(t)))
 	afforded := 0
 	for region := range charter.RegionID(38) {
-		if c.affords(now, offer{region: region + 3, number: 1}) {
+		if c.affords(now, offer{region: region + 3, number: 1}, 2, false) {
 			afforded++
 		}
 	}
-	if afforded == 0 || afforded == 38 || !c.affords(now, offer{region: 2, number: 1}) {
-		t.Errorf("%d of 38 were asked for at once, or not the one that would acknowledge an export", afforded)
+	if afforded == 0 || afforded == 38 || !c.affords(now, offer{region: 2, number: 1}, 3, false) {
+		t.Errorf("%d of 38 were asked for at once, or not the one that would acknowledge an export to a region out of reach", afforded)
+	}
+}
+
+// The fourth region is no neighbour of the first, and nobody else can pass the first's statement on.
+func TestAPeerThatIsNoNeighbourIsAcknowledgedByItsLineAlone(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 4, 4, Config{standing: 1})
+	home, near, far := islands[0], islands[1], islands[3]
+	window(true, home, near)
+	nodetest.Eventually(t, "a standing link", func(context.Context) bool { return home.leader().Status().Peers[0].Connected })
+	window(true, home, far)
+	far.export(home.ID, 5, noMemo)
+	far.awaitSettled()
+	far.await("the acknowledgement", func(view *store.View) bool {
+		return len(view.Unsettled(certificate.Stream{Source: far.ID, Destination: home.ID, Kind: certificate.Exports})) == 0
+	})
+	far.await("what the line says", func(view *store.View) bool {
+		said := view.SaidBy(home.ID)
+		return said != nil && said.Imported.Count == 5
+	})
+	if taken := far.taken(); taken.Skipped() > 0 {
+		t.Errorf("the far region took %+v", taken)
 	}
 }

@@ -3,6 +3,7 @@ package courier
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ type greetings struct {
 	// offered holds each notice that was offered: true once the peer has it.
 	offered map[offer]bool
 	named   map[charter.RegionID]bool // the authors of those
-	queued  []ledger.Notice
+	lined   offer                     // the last of this region's statements whose line was sent
+	queued  []queued
 }
 
 func newGreetings() greetings {
@@ -130,14 +132,10 @@ func lackedBy(peer answer, network *charter.Charter) certificate.Interval {
 
 // greet sends a notice that the peer asked for, or a hello if one is due.
 func (s *session) greet(now time.Time) (sent bool, err error) {
-	if len(s.queued) > 0 {
-		notice := s.queued[0]
-		s.queued, s.offered[offerOf(notice)] = s.queued[1:], true
-		return true, s.sendFrame(cargo.FrameNotice(notice.Raw), func(result cargo.Delivery) {
-			if result.OverQuota > 0 {
-				s.offered[offerOf(notice)] = false
-			}
-		})
+	if s.queueLine(); len(s.queued) > 0 {
+		next := s.queued[0]
+		s.queued = s.queued[1:]
+		return true, s.sendStatement(next)
 	}
 	if s.unanswered {
 		return false, nil
@@ -177,25 +175,28 @@ func (s *session) gossipEvery() time.Duration {
 }
 
 // offers returns the statements that the peer may lack: all of them, or only those that bear on this link.
-// Those are this region's, which is urgent until it has been offered; those of the regions whose cargo it
-// is to take; and its own, since if it lacks that, it has been rolled back.
 func (s *session) offers(all bool) (notices []ledger.Notice, urgent bool) {
-	home, held := s.node.Region(), s.heldFor()
-	bearing := append(s.hold.sourcesFor(s.peer.region), home, s.peer.region)
+	bearing := s.bearing()
 	for _, notice := range s.board.list() {
 		hasIt, offered := s.offered[offerOf(notice)]
-		bears := slices.Contains(bearing, notice.Region) || held[notice.Region] != nil
+		bears := slices.Contains(bearing, notice.Region) && (notice.Region != s.node.Region() || s.needsWhole(notice))
 		if notice.Kind == ledger.Statement && !hasIt && (all || bears) && len(notices) < maxListed {
 			notices = append(notices, notice)
-			urgent = urgent || !offered && bears && (notice.Region == home || s.awaitsFirstOffer(notice.Region))
+			urgent = urgent || !offered && bears && s.isUrgent(notice.Region)
 		}
 	}
 	return notices, urgent
 }
 
-// awaitsFirstOffer reports whether no statement of a third region's has been offered in this call.
-func (s *session) awaitsFirstOffer(region charter.RegionID) bool {
-	return region != s.peer.region && !s.named[region]
+// bearing returns the regions whose statements bear on this link: this one, those whose cargo the
+// peer is to take, and the peer itself, since if it lacks its own, it has been rolled back.
+func (s *session) bearing() []charter.RegionID {
+	return slices.AppendSeq(append(s.hold.sourcesFor(s.peer.region), s.node.Region(), s.peer.region), maps.Keys(s.heldFor()))
+}
+
+// isUrgent reports whether a new statement of one of those is worth a hello of its own.
+func (s *session) isUrgent(author charter.RegionID) bool {
+	return author == s.node.Region() || author != s.peer.region && !s.named[author]
 }
 
 func (s *session) hello(now time.Time, notices []ledger.Notice, asks []charter.RegionID) hello {
@@ -223,13 +224,7 @@ func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.Reg
 	}
 	s.unanswered = false
 	for i, notice := range offered {
-		s.offered[offerOf(notice)] = reply.interests[i] == haveIt
-		if reply.interests[i] == sendIt {
-			s.queued = append(s.queued, notice)
-		}
-		if notice.Region == s.node.Region() {
-			s.peer.unstated.Store(false)
-		}
+		s.heedInterest(notice, reply.interests[i])
 	}
 	network := s.node.Charter()
 	s.mu.Lock()

@@ -499,6 +499,12 @@ func (h *Hold) sourcesFor(destination charter.RegionID) (sources []charter.Regio
 	return sources
 }
 
+func (h *Hold) hasFrom(source charter.RegionID) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.charged[source]) > 0
+}
+
 // oldest returns the first index of a stream that is held under each key.
 func (h *Hold) oldest(stream certificate.Stream) map[sealer]uint64 {
 	h.mu.Lock()

@@ -30,7 +30,7 @@ type peer struct {
 	calledAt, linkedAt       atomic.Int64  // when a call to it last began, and one that it welcomed ended
 	waiting                  atomic.Uint64 // records for it, when its keeper last looked
 	inReach                  atomic.Bool   // it has called or answered since the last call to it ended
-	unstated                 atomic.Bool   // it has yet to be offered what this region's statement says of it
+	stated, told             atomic.Uint64 // its progress in this region's statement, and in the last that it was sent
 	errand                   atomic.Bool   // it is to be called, though no cargo waits
 	thin                     atomic.Bool   // see thin.go
 	sentBytes, receivedBytes atomic.Uint64
@@ -40,7 +40,8 @@ type peer struct {
 	patience    time.Duration
 	unreceipted []sealed
 	last        lastCall
-	hungUp      bool // the last call ended for want of anything to send
+	toldEpoch   uint32 // of the last whole statement that it was sent
+	hungUp      bool   // the last call ended for want of anything to send
 	// parcelRecords bounds the next parcel, and doubles whenever it binds.
 	parcelRecords uint64
 	// signAt is when each destination's next checkpoint has been booked for. A
@@ -55,7 +56,6 @@ type peer struct {
 	// Guarded by Courier.mu.
 	link   *link
 	hangUp func() // ends the call that it made to us
-	stated uint64 // changes with what this region's statement says of it
 }
 
 // A link is a span of time in which this node may talk to a peer: it leads, no

@@ -100,9 +100,10 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 	}
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
 	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.begun)}
+	relaying := slices.ContainsFunc(greeting.asks, func(region charter.RegionID) bool { return region != home })
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.
-		if network.Region(o.region) != nil && c.affords(now, o) {
+		if network.Region(o.region) != nil && c.affords(now, o, from, relaying) {
 			wanted = c.board.consider(now, o, o.region == from)
 		}
 		reply.interests = append(reply.interests, wanted)

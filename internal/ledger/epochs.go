@@ -117,6 +117,9 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 		l.books.Delete(noticeTable, held.key())
 		l.books.Delete(rankTable, key(uint64(is.ID)))
 	}
+	if line, found := l.view.lineOf(is.ID); found && line.Epoch < is.FirstEpoch {
+		l.books.Delete(lineTable, key(uint64(is.ID)))
+	}
 	// A region that is only being restored cannot restate its purses for days, and
 	// nobody has said that its keys were stolen. Its travellers go on spending.
 	onlyRestored := fenced && is.Epoch == was.Epoch

@@ -84,7 +84,7 @@ const ordinaryStatementBytes = 16 << 10
 // laneOfNotice keeps long statements, of which a peer may send any number, from
 // holding up payments.
 func laneOfNotice(raw []byte) consensus.Lane {
-	if certificate.IsNotice(raw) && len(raw) > ordinaryStatementBytes {
+	if (certificate.IsNotice(raw) || certificate.IsLine(raw)) && len(raw) > ordinaryStatementBytes {
 		return consensus.Bulk
 	}
 	return consensus.Urgent
@@ -96,6 +96,9 @@ func (r *Replica) isNews(raw []byte) (news bool, err error) {
 		return r.isNewAmendment(raw)
 	}
 	network := r.Charter()
+	if certificate.IsLine(raw) {
+		return r.isNewLine(network, raw)
+	}
 	note, err := certificate.OpenNotice(network, raw)
 	if err != nil {
 		return false, skipped(err)
@@ -103,6 +106,18 @@ func (r *Replica) isNews(raw []byte) (news bool, err error) {
 	notice := ledger.NoticeOf(note, raw)
 	err = r.Glance(func(view ledger.View) error {
 		news = !view.Holds(notice) && !notice.Outdated(network)
+		return nil
+	})
+	return news, err
+}
+
+func (r *Replica) isNewLine(network *charter.Charter, raw []byte) (news bool, err error) {
+	_, line, err := ledger.OpenLine(network, r.region, raw)
+	if err != nil {
+		return false, skipped(err)
+	}
+	err = r.Glance(func(view ledger.View) error {
+		news = !view.HoldsLine(line) && !line.Outdated(network)
 		return nil
 	})
 	return news, err

@@ -70,7 +70,7 @@ func (r *Region) Notices() (cargo [][]byte) {
 // Take applies a slice or a notice.
 func (r *Region) Take(raw []byte) (ledger.Counts, error) {
 	defer r.Flush()
-	if charter.IsAmendment(raw) || certificate.IsNotice(raw) {
+	if charter.IsAmendment(raw) || certificate.IsNotice(raw) || certificate.IsLine(raw) {
 		_, err := r.ApplyNotice(r.network.Now, raw)
 		return ledger.Counts{}, err
 	}
