@@ -92,7 +92,9 @@ func (o *orbit) measureShare(ctx context.Context, regions []int, before uint64, 
 	bits := 8 * float64(o.receivedFrom(ctx, regions[0], regions[1:])-before)
 	standings := o.standings(ctx, regions[:2])
 	if standings[way{regions[1], regions[0]}].Decided < uint64(o.Scaled(o.bulk)) {
-		o.Figure("link_share", bits/length.Seconds()/float64(o.dishes[regions[0]-1].BitsPerSecond))
+		share := bits / length.Seconds() / float64(o.dishes[regions[0]-1].BitsPerSecond)
+		o.Sayf("the backlog filled %.0f%% of its dish", 100*share)
+		o.Figure("link_share", share)
 	}
 }
 
