@@ -29,7 +29,7 @@ func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	defer p.keeper.Unlock()
 	p.last = lastCall{}
 	var (
-		search       search
+		search       = search{probedAt: time.Now()}
 		redirected   bool
 		failingSince = time.Now()
 	)
@@ -48,8 +48,9 @@ func (c *Courier) keepLink(ctx context.Context, p *peer) {
 			failingSince = time.Now()
 			wait = 0
 		case errors.Is(err, errElsewhere) && !redirected:
-			redirected, search.notBefore = true, began
+			redirected = true
 			p.inReach.Store(true)
+			signal(p.calling) // As good as a call: its leader is within reach.
 			continue
 		case !errors.Is(err, errElsewhere):
 			c.config.Log.Debug("no link", "peer", p.region, "node", search.node, "why", err)
@@ -73,6 +74,11 @@ func (c *Courier) noteEnd(p *peer, needless bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.routes.uncalled[p.region] = needless
+	if c.routes.handsOver(p.region) {
+		hub := c.peers[c.routes.hub]
+		hub.review.Store(true)
+		signal(hub.work)
+	}
 }
 
 // awaitReason returns when a peer is to be called, or false when ctx has ended.
@@ -80,24 +86,28 @@ func (c *Courier) awaitReason(ctx context.Context, p *peer, s *search) bool {
 	s.invited, s.routine = false, false
 	// The first wait is any part of the whole, so that peers which fell silent together are probed in turn.
 	part := 0.875 + rand.Float64()/4
-	if s.misses == 1 {
+	if s.misses <= 1 {
 		part = rand.Float64()
 	}
 	for opening := false; ctx.Err() == nil; {
-		wait := reconsiderEvery
-		if c.wants(p) {
-			due := s.notBefore
-			if s.misses > 0 {
-				due = s.probedAt.Add(time.Duration(part * float64(c.probeWait(p))))
+		wait, why := reconsiderEvery, c.reasonFor(p)
+		switch {
+		case why != noReason:
+			s.routine = !s.invited && (why == anyWayOut || s.misses > 0 && !opening)
+			left := time.Until(s.notBefore)
+			if s.routine {
+				left = max(left, time.Duration(part*float64(c.probeWait(p)))-time.Since(s.probedAt))
 			}
-			if wait = min(wait, time.Until(due)); wait <= 0 || s.invited || opening {
+			if left <= 0 || s.invited || opening && !s.routine {
 				s.invited = s.invited || taken(p.calling)
-				s.routine = s.misses > 0 && !s.invited && !opening
 				return true
 			}
-		} else if s.invited {
-			*s = search{}
+			wait = min(wait, left)
+		case s.invited:
+			*s = search{probedAt: time.Now()}
 			c.noteEnd(p, true)
+		default:
+			s.probedAt = time.Now()
 		}
 		opening = false
 		select {
@@ -167,7 +177,7 @@ func (c *Courier) connectInTurn(ctx context.Context, p *peer, search *search) (c
 	opened = func() {}
 	if !search.routine {
 		opened = c.turnstile.enter(ctx, p.worth)
-		if !c.wants(p) {
+		if c.reasonFor(p) == noReason {
 			return nil, opened, errNoNeed
 		}
 		search.invited = search.invited || taken(p.calling)

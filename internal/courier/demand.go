@@ -45,35 +45,51 @@ type lastCall struct {
 	cleared cargo.Spans
 }
 
-// wants reports whether there is a reason to call a peer. Only its keeper may ask.
-func (c *Courier) wants(p *peer) bool {
+// A reason is why a peer is to be called.
+type reason int
+
+const (
+	noReason reason = iota
+	// anyWayOut is that of a region with few links, which takes whoever answers.
+	anyWayOut
+	// business is cargo, an errand, or a standing link.
+	business
+)
+
+// reasonFor may be asked only by the peer's keeper.
+func (c *Courier) reasonFor(p *peer) reason {
 	if time.Since(p.last.ended) > 3*c.config.RelayAfter {
 		p.last.cleared = nil // A statement should have borne it out by now.
 	}
 	p.waiting.Store(c.recordsFor(p.region, p.last.cleared))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.routes.handsOver(p.region) {
-		return p.errand.Load()
+	switch {
+	case p.errand.Load():
+		return business
+	case c.routes.handsOver(p.region):
+		return noReason
+	case p.waiting.Load() > 0 || c.alwaysStands(p):
+		return business
+	case len(c.routes.connected) < c.config.standing:
+		return anyWayOut
 	}
-	return p.waiting.Load() > 0 || p.errand.Load() || c.stands(p, len(c.routes.connected))
+	return noReason
 }
 
-// stands reports whether a link is kept for its own sake, beside so many others. A region with
-// few takes whoever answers, since that may be its only way out. The caller holds c.mu.
-func (c *Courier) stands(p *peer, others int) bool {
-	if c.routes.handsOver(p.region) {
-		return false
-	}
-	return p.region == c.routes.hub || others < c.config.standing ||
-		isNeighbour(c.node.Charter(), c.node.Region(), p.region, c.config.standing)
+// alwaysStands reports whether a link is kept however many others there are. The caller holds c.mu.
+func (c *Courier) alwaysStands(p *peer) bool {
+	return p.region == c.routes.hub || isNeighbour(c.node.Charter(), c.node.Region(), p.region, c.config.standing)
 }
 
-// isStanding is stands for a link that is up.
+// isStanding reports whether the call is kept for its own sake.
 func (s *session) isStanding() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.stands(s.peer, len(s.routes.connected)-1)
+	if s.routes.connected[s.routes.hub] {
+		return s.peer.region == s.routes.hub
+	}
+	return s.alwaysStands(s.peer) || len(s.routes.connected) <= s.config.standing
 }
 
 // recordsFor counts what waits for a region. Each source whose cargo is held for it counts as one.

@@ -32,6 +32,7 @@ type peer struct {
 	inReach                  atomic.Bool   // it has called or answered since the last call to it ended
 	stated, told             atomic.Uint64 // its progress in this region's statement, and in the last that it was sent
 	errand                   atomic.Bool   // it is to be called, though no cargo waits
+	review                   atomic.Bool   // what it relays for has changed
 	thin                     atomic.Bool   // see thin.go
 	sentBytes, receivedBytes atomic.Uint64
 

@@ -51,7 +51,7 @@ func (r *routes) roleOf(now time.Time, peer, destination charter.RegionID) (_ ro
 // those to ask it about: new ones, and now and then the rest, since a relay may
 // lose what it holds. Reviews come thick as a call begins, when other links are coming up too.
 func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
-	if !s.reached(now, s.reviewDue) {
+	if !s.peer.review.Swap(false) && !s.reached(now, s.reviewDue) {
 		return nil
 	}
 	s.reviewDue = now.Add(min(max(now.Sub(s.began)/4, linger), s.config.RelayAfter/10))
