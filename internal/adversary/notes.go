@@ -35,6 +35,9 @@ func (t *thief) forgeStatement(victim *region) {
 		t.coverage.sent(*statement)
 		t.log("forged %s", brief(*statement))
 		to := pick(t.dice, victim, victim, victim, t.region(robbed))
+		if line := certificate.CutLine(raw, to.ID); line != nil && statement.Number%2 == 0 {
+			t.send(to, line) // Its line comes first.
+		}
 		if t.send(to, raw) {
 			t.coverage.taken(*statement)
 		}

@@ -98,7 +98,7 @@ func (w *world) take(r *region, raw []byte) (err error) {
 }
 
 func (w *world) apply(r *region, raw []byte) (err error) {
-	if charter.IsAmendment(raw) || certificate.IsNotice(raw) {
+	if charter.IsAmendment(raw) || certificate.IsNotice(raw) || certificate.IsLine(raw) {
 		w.entry(r, "a notice", len(raw), func() { _, err = r.ApplyNotice(w.Now, raw) })
 		return err
 	}
