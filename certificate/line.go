@@ -13,10 +13,10 @@ import (
 // proof that the rest would give the root which was signed. It is read as a
 // [Statement] with one pair. It can acknowledge, and show a fork, but audits nothing.
 
-// An omitted stands for the other pairs of a line's statement.
-type omitted struct {
-	peers, place int
-	proof        []Hash // from the leaf up
+// Omitted stands for the other pairs of a line's statement.
+type Omitted struct {
+	Peers, Place int
+	Proof        []Hash // from the leaf up
 }
 
 // IsLine reports whether raw claims to be a line of a statement.
@@ -26,7 +26,7 @@ func IsLine(raw []byte) bool { return len(raw) > 0 && raw[0] == lineTag }
 func IsDivisible(raw []byte) bool { return IsNotice(raw) && len(raw) > 1 && raw[1] == divisibleVersion }
 
 // IsLine reports whether the statement has only one of its pairs.
-func (s *Statement) IsLine() bool { return s.omitted != nil }
+func (s *Statement) IsLine() bool { return s.Omitted != nil }
 
 // CutLine returns a peer's line of a signed statement, or nil if that is not divisible or has none.
 func CutLine(signed []byte, peer charter.RegionID) []byte {
@@ -68,12 +68,12 @@ func readLine(raw []byte) (*Statement, Quorum, error) {
 	}
 	s := readStatementHead(r)
 	s.Divisible = true
-	rest := &omitted{peers: int(readAtMost(r, math.MaxUint16, "a number of peers"))}
-	if rest.place = int(readAtMost(r, math.MaxUint16, "a place")); rest.place >= rest.peers {
-		r.Fail("place %d among %d peers", rest.place, rest.peers)
+	rest := &Omitted{Peers: int(readAtMost(r, math.MaxUint16, "a number of peers"))}
+	if rest.Place = int(readAtMost(r, math.MaxUint16, "a place")); rest.Place >= rest.Peers {
+		r.Fail("place %d among %d peers", rest.Place, rest.Peers)
 		return nil, Quorum{}, r.Err()
 	}
-	s.Pairs, s.omitted = []Pair{readPair(r, MostListed(rest.peers))}, rest
+	s.Pairs, s.Omitted = []Pair{readPair(r, MostListed(rest.Peers))}, rest
 	if s.Pairs[0].Peer == s.Region {
 		r.Fail("the peer is not another region")
 	}
@@ -85,9 +85,9 @@ func readLine(raw []byte) (*Statement, Quorum, error) {
 	return s, quorum, nil
 }
 
-func (o *omitted) readProof(r *wire.Reader) {
-	for peers, place := o.peers, o.place; peers > 1; {
-		o.proof = append(o.proof, readHash(r))
+func (o *Omitted) readProof(r *wire.Reader) {
+	for peers, place := o.Peers, o.Place; peers > 1; {
+		o.Proof = append(o.Proof, readHash(r))
 		if left := leftOf(peers); place < left {
 			peers = left
 		} else {
@@ -99,7 +99,7 @@ func (o *omitted) readProof(r *wire.Reader) {
 // peers is how many pairs the whole statement has.
 func (s *Statement) peers() int {
 	if s.IsLine() {
-		return s.omitted.peers
+		return s.Omitted.Peers
 	}
 	return len(s.Pairs)
 }
@@ -116,7 +116,7 @@ func (s *Statement) leaves() (leaves []Hash) {
 // pairsRoot is the root of RFC 6962's tree over all the statement's pairs.
 func (s *Statement) pairsRoot() Hash {
 	if s.IsLine() {
-		return climb(s.leaves()[0], s.omitted.place, s.omitted.peers, s.omitted.proof)
+		return climb(rootOf(s.leaves()), s.Omitted.Place, s.Omitted.Peers, s.Omitted.Proof)
 	}
 	return rootOf(s.leaves())
 }
@@ -147,7 +147,7 @@ func proofOf(leaves []Hash, place int) []Hash {
 }
 
 func climb(leaf Hash, place, leaves int, proof []Hash) Hash {
-	if leaves == 1 {
+	if leaves <= 1 || len(proof) == 0 {
 		return leaf
 	}
 	left, below, beside := leftOf(leaves), proof[:len(proof)-1], &proof[len(proof)-1]

@@ -31,8 +31,8 @@ type Statement struct {
 	Pairs   []Pair // ascending by peer
 	// Divisible is set from level 2. What is signed then has the root of a tree of the pairs in their place: see [CutLine].
 	Divisible bool
-
-	omitted *omitted // nil unless it is a line
+	// Omitted is nil unless it is a line.
+	Omitted *Omitted
 }
 
 // NextHistory adds an order, as it was signed, to a history that begins as zeros. Its signatures

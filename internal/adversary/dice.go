@@ -161,9 +161,6 @@ func (d *dice) changeOneField(v reflect.Value) {
 		return
 	}
 	i := d.IntN(v.NumField())
-	if !v.Type().Field(i).IsExported() {
-		return
-	}
 	field := v.Field(i)
 	if field.Kind() == reflect.Slice && field.Len() > 0 && d.chance(0.7) {
 		field = field.Index(d.IntN(field.Len()))

@@ -36,6 +36,7 @@ func (t *thief) forgeStatement(victim *region) {
 		t.log("forged %s", brief(*statement))
 		to := pick(t.dice, victim, victim, victim, t.region(robbed))
 		if line := certificate.CutLine(raw, to.ID); line != nil && statement.Number%2 == 0 {
+			t.coverage.sent(*must(certificate.ReopenLine(line)))
 			t.send(to, line) // Its line comes first.
 		}
 		if t.send(to, raw) {
