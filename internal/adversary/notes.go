@@ -35,10 +35,7 @@ func (t *thief) forgeStatement(victim *region) {
 		t.coverage.sent(*statement)
 		t.log("forged %s", brief(*statement))
 		to := pick(t.dice, victim, victim, victim, t.region(robbed))
-		if line := certificate.CutLine(raw, to.ID); line != nil && statement.Number%2 == 0 {
-			t.coverage.sent(*must(certificate.ReopenLine(line)))
-			t.send(to, line) // Its line comes first.
-		}
+		t.forgeLine(to, *statement)
 		if t.send(to, raw) {
 			t.coverage.taken(*statement)
 		}
@@ -144,4 +141,21 @@ func (t *thief) addEntries(page *certificate.Confirmation) {
 		}
 	}
 	slices.SortFunc(page.Entries, certificate.CompareEntries)
+}
+
+// forgeLine has half of his statements preceded by a line: their own, or that of an earlier one about fewer peers.
+func (t *thief) forgeLine(to *region, statement certificate.Statement) {
+	pair := statement.Pair(to.ID)
+	if pair == nil || statement.Number%2 == 0 {
+		return
+	}
+	if statement.Number%4 == 3 {
+		statement.Number--
+		statement.Pairs = []certificate.Pair{*pair}
+	}
+	raw := certificate.CutLine(statement.Seal(t.sign(&statement, statement.Epoch)), to.ID)
+	if line, err := certificate.ReopenLine(raw); err == nil {
+		t.coverage.sent(*line)
+		t.send(to, raw)
+	}
 }
