@@ -107,7 +107,7 @@ func TestThePackageIsReproducibleAndSignedAndInstallsAndPays(t *testing.T) {
 			t.Errorf("%s does not start the package's program", unit)
 		}
 	}
-	if len(units) != 3 {
+	if shipped, _ := filepath.Glob(filepath.Join(checkout, "deploy/*.service")); len(units) == 0 || len(units) != len(shipped) {
 		t.Errorf("the units are %v", units)
 	}
 
