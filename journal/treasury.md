@@ -45,6 +45,13 @@ Earlier payments were compared order by order, to tell next week's undated allow
 
 Resuming without being asked was rejected: a file whose invoice number was corrected looks just like one that was cut short, and would pay that invoice twice.
 
+The history is wrong in one case. After a restore, a forgotten row for another island shows as due, though its payee has the money. The correction names no payee, and in a split comes weeks later, so the person is asked.
+The first try took the fence's number for the restore's date, which it is not. The generation in an export's index serves instead.
+
+One run of each step, on the demo's ten nodes and four busy cores, with 45,000 local rows and 5,000 abroad: a preview took 12 s, a proposal 12 s, approving its eight parts 2 s, and paying with no approval 10 s.
+The command used at most 142 MB. It makes a request for each payee and each id, which a route for many at once would save. A run that was killed after 45,212 rows paid just the other 4,788 when resumed.
+In the console, a file of that size with two payees took 2.6 s to preview, 8 s to propose and 40 s to approve in nine parts, with 60 MB of heap. It sends each order by itself.
+
 The console has a node do the reading and the judging. A second reader of spreadsheets and a second comparison in JavaScript would have had to agree with the first in every case.
 
 ## Asking a payment back

@@ -32,6 +32,7 @@ type PayrollPlan struct {
 	Total         charter.Amount `json:"total" doc:"Of those rows"`
 	NeedsApproval bool           `json:"needs_approval" doc:"The parts must be proposed"`
 	Obstacle      string         `json:"obstacle,omitempty" doc:"Why none of them should be sent"`
+	Doubt         string         `json:"doubt,omitempty" doc:"Why some may have been paid all the same, for the treasurer to read"`
 	Generation    uint32         `json:"generation" doc:"The generation that was read, and that they must be signed for"`
 }
 
@@ -67,7 +68,7 @@ func (s *Server) planPayroll(ctx context.Context, w http.ResponseWriter, r *http
 	if err != nil {
 		return err
 	}
-	out := PayrollPlan{Titles: []string{}, Rows: wages.Rows, Parts: []PayrollPart{}, Total: plan.Total, NeedsApproval: plan.NeedsApproval, Generation: generation}
+	out := PayrollPlan{Titles: []string{}, Rows: wages.Rows, Parts: []PayrollPart{}, Total: plan.Total, NeedsApproval: plan.NeedsApproval, Doubt: plan.Doubt, Generation: generation}
 	for _, title := range wages.Titles {
 		out.Titles = append(out.Titles, fmt.Sprintf("%.80s", title.Text()))
 	}

@@ -18,6 +18,7 @@ type payrollCommand struct {
 	Yes     bool   `short:"y" help:"Do not show the payments and ask."`
 	Preview bool   `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool   `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
+	Checked bool   `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it."`
 	// Again saves reading the account's history, one request for each 1,000 lines. It is off since a file that is
 	// run twice would be paid twice. Use it only when that is meant. See journal/files-that-people-save.md.
 	Again bool       `xor:"paid" help:"Pay even the rows that this account has paid before, with the same amount and memo."`
@@ -154,6 +155,9 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 			Message: fmt.Sprintf("payment refused: %s. Nothing was paid.", plan.Obstacle.Detail),
 			Answer:  plan.Obstacle.Answer, Code: plan.Obstacle.Code, exit: exits[plan.Obstacle.Answer],
 		})
+	}
+	if plan.Doubt != "" && !r.Checked {
+		return usagef("%s This run paid nothing.", plan.Doubt).hinting("then, or if the payroll is new, add --checked-abroad")
 	}
 	if plan.NeedsApproval && !r.Spend.Propose {
 		f := failf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.money(plan.Total), s.money(plan.Account.Limit.Left))

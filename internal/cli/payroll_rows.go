@@ -18,12 +18,15 @@ func (r *payrollRun) rowsThat(match func(payroll.Row) bool) []payroll.Row {
 
 func (r *payrollRun) preview(plan payroll.Plan) error {
 	var p page
+	if plan.Doubt != "" {
+		p.line("%s", plan.Doubt)
+	}
 	if plan.Obstacle != nil {
 		p.line("It cannot be paid: %s.", plan.Obstacle.Detail)
 	} else if plan.NeedsApproval {
 		p.line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval},
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt},
 		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
 }
 

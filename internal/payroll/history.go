@@ -31,6 +31,8 @@ type past struct {
 	runs     []earlierRun // newest first
 	returned earlierRun
 	newest   charter.Time
+	// oldExport is the account's newest export that is as old as doubtAfterRestore, if it has one.
+	oldExport *client.ExportID
 	// retried is set if the order that is only being sent again is among them.
 	retried bool
 
@@ -102,6 +104,9 @@ func (p *past) readHistory(ctx context.Context, books Books, pending map[client.
 				continue
 			}
 			recent = true
+			if p.oldExport == nil && line.Kind == client.KindExported && p.newest-line.Time >= charter.Time(doubtAfterRestore.Milliseconds()) {
+				p.oldExport = line.Export
+			}
 			to, isPayee := p.payees[line.Counterparty]
 			if isPayee && line.Kind == client.KindReturned {
 				cameBack[*line.Export] = true

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -28,6 +30,8 @@ type Plan struct {
 	Account  client.Account
 	// NeedsApproval is set if the total is more than one officer may still spend from a treasury.
 	NeedsApproval bool
+	// Doubt, if there is one, is why some rows that seem due may have been paid. Only a person can settle it.
+	Doubt string
 	// Obstacle, if there is one, is why the ledger would refuse some part.
 	Obstacle *client.Problem
 }
@@ -63,10 +67,29 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	if plan.Account, err = books.Account(ctx); err != nil {
 		return plan, err
 	}
+	plan.Doubt = p.doubt(from.Address.Region, earlier)
 	overLimit := plan.Account.Limit != nil && plan.Total > plan.Account.Limit.Left
 	plan.NeedsApproval = overLimit && from.Address.Account == charter.Treasury
 	plan.Obstacle = p.obstacle(plan, overLimit && !plan.NeedsApproval)
 	return plan, nil
+}
+
+// doubtAfterRestore is a little under a month, so that a monthly payroll is in doubt only once.
+const doubtAfterRestore = 25 * 24 * time.Hour
+
+// doubt is for rows abroad. A restore undoes a local payment that it forgets, but another region keeps what it was sent,
+// and the correction that charges the payer names no payee. Nothing dates a restore but the exports that follow it.
+func (p *Payroll) doubt(here charter.RegionID, earlier *past) string {
+	restored := p.network.RestoredGeneration(here)
+	showsLongAgo := func(export client.ExportID) bool {
+		return certificate.HomeGenerationAt(p.network, here, export.Destination, export.Index) >= restored
+	}
+	isDueAbroad := func(row Row) bool { return row.State == Due && row.to.Region != here }
+	if restored == 0 || !slices.ContainsFunc(p.Rows, isDueAbroad) || earlier.oldExport != nil && showsLongAgo(*earlier.oldExport) {
+		return ""
+	}
+	return p.network.RegionName(here) + " has been restored from a backup. If this payroll was run before that, its rows for other islands " +
+		"may have been paid, though they show as due. Ask their payees, and delete those that were."
 }
 
 func (p *Payroll) judge(earlier *past) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
@@ -96,6 +97,35 @@ func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
 		}
 		if paid := len(b.lines) - 1; paid != len(rows) || len(plan(b)) != 0 {
 			t.Errorf("if it lands before read %d, %d rows are paid %d times", lands, len(rows), paid)
+		}
+	}
+}
+
+func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
+	const day = 24 * 3600 * 1000
+	founders := chartertest.New("payroll", 2)
+	entry := *founders.Charter.Region(1)
+	entry.Generation++
+	network, err := founders.Charter.Preview(founders.Charter.Next(charter.Amendment{Region: &entry, Fence: 7}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		to         charter.RegionID
+		generation uint32 // of the account's last export
+		age        charter.Time
+		inDoubt    bool
+	}{
+		"nothing sent since":   {2, 0, 90 * day, true},
+		"sent a day ago":       {2, 1, day, true},
+		"sent a month ago":     {2, 1, 30 * day, false},
+		"a payroll that stays": {1, 0, day, false},
+	} {
+		wages, _ := Read([]byte(network.FormatAddress(charter.Address{Region: c.to, Account: 5})+",1"), "", network, network.ParseAddress)
+		export := client.ExportID{Source: 1, Destination: 2, Index: certificate.Floor(c.generation)}
+		b := &books{network: network, lines: []client.Line{{Seq: 1, Kind: client.KindExported, Export: &export}, {Seq: 2, Time: c.age}}, beforeRead: func() {}}
+		if plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}}); err != nil || (plan.Doubt != "") != c.inDoubt {
+			t.Errorf("%s: %q, %v", name, plan.Doubt, err)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import { count, moment, plural, sentence } from "/lib/words.js";
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ title: string, content: Uint8Array, period?: string, isTyped?: boolean }} Source */
 /** @typedef {{ line: number, to: string, amount: number, state: string, time?: number, paid_then?: number }} Row */
-/** @typedef {{ titles: string[], rows: Row[], parts: { id: string, draft_id: string, body: string }[], total: number, needs_approval: boolean, obstacle?: string, generation: number }} Plan */
+/** @typedef {{ titles: string[], rows: Row[], parts: { id: string, draft_id: string, body: string }[], total: number, needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
@@ -89,6 +89,7 @@ export async function reviewPayroll(app, source, signal) {
     const due = plan.rows.filter(isDue).length;
     const what = `${plural(due, "payment")}, ${money.format(plan.total)} in all`;
     const label = `${plan.needs_approval ? "Propose" : "Pay"} ${due < plan.rows.length ? "the remaining " : ""}${what}`;
+    const consent = `I have checked the payees and the amounts${plan.doubt ? ", and that none was paid before the restore" : ""}`;
     // Forms are never kept from the last drawing, whose plan they hold.
     screen.replaceChildren();
     show(
@@ -96,7 +97,7 @@ export async function reviewPayroll(app, source, signal) {
       title(),
       h("div.stack", { role: "status" }, outcome, warnings(plan, source, Boolean(outcome))),
       h("section.card.stack", paymentsTable(plan.rows.map(describe), "payroll.csv")),
-      due > 0 && !plan.obstacle && h("section.card", consentForm(() => carryOut(plan), { consent: "I have checked the payees and the amounts", signal }, progress, h("button", label))),
+      due > 0 && !plan.obstacle && h("section.card", consentForm(() => carryOut(plan), { consent, signal }, progress, h("button", label))),
       checkAgain(),
     );
   }
@@ -105,13 +106,14 @@ export async function reviewPayroll(app, source, signal) {
 }
 
 /** @param {Plan} plan @param {Source} source @param {boolean} hasRun */
-function warnings({ rows, titles, obstacle, needs_approval: needsApproval }, { isTyped }, hasRun) {
+function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval }, { isTyped }, hasRun) {
   const among = (/** @type {string[]} */ ...wanted) => rows.filter(({ state }) => wanted.includes(state)).length;
   const [done, changed] = [among("paid", "on_its_way", "waiting"), among("changed")];
   const again = isTyped ? "To pay it a second time, give it another memo." : "If they are due again in a new month or week, name that period.";
   return [
     !isTyped && titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
     obstacle && note("bad", `Nothing can be paid: ${obstacle}.`),
+    doubt && note("bad", doubt),
     done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
     changed > 0 && note("bad", `Paid another amount for the same period, and not paid again: ${plural(changed, "payee")}. Pay any difference under another memo.`),
     needsApproval && !obstacle && note("plain", "This is more than one officer may spend today, so another treasurer or a registrar must approve it."),
