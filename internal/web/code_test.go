@@ -199,3 +199,18 @@ func TestTheTillsCameraReadsACodeAgainWhenItIsShownAgain(t *testing.T) {
 	till.see("Paid 5.00")
 	ada.has(95_00)
 }
+
+func TestAPhoneWithNoSignalNamesAShopThatItHasOnlyEverScanned(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	ada.open(till.charge("5", "Oars"))
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	till.press("Next sale")
+	link := till.charge("6", "Rope")
+	ada.flightMode(true)
+	ada.open(link)
+	ada.see("Pay by code", "To Bram")
+	ada.lacks("has not been checked")
+}
