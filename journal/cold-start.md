@@ -50,3 +50,27 @@ Rot in an applied entry is now found when another node needs it, and no longer a
 | Keep less log | A node that has been away would sooner need a copy of all ids |
 | Index old segments after the start | Until then a leader would send a whole copy to a node that lacks a few entries |
 | Read the filters while the volume is played | At most 0.9 s of the 1.8 s of processor that opening takes |
+
+## What else an old region pays
+
+The same region was set against a new one with as many accounts. Five nodes and their load shared four cores of a busy machine, and each figure is one run, so differences of a tenth mean little.
+It had the ids of 100 million payments, but the history of only ten, and all of that fitted in the page cache. `flood --phones --payments 100000000` itself was not run.
+
+| | New | Old |
+|---|---|---|
+| `drill offer --phones --rate 600`: processor for a payment, over five nodes | 3.17 ms | 3.55 ms |
+| Its worst window | 46 ms | 46 ms |
+| `drill unload --phones --scale 0.2`, alone: drain, and processor | 9.0 s, 33 s | 10.6 s, 39 s |
+| Live heap | 113 MiB | 314 MiB |
+
+Nothing stood out. In the flood, a quarter of the difference was hashing more rows for a seal, and most of the rest was in deciding and posting. Among phones it was reading pending exports, which only the old region had. Nothing was changed for those.
+
+| Other work on that region | |
+|---|---|
+| 20,000 cancels in random order among 39 peers, in batches of 256 | 6,300 a second, at 99 µs on each node. A bystander's payment waited 39 ms at most |
+| The same, singly, 512 at a time | 6,600 a second. The bystander waited 181 ms at most, against 122 beside as many payments |
+| `balance`, `history`, `pending`, `status`, `audit` | Under 0.3 s each |
+| `statement` of 1.5 million lines, from a cold cache | **57 and 62 s; now 19 and 22** |
+
+A statement was the worst. It walks a chain backwards, which the kernel never reads ahead for, so a busy shop's cost a read for nearly every page of history. A walk that proves long and dense now asks for 64 pages at a time.
+That reads a sixth more bytes. A quiet account's lines lie far apart, and still cost a read each. Cancels were left as they are: a third of their time is the stream's old root, which makes a refund safe.

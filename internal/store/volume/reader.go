@@ -66,6 +66,19 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	return buffer[:sound], nil
 }
 
+// ExpectBefore asks the disk for some pages before one that has just been read, within its volume.
+// The kernel reads ahead by itself, but never backwards.
+func (r *Reader) ExpectBefore(page, count uint64) {
+	previous := before(r.shelf.Labels(), page)
+	if r.file == nil || r.volume != previous.Number+1 {
+		return
+	}
+	end := page - previous.End
+	if count = min(count, end); count > 0 {
+		_ = r.file.Prefetch(int64(end-count)*PageBytes, int64(count)*PageBytes) // It is only a hint.
+	}
+}
+
 func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	if r.file != nil && r.volume == volume {
 		return nil
