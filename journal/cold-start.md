@@ -70,6 +70,8 @@ Nothing stood out. In the flood, a quarter of the difference was hashing more ro
 | 20,000 cancels in random order among 39 peers, in batches of 256 | 6,300 a second, at 99 µs on each node. A bystander's payment waited 39 ms at most |
 | The same, singly, 512 at a time | 6,600 a second. The bystander waited 181 ms at most, against 122 beside as many payments |
 | `balance`, `history`, `pending`, `status`, `audit` | Under 0.3 s each |
+| `backup make`, 3.9 GiB; and again at once | 24 s; 1 s |
+| `backup verify`: 10.7 million orders and 39 million postings | 119 s, with 294 s of processor and 1.6 GiB. It still begins from the first volume each time |
 | `statement` of 1.5 million lines, from a cold cache | **57 and 62 s; now 19 and 22** |
 
 A statement was the worst. It walks a chain backwards, which the kernel never reads ahead for, so a busy shop's cost a read for nearly every page of history. A walk that proves long and dense now asks for 64 pages at a time.
