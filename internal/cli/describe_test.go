@@ -113,6 +113,13 @@ func changeEach(value reflect.Value, field string, try func(field string)) {
 			with(reflect.Append(value, reflect.Zero(value.Type().Elem())))
 			with(value.Slice(0, max(0, value.Len()-1)))
 		}
+	case kind == reflect.Map: // Its keys are regions' ids.
+		key, entry := reflect.ValueOf(1).Convert(value.Type().Key()), reflect.New(value.Type().Elem()).Elem()
+		changeEach(entry, field, func(string) {
+			changed := reflect.MakeMap(value.Type())
+			changed.SetMapIndex(key, entry)
+			with(changed)
+		})
 	case kind == reflect.String:
 		with(reflect.ValueOf(value.String() + "x"))
 	case kind == reflect.Bool:
