@@ -110,6 +110,7 @@ Two more needed a longer search: a second refund that the payer keeps (five move
 | 100,000 random, from seed 179941450800000 | "migrate: carry a network over from the first two releases" | 1: a mistake of the oracle's. Both ends had forgotten a load that went home, and the next load paid for it. The member's total was right, and the oracle knew that limit only for gifts |
 | 100,000 random, from seed 179941521000000 | The same | 3: two more stories of that limit, and [one bug](bugs/a-second-loss-found-the-account-stopped-already.md) |
 | 8,000 random, from seed 77,700,000 | With that bug fixed | 1: the oracle did not know that level 1 repays a thief's spending, and books that as held twice |
+| 100,000 random | With that bug fixed | 1: [a false finding](bugs/the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md) of the deep audit's |
 
 The runbook never took more than three rounds. **No run of 100,000 has yet been clean**, and each found something new, so more is likely to be there.
 The four bugs have their own files, which say whether they are still open:

@@ -97,5 +97,5 @@ func (d *deep) checkLimitFromHome(p *ledger.Posting, load *word) {
 // followsHomesLimit passes a purse that may have followed a later word than it must have.
 func (a *account) followsHomesLimit() bool {
 	heard := &a.purse.heard
-	return heard.purse != a || heard.rank <= a.purse.perhapsHeard || heard.limit == a.limit
+	return heard.purse != a || heard.rank <= a.purse.perhapsHeard.rank || heard.limit == a.limit
 }

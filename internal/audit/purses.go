@@ -21,8 +21,8 @@ type traveller struct {
 	first   charter.AccountID
 	heard   word    // the highest in rank that they must have followed
 	unheard []*word // the visitor changes, in the order of the archive
-	// perhapsHeard is the highest rank of a change that the ledger followed, unless a halt came first.
-	perhapsHeard uint64
+	// perhapsHeard is the highest in rank of the changes that the ledger followed, unless a halt came first.
+	perhapsHeard word
 	// named are the keys that any word in the archive names as revoked. Each is false if only loads that were not credited do.
 	named map[naming]bool
 	// sayings are all that may have given a purse a rank, and freezes counts the lines by which home froze one.
@@ -79,12 +79,19 @@ func (w *word) keysOf(a *account) []charter.Key {
 
 // spends reports whether a key has the right, at this point of the history.
 func (a *account) spends(key charter.Key) bool {
-	return slices.Contains(a.keys, key) && (a.purse == nil || slices.Contains(a.purse.heard.keysOf(a), key))
+	return slices.Contains(a.keys, key) && (a.purse == nil || a.mayBeListed(key))
+}
+
+// mayBeListed reports whether a key is in the last word that a purse has followed, whichever that was.
+func (a *account) mayBeListed(key charter.Key) bool {
+	heard, perhaps := &a.purse.heard, &a.purse.perhapsHeard
+	return slices.Contains(heard.keysOf(a), key) || perhaps.rank > heard.rank && slices.Contains(perhaps.keysOf(a), key)
 }
 
 func (a *account) followsHome() bool {
 	heard := &a.purse.heard
-	return among(a.keys, heard.keysOf(a)) && (a.purse.frozen || !heard.frozen || heard.purse != a)
+	isUnlisted := func(key charter.Key) bool { return !a.mayBeListed(key) }
+	return !slices.ContainsFunc(a.keys, isUnlisted) && (a.purse.frozen || !heard.frozen || heard.purse != a)
 }
 
 // mention returns the purse that a record names. If there was no room for that, it returns one with no row.
@@ -167,16 +174,16 @@ func (d *deep) hearNext() {
 	w := d.changes[0]
 	d.changes = d.changes[1:]
 	w.purse.purse.unheard = w.purse.purse.unheard[1:]
-	if d.mayHaveHalted(w) {
-		w.purse.purse.perhapsHeard = max(w.purse.purse.perhapsHeard, w.rank)
-	} else {
+	if p := w.purse.purse; !d.mayHaveHalted(w) {
 		w.hear()
+	} else if w.rank > p.perhapsHeard.rank {
+		p.perhapsHeard = *w
 	}
 }
 
 // hearLoad passes over a load that such a change may have outranked, if the purse's keys show that it did.
 func (w *word) hearLoad() {
-	if w.rank >= w.purse.purse.perhapsHeard || among(w.purse.keys, w.keys) {
+	if w.rank >= w.purse.purse.perhapsHeard.rank || among(w.purse.keys, w.keys) {
 		w.hear()
 	}
 }

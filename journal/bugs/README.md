@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 102 | 0 | 4 |
-| Wrong answers | 185 | 0 | 1 |
+| Wrong answers | 186 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 15 | 0 | 0 |
@@ -300,6 +300,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
 - [The deep audit called an owner's order forged, because of a load that her purse had ignored](the-audit-blamed-an-owner-for-an-ignored-load.md)
+- [The deep audit called a member's own payment forged](the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
