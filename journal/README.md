@@ -103,6 +103,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What a phone costs at the front](phone-cost.md) | Scans from memory, passes that repeat, proxies, and why a millisecond was missed |
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
+| [Sockets on a beat](poller.md) | Waking threads was the largest cost of a phone; quiet feeds; spare threads and lulls go |
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
