@@ -41,8 +41,8 @@ type conn struct {
 
 type connKey struct{}
 
-func (s *Server) newConn(socket net.Conn) *conn {
-	c := &conn{Conn: socket, server: s, host: lobby.HostOf(socket)}
+func (s *Server) newConn(socket net.Conn, host lobby.Host) *conn {
+	c := &conn{Conn: socket, server: s, host: host}
 	c.parker, _ = socket.(poller.Parker)
 	c.tls = c.newSession()
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))

@@ -1,119 +1,139 @@
 package httpd
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"net"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"kestrelsound.coop/islandline/internal/httpd/poller"
+	"kestrelsound.coop/islandline/internal/lobby"
 )
 
 // A phone that waits dials other nodes, and a browser never cancels a dial. So a node that is
 // slow for a moment is sent several handshakes for each one that is wanted, and they keep it
-// slow. This is the admission control that breaks that loop: each dial is judged by what the
-// kernel knows of it, before anything is spent on it.
+// slow. The door is the admission control that breaks that loop.
+//
+// A first dial is never refused, so its phone need make no other. A hedge is then needed only
+// if that went to a node which is down or slow. While the backlog is short, that is most
+// likely why it was sent, and it goes first. Once the backlog is long, most likely every
+// node's is, and hedges are refused.
 
-// lateDial is how long a hello may lie in the kernel before its client is taken to have dialled elsewhere.
-const lateDial = 250 * time.Millisecond
+var (
+	// placesPerCore lets a handshake be waiting for each turn that comes free.
+	placesPerCore = 2
+	// longBacklogPerCore takes a core about as long as a wallet waits before it hedges.
+	longBacklogPerCore = 128
+	// A handshake is about a quarter of what a phone costs, and most of the rest falls due when its
+	// member taps, seconds later. So stale dials get one part in staleParts of the cores. With
+	// more, their orders would come as a second wave, and delay those who have just arrived.
+	staleParts = 5
+)
 
-// A dial is what is known of a connection when it is accepted.
-type dial struct {
-	// redial means that its client has most likely dialled elsewhere too.
-	redial bool
-	// arrived is how many bytes can be read without waiting.
-	arrived int
+const (
+	// longestHandshake is the most that one counts for, since a stall may fall within it.
+	longestHandshake = 2 * time.Millisecond
+	// restSlack is how much rest can be saved up, to make up for late timers.
+	restSlack = 20 * time.Millisecond
+)
+
+// A door lets a few dials at a time go on to wait for a core, in its backlog's order.
+type door struct {
+	began time.Time
+	cores int
+
+	mu      sync.Mutex
+	backlog backlog
+	free    int // places
+	// restUntil is when a stale dial may next be let in, and waking is set while a timer waits for that.
+	restUntil time.Duration
+	waking    bool
+	refused   uint64
 }
 
-// queues are listeners that share one address. Only Serve accepts from them all.
-type queues struct {
-	net.Listener
-	all []net.Listener
+func newDoor(cores int) *door {
+	return &door{began: time.Now(), cores: cores, free: placesPerCore * cores}
 }
 
-func (q queues) Close() (err error) {
-	for _, listener := range q.all {
-		err = errors.Join(err, listener.Close())
+func (d *door) now() time.Duration { return time.Since(d.began) }
+
+// refusesHedge is told how long the hello has lain in the kernel.
+func (d *door) refusesHedge(host lobby.Host, waited time.Duration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	refuses := waited > staleAfter || d.backlog.rivals(host) >= longBacklogPerCore*d.cores
+	if refuses {
+		d.refused++
 	}
-	return err
+	return refuses
 }
 
-// Listen returns a listener that spends as few system calls as it can on each connection.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAlive: -1, Control: tuneListener} // Every wait has a deadline.
-	config.SetMultipathTCP(false)
-	first, err := config.Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+// join queues a dial, and reports whether it has been given a place at once. If not, await must follow.
+func (d *door) join(dial *dial) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.free > 0 && d.backlog.size == 0 && !dial.isStale(d.now()) {
+		d.free--
+		return true
 	}
-	all := append(moreQueues(ctx, config, first), first)
-	for i := range all {
-		all[i] = poller.Take(all[i])
-	}
-	return queues{all[0], all}, nil
+	dial.admitted = make(chan struct{})
+	d.backlog.add(dial)
+	d.admit()
+	return false
 }
 
-// Serve adds TLS to a listener and serves it. It returns nil after Shutdown.
-func (s *Server) Serve(listener net.Listener) error {
-	defer context.AfterFunc(s.closing, func() { listener.Close() })()
-	all := []net.Listener{listener}
-	if q, ok := listener.(queues); ok {
-		all = q.all
+// await returns once the dial has a place, or else the context's error.
+func (d *door) await(ctx context.Context, dial *dial) error {
+	select {
+	case <-dial.admitted:
+		return nil
+	case <-ctx.Done():
 	}
-	var accepting errgroup.Group
-	for _, queue := range all {
-		accepting.Go(func() error {
-			defer listener.Close()
-			return s.acceptFrom(queue)
-		})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if dial.line == nil {
+		return nil
 	}
-	return accepting.Wait()
+	d.backlog.remove(dial)
+	return ctx.Err()
 }
 
-func (s *Server) acceptFrom(listener net.Listener) error {
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case err == nil:
-			s.accept(socket)
-		case s.closing.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // Most likely the process has no file to spare.
-			s.config.Log.Warn("could not accept a connection", "error", err)
-			time.Sleep(10 * time.Millisecond)
+// leave gives back a dial's place, and is told for how long it has computed.
+func (d *door) leave(dial *dial, took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now := d.now(); dial.isStale(now) {
+		rest := min(took, longestHandshake) * time.Duration(staleParts) / time.Duration(d.cores)
+		d.restUntil = max(d.restUntil, now-restSlack) + rest
+	}
+	d.free++
+	d.admit()
+}
+
+func (d *door) admit() {
+	for now := d.now(); d.free > 0 && d.backlog.size > 0; d.free-- {
+		next := d.backlog.take(now, now >= d.restUntil)
+		if next == nil {
+			d.wakeAfter(d.restUntil - now)
+			return
 		}
+		close(next.admitted)
 	}
 }
 
-var hellos = sync.Pool{New: func() any { return new([ordinaryHelloBytes]byte) }}
-
-func (s *Server) accept(socket net.Conn) {
-	room := hellos.Get().(*[ordinaryHelloBytes]byte)
-	defer hellos.Put(room)
-	hello, waited := peek(socket, room[:])
-	s.mu.Lock()
-	if waited > greetingPatience || s.closing.Err() != nil {
-		s.mu.Unlock()
-		socket.Close() // With its hello unread that is a reset, which leaves the kernel nothing to keep.
+func (d *door) wakeAfter(rest time.Duration) {
+	if d.waking {
 		return
 	}
-	c := s.newConn(socket)
-	s.mu.Unlock()
-	c.greeting.dial = s.judge(hello, waited)
-	if c.greeting.redial {
-		s.connections.Retire(c.seat) // until its turn, so that a crowd of them displaces nobody
-	}
-	s.workers.run(c.greet)
+	d.waking = true
+	time.AfterFunc(rest, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.waking = false
+		d.admit()
+	})
 }
 
-// judge does not parse the hello. Whoever hides that it is hedging gains only what any first dial has.
-func (s *Server) judge(hello []byte, waited time.Duration) dial {
-	name := s.config.HedgeName
-	return dial{arrived: len(hello), redial: waited > lateDial || name != "" && bytes.Contains(hello, []byte(name))}
+func (d *door) usage() (waiting int, refused uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.backlog.size, d.refused
 }

@@ -1,9 +1,11 @@
 package httpd
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 type knock struct {
 	socket  net.Conn // the server's end
 	greeted chan error
+	hangUp  func()
 }
 
 // knock dials from a host, and waits until the hello has lain in the kernel for so long.
@@ -24,16 +27,17 @@ func (p pair) knock(host byte, name string, age time.Duration) knock {
 		p.t.Fatal(err)
 	}
 	defer listener.Close()
-	k := knock{greeted: make(chan error, 1)}
+	ctx, hangUp := context.WithCancel(p.t.Context())
+	k := knock{greeted: make(chan error, 1), hangUp: hangUp}
 	dialer := tls.Dialer{
 		NetDialer: &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}},
 		Config:    &tls.Config{InsecureSkipVerify: true, ServerName: name},
 	}
 	go func() {
-		conn, err := dialer.DialContext(p.t.Context(), "tcp", listener.Addr().String())
+		conn, err := dialer.DialContext(ctx, "tcp", listener.Addr().String())
 		k.greeted <- err
 		if err == nil {
-			<-p.t.Context().Done()
+			<-ctx.Done()
 			conn.Close()
 		}
 	}()
@@ -47,14 +51,45 @@ func (p pair) knock(host byte, name string, age time.Duration) knock {
 	return k
 }
 
-func TestADialThatOutlastedAStallIsResetWithoutATurn(t *testing.T) {
+// jam takes every place at the door, until it is ended.
+func (p pair) jam() (end func()) {
+	var held []*dial
+	for range placesPerCore * p.door.cores {
+		held = append(held, &dial{came: p.door.now()})
+		p.door.join(held[len(held)-1])
+	}
+	return sync.OnceFunc(func() {
+		for _, d := range held {
+			p.door.leave(d, 0)
+		}
+	})
+}
+
+func TestAfterAStallAFirstDialIsGreetedAndItsHedgeIsResetWithoutATurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
-	k := p.knock(1, "skerry.test", greetingPatience+10*time.Millisecond)
-	p.accept(k.socket)
-	if err := <-k.greeted; !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("the phone heard %v", err)
+	first, hedge := p.knock(1, "nodeholm.test", 0), p.knock(1, p.config.HedgeName, staleAfter+10*time.Millisecond)
+	p.accept(hedge.socket)
+	if err := <-hedge.greeted; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the hedge heard %v", err)
 	}
+	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
+		t.Errorf("it cost %+v", totals)
+	}
+	p.accept(first.socket)
+	if err := <-first.greeted; err != nil {
+		t.Errorf("the first dial heard %v", err)
+	}
+}
+
+func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
+	t.Parallel()
+	p := serve(t, 8, echo)
+	k := p.knock(1, "skerry.test", staleAfter+10*time.Millisecond)
+	k.hangUp()
+	eventually(t, "the hang-up", func() bool { return hasHungUp(k.socket) })
+	p.accept(k.socket)
+	eventually(t, "its room to be given back", func() bool { return p.Usage().Connections == 0 })
 	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
 		t.Errorf("it cost %+v", totals)
 	}
@@ -68,35 +103,18 @@ func TestAHandshakeTakesOneTurn(t *testing.T) {
 	}
 }
 
-func TestHedgesAndLateDialsAreRedials(t *testing.T) {
-	t.Parallel()
-	p := serve(t, 8, echo)
-	for name, want := range map[string]bool{"skerry.test": false, "nodeholm.test": false, "node3.skerry.test": true} {
-		k := p.knock(1, name, 0)
-		defer k.socket.Close()
-		hello, _ := peek(k.socket, make([]byte, ordinaryHelloBytes))
-		if got := p.judge(hello, 0).redial; got != want {
-			t.Errorf("a prompt dial of %s: redial is %v", name, got)
-		}
-		if !p.judge(hello, lateDial+time.Millisecond).redial {
-			t.Errorf("a late dial of %s is a first one", name)
-		}
-	}
-}
-
-func TestRedialsThatWaitEvictNoPhoneThatIsPaying(t *testing.T) {
+func TestDialsThatWaitEvictNoPhoneThatIsPaying(t *testing.T) {
 	p := serve(t, 2, echo)
 	paying := p.dial(p.ours)
 	paying.ask("/")
-	turn, _ := p.config.Cores.Acquire(t.Context(), schedule.Job{})
-	defer turn.Release()
+	defer p.jam()()
 	var last knock
 	for host := range byte(4) {
-		next := p.knock(2+host, p.config.HedgeName, 0)
+		next := p.knock(2+host, "skerry.test", 0)
 		p.accept(next.socket)
 		if host > 0 {
 			if err := <-last.greeted; err == nil {
-				t.Fatalf("the redial before heard %v", err)
+				t.Fatalf("the dial before heard %v", err)
 			}
 		}
 		last = next

@@ -76,7 +76,7 @@ func FuzzRequestsAreCutWhereNetHTTPWouldCutThem(f *testing.F) {
 	defer s.Shutdown(f.Context())
 	f.Fuzz(func(t *testing.T, arrived []byte) {
 		ours = nil
-		c := s.newConn(recording{said: bytes.NewReader(arrived)})
+		c := s.newConn(recording{said: bytes.NewReader(arrived)}, hostAt(1))
 		defer c.Close()
 		c.visit = visit{Conn: c.Conn, conn: c, requests: regular}
 		_ = s.http1.ServeConn(&c.visit) // What counts is what reached the Handler.

@@ -285,7 +285,7 @@ func TestAHandshakeWaitsForACoreAndAStalledOneHoldsNone(t *testing.T) {
 	paying.ask("/")
 
 	turn, _ := cores.Acquire(t.Context(), schedule.Job{})
-	ctx, cancel := context.WithTimeout(t.Context(), greetingPatience+100*time.Millisecond)
+	ctx, cancel := context.WithTimeout(t.Context(), 2100*time.Millisecond)
 	defer cancel()
 	if _, err := (&tls.Dialer{Config: browser}).DialContext(ctx, "tcp", p.ours); err == nil {
 		t.Error("a handshake was done without a turn")

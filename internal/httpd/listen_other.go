@@ -15,3 +15,5 @@ func moreQueues(context.Context, net.ListenConfig, net.Listener) []net.Listener 
 
 // peek knows nothing, so every dial counts as a first one.
 func peek(net.Conn, []byte) (hello []byte, waited time.Duration) { return nil, 0 }
+
+func hasHungUp(net.Conn) bool { return false }

@@ -110,12 +110,17 @@ func (l *Lobby[Caller]) Touch(s *Seat[Caller]) {
 
 // Retire makes a seat the first of its caller's to be evicted, until it is touched. Among
 // callers who hold as much, retired seats go before any other, and oldest first.
-func (l *Lobby[Caller]) Retire(s *Seat[Caller]) {
+func (l *Lobby[Caller]) Retire(s *Seat[Caller]) { l.demote(s, math.MinInt64) }
+
+// Sideline is like Retire, but among callers who hold as much, retired seats go first.
+func (l *Lobby[Caller]) Sideline(s *Seat[Caller]) { l.demote(s, math.MinInt64/2) }
+
+func (l *Lobby[Caller]) demote(s *Seat[Caller], rank int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s.place != nil {
 		l.moves++
-		s.moved = math.MinInt64 + l.moves
+		s.moved = rank + l.moves
 		s.holding.seats.MoveToFront(s.place)
 		l.ranking.fix(s.holding)
 	}

@@ -55,6 +55,15 @@ func TestAFullLobbyEvictsWhoeverHasBeenStillLongest(t *testing.T) {
 	}
 }
 
+func TestRetiredSeatsGoBeforeSidelinedOnesAndThoseBeforeTheRest(t *testing.T) {
+	r := &room{Lobby: New[byte](3, 3)}
+	r.enter("a1", 1)
+	r.Sideline(r.enter("b1", 1))
+	r.Retire(r.enter("c1", 1))
+	r.enter("d1", 2)
+	r.expect(t, 0, "c1", "b1")
+}
+
 func TestWhoeverHoldsMostMakesTheRoom(t *testing.T) {
 	r := &room{Lobby: New[byte](8, 6)}
 	r.enter("a1", 1)

@@ -66,6 +66,8 @@ type Job struct {
 	// MayBorrow lets a lengthy job have an idle core beyond its half. It holds no room there:
 	// a short job that comes meanwhile begins at once, and the kernel divides the core.
 	MayBorrow bool
+	// Waited is how long it has waited elsewhere already. That counts only in the Totals.
+	Waited time.Duration
 	// Owner is the caller's, to find its way back from a job.
 	Owner any
 
@@ -202,7 +204,7 @@ func (s *Scheduler) Done(job *Job, now time.Duration) {
 	job.flow.end(job.charged, job.cost(took))
 	s.hold(job, -1)
 	c.totals.Done++
-	c.totals.Waited += job.began - job.arrived
+	c.totals.Waited += job.Waited + job.began - job.arrived
 	c.totals.Spent += now - job.began
 }
 

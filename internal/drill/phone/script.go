@@ -68,7 +68,7 @@ const (
 const (
 	doorPatience          = 8 * time.Second // region.js
 	retryFor              = 4 * time.Second
-	scanPatience          = 22 * time.Second
+	stallPatience         = 25 * time.Second
 	scanLasts             = 30 * time.Second
 	scanAttempts          = 6
 	atOnce                = time.Second

@@ -18,7 +18,7 @@ func TestThePagesKeepTheScriptsTimes(t *testing.T) {
 		},
 		"region.js": {
 			fmt.Sprintf("patience = %d;", ms(doorPatience)), fmt.Sprintf("retryFor = %d;", ms(retryFor)),
-			fmt.Sprintf("{ patience: %d, lasts: %d, attempts: %d, atOnce: %d }", ms(scanPatience), ms(scanLasts), scanAttempts, ms(atOnce)),
+			fmt.Sprintf("{ patience: %d, lasts: %d, attempts: %d, atOnce: %d }", ms(stallPatience), ms(scanLasts), scanAttempts, ms(atOnce)),
 		},
 		"backoff.js":  {fmt.Sprintf("firstPause = %d;", ms(firstPause)), fmt.Sprintf("longestPause = %d;", ms(longestPause))},
 		"feed.js":     {fmt.Sprintf("longestSilence = %d;", ms(longestSilence)), fmt.Sprintf("longestStandbySilence = %d;", ms(longestStandbySilence))},

@@ -11,7 +11,7 @@
 import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
 import { Backoff } from "/lib/backoff.js";
 import { longExpired, signOrder } from "/lib/orders.js";
-import { declined } from "/lib/region.js";
+import { declined, patience } from "/lib/region.js";
 import { sleep } from "/lib/wait.js";
 
 // Long enough to ride out a change of leader on a bad network, and short enough that the buyer is still at the stall.
@@ -197,7 +197,8 @@ export class Outbox extends EventTarget {
       if ((overdue || isForOldMachines) && !this.get(id).calledOff) await this.callOff(id).catch(console.warn);
       const doing = this.doing(id);
       const signal = doing === "sending" && entry.notAfter ? this.#sending.get(id).signal : undefined;
-      const reply = await attempt(account, this.get(id), doing, { backoff, signal });
+      const slow = setTimeout(() => this.#noteSilence(id, region), patience);
+      const reply = await attempt(account, this.get(id), doing, { backoff, signal }).finally(() => clearTimeout(slow));
       if (reply.id) this.#heard.add(id);
       inDoubt ||= doing !== "sending" || leavesDoubt(reply);
       const turnedAway = declined(reply) && !reply.receipt && !inDoubt;
@@ -209,6 +210,11 @@ export class Outbox extends EventTarget {
     }
     this.#pursued.delete(id);
     this.#sending.delete(id);
+  }
+
+  /** An attempt waits out a stall, and its member is told meanwhile. */
+  #noteSilence(id, region) {
+    if (this.get(id)?.state === "unknown") this.#note({ ...this.get(id), why: region.silence().message });
   }
 
   /** Saves what a reply says of an order. If it was certainly not carried out, a new signature may take its place. */

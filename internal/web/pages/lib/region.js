@@ -11,12 +11,13 @@ import { capital } from "/lib/words.js";
 
 export { declined, Problem };
 
-const patience = 8000; // longer than a node waits for its region
+export const patience = 8000; // longer than a node waits for its region
 // Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
 const retryFor = 4000;
-// A member who has scanned a code waits out a stall of ten seconds, and the backlog after it. Her first copy is kept for
-// both. If she is turned away at once, time after time, she makes no more attempts than others do in `retryFor`.
-const patientAsk = { patience: 22000, lasts: 30000, attempts: 6, atOnce: 1000 };
+// A member who has scanned or tapped waits out a stall of ten seconds, and the backlog after it. Her first copy holds her
+// place in that, so it is kept for both. If a scan is turned away at once, time after time, it makes no more attempts
+// than others do in `retryFor`.
+const patientAsk = { patience: 25000, lasts: 30000, attempts: 6, atOnce: 1000 };
 const passLife = 10 * 60 * 1000;
 const urgentRoutes = /^\/v1\/(payees|orders)\b/;
 const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
@@ -126,19 +127,19 @@ export class Region {
         turnedAway = performance.now() - began < patientAsk.atOnce ? turnedAway + 1 : 0;
         const pause = backoff.after(problem);
         if (patient && turnedAway > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
-        if (performance.now() + pause > deadline || (patient && turnedAway === patientAsk.attempts)) throw this.#silence();
+        if (performance.now() + pause > deadline || (patient && turnedAway === patientAsk.attempts)) throw this.silence();
         await sleep(pause);
       }
     }
   }
 
   /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
-  async attempt(path, { signal, as = "json", within = patience, ...options }) {
+  async attempt(path, { signal, as = "json", within, ...options }) {
     const giveUp = new AbortController();
-    setTimeout(() => giveUp.abort(), within);
+    setTimeout(() => giveUp.abort(), within ?? (path === "/v1/orders" ? patientAsk.patience : patience));
     signal?.addEventListener("abort", () => giveUp.abort(), { signal: giveUp.signal });
     const response = await this.open(path, { ...options, signal: giveUp.signal });
-    return response[as]().catch(() => Promise.reject(this.#silence()));
+    return response[as]().catch(() => Promise.reject(this.silence()));
   }
 
   /**
@@ -169,7 +170,7 @@ export class Region {
       if (generation < this.restores.begun(this) && !request.evenIfOld) {
         response.body?.cancel().catch(console.debug);
         this.#stop(door);
-        return { problem: this.#silence() };
+        return { problem: this.silence() };
       }
       if (this.restores.isNews({ id: this.id, generation })) this.learnCharter();
       const time = response.headers.get("Region-Time");
@@ -188,7 +189,7 @@ export class Region {
       this.#passes.clear();
       return this.#send(door, path, request, true);
     }
-    if (!problem?.answer) return { problem: this.#silence() };
+    if (!problem?.answer) return { problem: this.silence() };
     return {
       response,
       problem: new Problem(problem),
@@ -212,7 +213,7 @@ export class Region {
     this.restores.tell(this, door).catch(console.debug);
   }
 
-  #silence() {
+  silence() {
     return new Problem({ answer: "unknown", code: "unknown", detail: `${this.title} is not answering just now` });
   }
 

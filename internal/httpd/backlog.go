@@ -1,0 +1,142 @@
+package httpd
+
+import (
+	"container/list"
+	"slices"
+	"sort"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/lobby"
+)
+
+var (
+	// A dial is fresh while it can still be answered before its wallet hedges, at 120 ms.
+	freshFor = 60 * time.Millisecond
+	// headStart puts a hedge before first dials, since its wallet hedges again after only 40 ms.
+	headStart = 40 * time.Millisecond
+	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
+	staleAfter = 1500 * time.Millisecond
+)
+
+// A dial is a connection that waits to be let in.
+type dial struct {
+	host lobby.Host
+	// came is when its hello did, by the door's clock, less any head start.
+	came     time.Duration
+	admitted chan struct{} // made only if it has to wait
+	line     *line         // nil unless it waits
+}
+
+func (d *dial) isStale(now time.Duration) bool { return now-d.came > staleAfter }
+
+// A line is an adaptive LIFO queue. Fresh dials go first, in the order that they came. The others
+// have hedged already, and go newest first, so that a backlog delays nobody who came after it.
+type line struct {
+	dials []*dial // oldest first
+}
+
+func (l *line) firstAfter(moment time.Duration) int {
+	return sort.Search(len(l.dials), func(i int) bool { return l.dials[i].came > moment })
+}
+
+func (l *line) add(d *dial) {
+	l.dials = slices.Insert(l.dials, l.firstAfter(d.came), d)
+	d.line = l
+}
+
+func (l *line) remove(d *dial) {
+	from := l.firstAfter(d.came - 1)
+	i := from + slices.Index(l.dials[from:], d)
+	if i == 0 { // A full node evicts the oldest, thousands of times a second.
+		l.dials[0] = nil
+		l.dials = l.dials[1:]
+	} else {
+		l.dials = slices.Delete(l.dials, i, i+1)
+	}
+	d.line = nil
+}
+
+func (l *line) next(now time.Duration, evenIfStale bool) *dial {
+	if len(l.dials) == 0 {
+		return nil
+	}
+	d := l.dials[min(l.firstAfter(now-freshFor), len(l.dials)-1)]
+	if d.isStale(now) && !evenIfStale {
+		return nil
+	}
+	return d
+}
+
+// A backlog orders the dials that wait. It has no clock or lock.
+//
+// A host's dial joins the common line if it has no other waiting. The rest wait in a line of the
+// host's own, and such hosts take turns at what the common line leaves. So a host gains nothing by
+// dialling without end, and the phones behind one address are ordered as all others are.
+type backlog struct {
+	common line
+	hosts  map[lobby.Host]*hostDials
+	// crowded are the hosts whose own lines have dials, with the next to go first.
+	crowded list.List
+	size    int
+}
+
+type hostDials struct {
+	own     line
+	waiting int
+	place   *list.Element // in crowded
+}
+
+func (b *backlog) add(d *dial) {
+	if b.hosts == nil {
+		b.hosts = map[lobby.Host]*hostDials{}
+	}
+	b.size++
+	h := b.hosts[d.host]
+	if h == nil {
+		b.hosts[d.host] = &hostDials{waiting: 1}
+		b.common.add(d)
+		return
+	}
+	h.waiting++
+	h.own.add(d)
+	if h.place == nil {
+		h.place = b.crowded.PushBack(h)
+	}
+}
+
+func (b *backlog) remove(d *dial) {
+	d.line.remove(d)
+	b.size--
+	h := b.hosts[d.host]
+	if h.place != nil && len(h.own.dials) == 0 {
+		b.crowded.Remove(h.place)
+		h.place = nil
+	}
+	if h.waiting--; h.waiting == 0 {
+		delete(b.hosts, d.host)
+	}
+}
+
+// take removes the dial that goes next, and returns nil if there is none.
+func (b *backlog) take(now time.Duration, evenIfStale bool) *dial {
+	d := b.common.next(now, evenIfStale)
+	for left := b.crowded.Len(); d == nil && left > 0; left-- {
+		turn := b.crowded.Front()
+		b.crowded.MoveToBack(turn)
+		d = turn.Value.(*hostDials).own.next(now, evenIfStale)
+	}
+	if d != nil {
+		b.remove(d)
+	}
+	return d
+}
+
+// rivals returns about how many dials would go before all of a host's had gone. Those of
+// another host that dials without end do not count.
+func (b *backlog) rivals(host lobby.Host) int {
+	rivals := len(b.common.dials)
+	if h := b.hosts[host]; h != nil {
+		rivals += len(h.own.dials) * b.crowded.Len()
+	}
+	return rivals
+}

@@ -1,0 +1,123 @@
+package httpd
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/lobby"
+)
+
+func hostAt(n int) lobby.Host {
+	return lobby.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 32))
+}
+
+// takeAll returns the ages in milliseconds, at time zero, of the dials that a backlog gives.
+func takeAll(b *backlog, evenIfStale bool) (ages []int64) {
+	for d := b.take(0, evenIfStale); d != nil; d = b.take(0, evenIfStale) {
+		ages = append(ages, -d.came.Milliseconds())
+	}
+	return ages
+}
+
+func TestFreshDialsGoInOrderAndThenTheOthersNewestFirst(t *testing.T) {
+	for name, hostOf := range map[string]func(int) lobby.Host{"apart": hostAt, "behind one address": func(int) lobby.Host { return hostAt(0) }} {
+		var b backlog
+		for i, age := range []time.Duration{30, 9000, 10, 400, 5000, 20, 200} {
+			b.add(&dial{host: hostOf(i), came: -age * time.Millisecond})
+		}
+		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{30, 20, 10, 200, 400}) {
+			t.Errorf("%s: they went at the ages %v", name, ages)
+		}
+		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{5000, 9000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
+			t.Errorf("%s: the stale went at the ages %v, and left %+v", name, ages, b.hosts)
+		}
+	}
+}
+
+func TestHostsThatDialWithoutEndTakeTurnsAtWhatOthersLeave(t *testing.T) {
+	var b backlog
+	for range 1000 {
+		b.add(&dial{host: hostAt(1)})
+	}
+	for range 3 {
+		b.add(&dial{host: hostAt(2)})
+	}
+	b.add(&dial{host: hostAt(3), came: -time.Second})
+	var hosts []byte
+	for range 8 {
+		hosts = append(hosts, netip.Prefix(b.take(0, false).host).Addr().As4()[3])
+	}
+	if !slices.Equal(hosts, []byte{1, 2, 3, 1, 2, 1, 2, 1}) {
+		t.Errorf("the hosts went in the order %v", hosts)
+	}
+}
+
+func TestAHedgeIsRefusedOnlyBehindALongBacklog(t *testing.T) {
+	d := newDoor(2)
+	long := longBacklogPerCore * d.cores
+	for range 10 * long {
+		d.join(&dial{host: hostAt(0)})
+	}
+	if d.refusesHedge(hostAt(1), 0) || !d.refusesHedge(hostAt(0), 0) {
+		t.Error("one host's dials must shut out its own hedges, and no others")
+	}
+	for host := range long {
+		d.join(&dial{host: hostAt(2 + host)})
+	}
+	if !d.refusesHedge(hostAt(1), 0) {
+		t.Error("a hedge was let in behind a crowd")
+	}
+}
+
+func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalled, handshake = 1000, time.Millisecond
+		d := newDoor(2)
+		greet := func(dial *dial) (waited time.Duration) {
+			asked := d.now()
+			if !d.join(dial) {
+				_ = d.await(context.Background(), dial)
+			}
+			waited = d.now() - asked
+			time.Sleep(handshake)
+			d.leave(dial, handshake)
+			return waited
+		}
+		waits := make(chan time.Duration, stalled)
+		for host := range stalled {
+			go func() { waits <- greet(&dial{host: hostAt(host), came: -10 * time.Second}) }()
+		}
+		for range 100 {
+			time.Sleep(7 * handshake)
+			if waited := greet(&dial{host: hostAt(stalled), came: d.now()}); waited > handshake {
+				t.Errorf("a fresh dial waited %v", waited)
+			}
+		}
+		var longest time.Duration
+		for range stalled {
+			longest = max(longest, <-waits)
+		}
+		if want := stalled * handshake * time.Duration(staleParts) / 2; longest < want*95/100 || longest > want {
+			t.Errorf("the last went after %v, and not %v", longest, want)
+		}
+	})
+}
+
+func TestADialThatIsEvictedLeavesTheBacklog(t *testing.T) {
+	d := newDoor(1)
+	var last *dial
+	for host := range placesPerCore + 1 {
+		last = &dial{host: hostAt(host), came: d.now()}
+		d.join(last)
+	}
+	ctx, evict := context.WithCancel(t.Context())
+	evict()
+	err := d.await(ctx, last)
+	if waiting, _ := d.usage(); err == nil || waiting > 0 {
+		t.Errorf("it heard %v, and %d wait", err, waiting)
+	}
+}
