@@ -48,10 +48,11 @@ type hedge struct {
 
 	untried []*door
 	// inFlight has the oldest first.
-	inFlight                []sentCopy
-	mostInFlight, stepsLeft int
-	replies                 chan reply
-	doubt                   bool
+	inFlight     []sentCopy
+	mostInFlight int
+	quickUntil   time.Time
+	replies      chan reply
+	doubt        bool
 }
 
 type sentCopy struct {
@@ -70,10 +71,10 @@ func (h *hedge) run(ctx context.Context) reply {
 		h.mostInFlight++
 	}
 	if h.backoff.isShort() {
-		h.stepsLeft = h.mostInFlight - 1
+		h.quickUntil = time.Now().Add(time.Duration(h.mostInFlight) * h.step(leastWait))
 	}
 	h.sendCopy(ctx)
-	timer := time.NewTimer(h.step(lastStepBy - stepsApart*time.Duration(h.stepsLeft-1)))
+	timer := time.NewTimer(h.nextStep(lastStepBy - stepsApart*time.Duration(h.mostInFlight-2)))
 	defer timer.Stop()
 	var best reply
 	for len(h.inFlight) > 0 {
@@ -81,7 +82,7 @@ func (h *hedge) run(ctx context.Context) reply {
 		case <-timer.C:
 			if ctx.Err() == nil {
 				h.hedge(ctx)
-				timer.Reset(h.step(stepsApart))
+				timer.Reset(h.nextStep(stepsApart))
 			}
 		case r := <-h.replies:
 			if !h.take(r) {
@@ -90,8 +91,10 @@ func (h *hedge) run(ctx context.Context) reply {
 			if r.fromRegion() || best.door == nil || !best.fromRegion() {
 				best = r
 			}
-			if r.fromRegion() {
+			if best.fromRegion() {
 				timer.Stop()
+			} else if len(h.inFlight) > 0 {
+				timer.Reset(h.pause())
 			}
 			if r.fromRegion() && (!h.isOrder || r.speaksForAll()) {
 				for len(h.inFlight) > 0 {
@@ -106,23 +109,28 @@ func (h *hedge) run(ctx context.Context) reply {
 	return best
 }
 
-// step returns how long to leave before the next hedge.
-func (h *hedge) step(ifUrgent time.Duration) time.Duration {
-	usual := h.doors.usualWait() * 3 / 2
-	switch h.stepsLeft--; {
-	case h.stepsLeft < 0:
-		return max(leastWait, usual) + h.backoff.pause()
+// nextStep returns how long to leave before the next hedge, if no reply comes.
+func (h *hedge) nextStep(ifUrgent time.Duration) time.Duration {
+	switch {
+	case len(h.inFlight) == h.mostInFlight || time.Now().After(h.quickUntil):
+		return h.step(leastWait) + h.pause()
 	case h.isUrgent:
-		return max(ifUrgent, usual)
+		return h.step(ifUrgent)
 	}
-	return max(leastWait, usual)
+	return h.step(leastWait)
+}
+
+func (h *hedge) step(least time.Duration) time.Duration { return max(least, h.doors.usualWait()*3/2) }
+
+func (h *hedge) pause() time.Duration {
+	defer h.backoff.grow()
+	return h.backoff.pause()
 }
 
 func (h *hedge) hedge(ctx context.Context) {
 	if len(h.untried) > 0 && h.makeRoom() {
 		h.sendCopy(ctx)
 	}
-	h.backoff.grow()
 }
 
 func (h *hedge) makeRoom() bool {

@@ -14,7 +14,7 @@ export class Backoff {
     return this.#usual * (0.5 + Math.random());
   }
 
-  /** Whether no more than one attempt has failed or been hedged. */
+  /** Whether no more than one attempt has failed or gone unanswered. */
   get isShort() {
     return this.#usual <= firstPause * growth;
   }

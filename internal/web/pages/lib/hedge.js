@@ -36,7 +36,7 @@ export class Hedge {
   /** { hangUp, sent } for each door that has yet to reply, oldest first. */
   #inFlight = new Map();
   #mostInFlight;
-  #stepsLeft;
+  #quickUntil;
   #timer;
   #best;
   #doubt = false;
@@ -51,7 +51,7 @@ export class Hedge {
     this.#send = send;
     this.#untried = doors.inOrder();
     this.#mostInFlight = nodesAsked + Number(doors.isAnonymous(this.#untried[0]));
-    this.#stepsLeft = backoff.isShort ? this.#mostInFlight - 1 : 0;
+    this.#quickUntil = backoff.isShort ? performance.now() + this.#mostInFlight * this.#step(leastWait) : 0;
   }
 
   /** Returns the best reply. Its `doubt` is set if some copy may have been carried out without our hearing. */
@@ -59,21 +59,33 @@ export class Hedge {
     return new Promise((resolve) => {
       this.#resolve = resolve;
       this.#sendCopy();
-      this.#awaitStep(urgentSteps.lastBy - urgentSteps.apart * (this.#stepsLeft - 1));
+      this.#awaitStep(urgentSteps.lastBy - urgentSteps.apart * (this.#mostInFlight - 2));
     });
   }
 
   #awaitStep(ifUrgent) {
-    const isQuick = this.#stepsLeft-- > 0;
-    const least = isQuick && this.#isUrgent ? ifUrgent : leastWait;
-    const delay = Math.max(least, margin * this.#doors.usualWait) + (isQuick ? 0 : this.#backoff.pause());
+    const isQuick = this.#inFlight.size < this.#mostInFlight && performance.now() < this.#quickUntil;
+    this.#hedgeAfter(isQuick ? this.#step(this.#isUrgent ? ifUrgent : leastWait) : this.#step(leastWait) + this.#pause());
+  }
+
+  #step(least) {
+    return Math.max(least, margin * this.#doors.usualWait);
+  }
+
+  #pause() {
+    const pause = this.#backoff.pause();
+    this.#backoff.grow();
+    return pause;
+  }
+
+  #hedgeAfter(delay) {
+    clearTimeout(this.#timer);
     this.#timer = setTimeout(() => this.#hedge(), delay);
   }
 
   #hedge() {
     if (this.#signal?.aborted) return;
     if (this.#untried.length && this.#makeRoom()) this.#sendCopy();
-    this.#backoff.grow();
     this.#awaitStep(urgentSteps.apart);
   }
 
@@ -115,6 +127,8 @@ export class Hedge {
     if (fromRegion(reply) || !this.#best || !fromRegion(this.#best)) this.#best = reply;
     const settled = fromRegion(reply) && (!this.#isOrder || speaksForAll(reply));
     if (settled || !this.#inFlight.size) this.#end();
+    // A crowded node resets a hedge. The phone then waits outside, with one dial at a time, and asks again soon.
+    else if (!fromRegion(this.#best)) this.#hedgeAfter(this.#pause());
   }
 
   #hangUp(door) {
