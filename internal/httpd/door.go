@@ -19,7 +19,7 @@ import (
 
 var (
 	// placesPerCore lets a handshake be waiting for each turn that comes free.
-	placesPerCore = 2
+	placesPerCore = 1
 	// longBacklogPerCore takes a core about as long as a wallet waits before it hedges.
 	longBacklogPerCore = 128
 	// A handshake is about a quarter of what a phone costs, and most of the rest falls due when its

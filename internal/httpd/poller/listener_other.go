@@ -9,3 +9,6 @@ func Take(from net.Listener) net.Listener { return from }
 
 // Crowded is never so, since nothing is counted.
 func Crowded() bool { return false }
+
+// Yield does nothing.
+func Yield() {}
