@@ -17,8 +17,8 @@ import "time"
 type Class uint8
 
 // The classes, from the most urgent. Handshakes come after what they lead to, so an
-// overloaded node finishes the payments that it has begun, and sheds the others
-// before it has spent anything on them.
+// overloaded node finishes the payments that it has begun before it spends anything
+// on others.
 const (
 	Payment    Class = iota // a member's order, and the reads that it needs
 	Sale                    // news for a till

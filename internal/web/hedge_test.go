@@ -221,6 +221,16 @@ func TestAScanGoesOnThoughOnlySilentNodesAreLeftInFlight(t *testing.T) {
 	phone.expect("a node that had been busy was asked again", `sent.length === 7 && sent.slice(2, 6).includes(sent[6])`)
 }
 
+func TestAPhoneWhoseFirstNodeIsSilentAsksCrowdedOnesAgainOneAtATime(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`return scan((n, options) => {
+		if (n === 1) return after(60000, options);
+		if (n === 2) setTimeout(() => (window.isOver = true), 4000);
+		return window.isOver ? Response.json({}) : reset();
+	})`)
+	phone.expect("it backed off, and was let in while its first copy waited", `sent.length <= 10 && sent.lastIndexOf("skerry") === 0`)
+}
+
 func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
 	// A handshake and a request, at 300 ms a round trip. The page's timers fire in order, however slow the machine.
