@@ -9,10 +9,10 @@ import (
 	"kestrelsound.coop/islandline/internal/lobby"
 )
 
-var (
-	// A dial is fresh while it can still be answered before its wallet hedges, at 120 ms.
+const (
+	// A dial is fresh while it can still be answered before its wallet hedges, at 100 ms.
 	freshFor = 60 * time.Millisecond
-	// headStart puts a hedge before first dials, since its wallet hedges again after only 40 ms.
+	// headStart puts a hedge before first dials, since its wallet hedges again after only 55 ms.
 	headStart = 40 * time.Millisecond
 	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
 	staleAfter = 1500 * time.Millisecond
@@ -31,6 +31,7 @@ func (d *dial) isStale(now time.Duration) bool { return now-d.came > staleAfter 
 
 // A line is an adaptive LIFO queue. Fresh dials go first, in the order that they came. The others
 // have hedged already, and go newest first, so that a backlog delays nobody who came after it.
+// Stale ones go last, and oldest first, since those are the nearest to giving up.
 type line struct {
 	dials []*dial // oldest first
 }
@@ -47,7 +48,7 @@ func (l *line) add(d *dial) {
 func (l *line) remove(d *dial) {
 	from := l.firstAfter(d.came - 1)
 	i := from + slices.Index(l.dials[from:], d)
-	if i == 0 { // A full node evicts the oldest, thousands of times a second.
+	if i == 0 { // Stale dials leave from here, with thousands behind them.
 		l.dials[0] = nil
 		l.dials = l.dials[1:]
 	} else {
@@ -61,10 +62,13 @@ func (l *line) next(now time.Duration, evenIfStale bool) *dial {
 		return nil
 	}
 	d := l.dials[min(l.firstAfter(now-freshFor), len(l.dials)-1)]
-	if d.isStale(now) && !evenIfStale {
-		return nil
+	switch {
+	case !d.isStale(now):
+		return d
+	case evenIfStale:
+		return l.dials[0]
 	}
-	return d
+	return nil
 }
 
 // A backlog orders the dials that wait. It has no clock or lock.

@@ -17,25 +17,20 @@ import (
 // likely why it was sent, and it goes first. Once the backlog is long, most likely every
 // node's is, and hedges are refused.
 
-var (
-	// placesPerCore lets a handshake be waiting for each turn that comes free.
-	placesPerCore = 1
+const (
 	// longBacklogPerCore takes a core about as long as a wallet waits before it hedges.
 	longBacklogPerCore = 128
 	// A handshake is about a quarter of what a phone costs, and most of the rest falls due when its
 	// member taps, seconds later. So stale dials get one part in staleParts of the cores. With
 	// more, their orders would come as a second wave, and delay those who have just arrived.
-	staleParts = 5
-)
-
-const (
+	staleParts = 7
 	// longestHandshake is the most that one counts for, since a stall may fall within it.
 	longestHandshake = 2 * time.Millisecond
 	// restSlack is how much rest can be saved up, to make up for late timers.
 	restSlack = 20 * time.Millisecond
 )
 
-// A door lets a few dials at a time go on to wait for a core, in its backlog's order.
+// A door has a place for each core, and lets so many dials at a time go on to wait for a turn, in its backlog's order.
 type door struct {
 	began time.Time
 	cores int
@@ -50,7 +45,7 @@ type door struct {
 }
 
 func newDoor(cores int) *door {
-	return &door{began: time.Now(), cores: cores, free: placesPerCore * cores}
+	return &door{began: time.Now(), cores: cores, free: cores}
 }
 
 func (d *door) now() time.Duration { return time.Since(d.began) }
@@ -101,7 +96,7 @@ func (d *door) leave(dial *dial, took time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if now := d.now(); dial.isStale(now) {
-		rest := min(took, longestHandshake) * time.Duration(staleParts) / time.Duration(d.cores)
+		rest := min(took, longestHandshake) * staleParts / time.Duration(d.cores)
 		d.restUntil = max(d.restUntil, now-restSlack) + rest
 	}
 	d.free++

@@ -54,7 +54,7 @@ func (p pair) knock(host byte, name string, age time.Duration) knock {
 // jam takes every place at the door, until it is ended.
 func (p pair) jam() (end func()) {
 	var held []*dial
-	for range placesPerCore * p.door.cores {
+	for range p.door.cores {
 		held = append(held, &dial{came: p.door.now()})
 		p.door.join(held[len(held)-1])
 	}

@@ -23,7 +23,7 @@ func takeAll(b *backlog, evenIfStale bool) (ages []int64) {
 	return ages
 }
 
-func TestFreshDialsGoInOrderAndThenTheOthersNewestFirst(t *testing.T) {
+func TestFreshDialsGoInOrderThenLateOnesNewestFirstAndThenTheStale(t *testing.T) {
 	for name, hostOf := range map[string]func(int) lobby.Host{"apart": hostAt, "behind one address": func(int) lobby.Host { return hostAt(0) }} {
 		var b backlog
 		for i, age := range []time.Duration{30, 9000, 10, 400, 5000, 20, 200} {
@@ -32,7 +32,7 @@ func TestFreshDialsGoInOrderAndThenTheOthersNewestFirst(t *testing.T) {
 		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{30, 20, 10, 200, 400}) {
 			t.Errorf("%s: they went at the ages %v", name, ages)
 		}
-		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{5000, 9000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
+		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{9000, 5000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
 			t.Errorf("%s: the stale went at the ages %v, and left %+v", name, ages, b.hosts)
 		}
 	}
@@ -101,7 +101,7 @@ func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
 		for range stalled {
 			longest = max(longest, <-waits)
 		}
-		if want := stalled * handshake * time.Duration(staleParts) / 2; longest < want*95/100 || longest > want {
+		if want := stalled * handshake * staleParts / 2; longest < want*95/100 || longest > want {
 			t.Errorf("the last went after %v, and not %v", longest, want)
 		}
 	})
@@ -110,7 +110,7 @@ func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
 func TestADialThatIsEvictedLeavesTheBacklog(t *testing.T) {
 	d := newDoor(1)
 	var last *dial
-	for host := range placesPerCore + 1 {
+	for host := range d.cores + 1 {
 		last = &dial{host: hostAt(host), came: d.now()}
 		d.join(last)
 	}

@@ -59,13 +59,22 @@ func (q *doorQueue) isAnonymous(d *door) bool {
 	return d == q.front() && !q.frontKnown
 }
 
+func (q *doorQueue) medianWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waits) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(q.waits))[len(q.waits)/2]
+}
+
 func (q *doorQueue) usualWait() time.Duration {
+	median := q.medianWait()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waits) == 0 {
 		return q.latestWait
 	}
-	median := slices.Sorted(slices.Values(q.waits))[len(q.waits)/2]
 	return max(median, q.waits[len(q.waits)-1], q.latestWait)
 }
 

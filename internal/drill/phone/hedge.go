@@ -114,6 +114,8 @@ func (h *hedge) nextStep(ifUrgent time.Duration) time.Duration {
 	switch {
 	case len(h.inFlight) == h.mostInFlight || time.Now().After(h.quickUntil):
 		return h.step(leastWait) + h.pause()
+	case h.isOrder:
+		return max(ifUrgent, h.doors.medianWait()*3/2)
 	case h.isUrgent:
 		return h.step(ifUrgent)
 	}

@@ -75,8 +75,8 @@ const (
 	passLife              = 10 * time.Minute
 	leastWait             = 250 * time.Millisecond // hedge.js
 	nodesAsked            = 3
-	lastStepBy            = 200 * time.Millisecond
-	stepsApart            = 40 * time.Millisecond
+	lastStepBy            = 210 * time.Millisecond
+	stepsApart            = 55 * time.Millisecond
 	leastLife             = 5 * time.Second
 	longestStay           = 5 * time.Minute // doors.js
 	busyAnswersBorne      = 2

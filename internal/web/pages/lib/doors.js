@@ -50,11 +50,14 @@ export class Doors {
     return door === this.#front && !this.#frontNode;
   }
 
+  get medianWait() {
+    const { waits } = this.#memory;
+    return waits.toSorted((a, b) => a - b)[Math.floor(waits.length / 2)] ?? 0;
+  }
+
   /** It rises at once when the link or the region slows down, and one quick answer does not bring it down. */
   get usualWait() {
-    const { waits } = this.#memory;
-    const median = waits.toSorted((a, b) => a - b)[Math.floor(waits.length / 2)];
-    return Math.max(median ?? 0, waits.at(-1) ?? 0, this.#latestWait);
+    return Math.max(this.medianWait, this.#memory.waits.at(-1) ?? 0, this.#latestWait);
   }
 
   /** Notes which node is behind the front door, since its own door is no way round it. */

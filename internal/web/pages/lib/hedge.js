@@ -6,8 +6,8 @@ import { declined, inconclusive } from "/lib/problem.js";
 // Two of a region's five nodes may hang, so one of any three will answer. Hedges come in quick steps until three have been
 // asked by name. The front door does not count while it is anonymous, since any of them may be the same node.
 const nodesAsked = 3;
-// In a scan or a tap the last step is taken by 200 ms, which leaves 100 for the answers. Other requests are in less of a hurry.
-const urgentSteps = { lastBy: 200, apart: 40 };
+// In a scan or a tap the last step is taken by 210 ms, which leaves 90 for the answers. Other requests are in less of a hurry.
+const urgentSteps = { lastBy: 210, apart: 55 };
 const leastWait = 250;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
@@ -65,7 +65,10 @@ export class Hedge {
 
   #awaitStep(ifUrgent) {
     const isQuick = this.#inFlight.size < this.#mostInFlight && performance.now() < this.#quickUntil;
-    this.#hedgeAfter(isQuick ? this.#step(this.#isUrgent ? ifUrgent : leastWait) : this.#step(leastWait) + this.#pause());
+    if (!isQuick) this.#hedgeAfter(this.#step(leastWait) + this.#pause());
+    // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
+    else if (this.#isOrder && this.#isUrgent) this.#hedgeAfter(Math.max(ifUrgent, margin * this.#doors.medianWait));
+    else this.#hedgeAfter(this.#step(this.#isUrgent ? ifUrgent : leastWait));
   }
 
   #step(least) {
