@@ -166,6 +166,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A sound store that was called corrupt](unmounted.md) | An unmounted disk, an error without a name, and format 3 |
 | [The work that CI refused](refused-work.md) | What stayed of a large session, what was taken out, and why |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
+| [The backlog](backlog.md) | Two nodes down at the full rate, traced; keeping first dials, refusing hedges, and what a DNS with health checks would gain |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
 | [Testers](testers.md) | Who tried to break the real programs and each fix, what held, and the leads that are left |

@@ -53,7 +53,7 @@ The later steps cannot meet 300 ms with two nodes down, so we kept the early one
 On a quiet machine at 9aba65c2, one run of `flood --phones --scale 0.3 --rate 4000` had a worst window of 137 ms, with everyone answered.
 One at `--scale 0.2` with `--down 2 --down-for 20s` **left 614 unanswered, with a p99 of 8.0 s.** The three nodes used 1.65 of their two cores, and a payment took 4.85 round trips.
 
-That was not traced. The likely cause is that two fifths of all phones then come in by a hedge, which is what a crowded node sheds first.
+That [was traced later](backlog.md). The likely cause is that two fifths of all phones then come in by a hedge, which is what a crowded node sheds first.
 Next to try: a node that knows of a silent peer gives hedges their full share, and the later steps at this rate.
 
 ## A slow network

@@ -3,6 +3,8 @@
 A stall of ten seconds [outlasted itself](under-load.md), a besieged node [kept a payment for 13.6 s](outside-check.md#a-besieged-node-kept-a-payment-waiting-again), and a flood sometimes sank
 a region. The [scheduler](scheduler.md) should have stopped all three. Each time the queue was somewhere that it could not see.
 
+[The backlog](backlog.md) has since replaced the redials and the resets described here.
+
 *Quiet* figures are from a 32-core AMD EPYC that ran nothing else, with two cores a node. The others are from a machine whose load average was 60 to 300. All had `--lines 0`.
 
 ## Why a stall feeds itself
