@@ -73,11 +73,10 @@ func (c *Courier) noteEnd(p *peer, needless bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	firstFailure := c.routes.uncalled[p.region] && !needless
 	c.routes.uncalled[p.region] = needless
-	if c.routes.handsOver(p.region) {
-		hub := c.peers[c.routes.hub]
-		hub.review.Store(true)
-		signal(hub.work)
+	if c.routes.handsOver(p.region) || firstFailure && p.waiting.Load() > 0 {
+		c.reviewRelays()
 	}
 }
 

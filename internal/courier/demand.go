@@ -61,9 +61,12 @@ func (c *Courier) reasonFor(p *peer) reason {
 	if time.Since(p.last.ended) > 3*c.config.RelayAfter {
 		p.last.cleared = nil // A statement should have borne it out by now.
 	}
-	p.waiting.Store(c.recordsFor(p.region, p.last.cleared))
+	records := c.recordsFor(p.region, p.last.cleared)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if p.waiting.Swap(records) == 0 && records > 0 && !c.routes.uncalled[p.region] {
+		c.reviewRelays()
+	}
 	switch {
 	case p.errand.Load():
 		return business

@@ -183,3 +183,20 @@ func TestAPeerThatIsNoNeighbourIsAcknowledgedByItsLineAlone(t *testing.T) {
 		t.Errorf("the far region took %+v", taken)
 	}
 }
+
+func TestALargeNetworkAsksForARelayOnlyOnceCargoWaits(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 2, 4, Config{standing: 2, RelayAfter: 200 * time.Millisecond})
+	home, relay := islands[0], islands[1]
+	const dark = 3
+	home.setPaused(false)
+	relay.setPaused(false)
+	nodetest.Eventually(t, "the way to close, and no relay to be wanted", func(context.Context) bool {
+		c := home.leader()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.routes.connected[relay.ID] && c.routes.closed(time.Now(), dark) && !c.mayNeedRelay(dark)
+	})
+	home.export(dark, 1, noMemo)
+	nodetest.Eventually(t, "the relay to hold it", func(context.Context) bool { return relay.leader().hold.hasFrom(home.ID) })
+}

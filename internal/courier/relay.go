@@ -63,7 +63,11 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 		if region.ID == s.peer.region || region.ID == s.node.Region() {
 			continue
 		}
-		role, relays := s.routes.roleOf(now, s.peer.region, region.ID)
+		var role role
+		relays := s.mayNeedRelay(region.ID)
+		if relays {
+			role, relays = s.routes.roleOf(now, s.peer.region, region.ID)
+		}
 		if !relays {
 			delete(s.destinations, region.ID)
 			continue
@@ -78,6 +82,21 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 		to.role = role
 	}
 	return regions
+}
+
+// mayNeedRelay reports whether to look for a relay to a region. A large network does so only once
+// cargo waits, since most of those that are out of reach will never have any. The caller holds c.mu.
+func (c *Courier) mayNeedRelay(region charter.RegionID) bool {
+	p := c.peers[region]
+	return c.isSmall() || p == nil || p.link == nil || p.waiting.Load() > 0 || c.routes.handsOver(region)
+}
+
+// reviewRelays has every link reconsider whom it relays for. The caller holds c.mu.
+func (c *Courier) reviewRelays() {
+	for region := range c.routes.connected {
+		c.peers[region].review.Store(true)
+		signal(c.peers[region].work)
+	}
 }
 
 // crampedShare divides the quota of a leader that is short of disk, for what its siblings hand it.

@@ -156,6 +156,7 @@ func (o *orbit) fullestAtRest(ctx context.Context, rest time.Duration, regions [
 	Sleep(ctx, rest/2)
 	for _, number := range regions {
 		up, down := o.sky.Carried(number)
+		o.Sayf("at rest, dish %d sent %d bytes and received %d", number, up-before[number][0], down-before[number][1])
 		bits := 8 * float64(max(up-before[number][0], down-before[number][1]))
 		fullest = max(fullest, bits/(rest/2).Seconds()/float64(o.dishes[number-1].BitsPerSecond))
 	}

@@ -20,6 +20,10 @@ by its statements, with no key, and a region that is added later must read those
 A review built loads that leave statements off the drive. Cargo under retired keys was then not taken in at a region that only boats reach (`courier.TestAStatementFromBeforeARotationIsOldAndNotForged`),
 and a drive kept cargo that had arrived (`drive.TestOneDriveServesARoundOfCallsAndEndsUpClear`). It was not kept.
 
+[Lines](../links-on-demand.md) do not help either. A drive needs whole statements for its audit, and a region's total of balances gives a lone amount away as surely as its pair does. On paper, two designs would:
+commitments that add up, with blinding agreed by each pair, or salted hashes in the tree with the amounts sealed to every node, officer and trustee. The first hides the totals that the audit prints. The second
+ends `audit --drive` without a key. Neither was built.
+
 ## Known issue
 
 When few payments pass between two regions, a boat's crew or any region's officers can learn their amounts and roughly when they were made, though not who paid whom.
