@@ -50,8 +50,8 @@ is over a kilobyte, so 199 at once take at least 16 s. `relay_through` saves suc
 
 | | `--thin`, before | `--thin`, after | Eight regions, after |
 |---|---|---|---|
-| First credit, median and worst, s | 4.7, 14.1 | 3.5, 8.1 | W8FIRST |
-| Idle windows | 0 of 29 | 0 of 28 | W8IDLE |
+| First credit, median and worst, s | 4.7, 14.1 | 3.5, 8.1 | 2.8, 9.0 |
+| Idle windows | 0 of 29 | 0 of 28 | 0 of 70 |
 | A backlog's share of the dish | Not reached | 75% of 25 s at 5% loss | 87% of 120 s at 3% |
 
 The `--thin` runs had a backlog of 80,000, and came before lines. The old program still had 1,655 exports pending after twenty windows, when we stopped it, and we did not trace why.
@@ -61,9 +61,18 @@ with a resumed session two. A first meeting takes 4.5 to 5 s, since the caller m
 
 ## Many regions
 
-    go run ./cmd/drill network --regions 200 --running 10 --scale 0.02 --rate 400 --for 40s --rest 3m
+    go run ./cmd/drill network --regions 200 --running 10 --scale 0.02 --rate 400 --for 30s --rest 2m
 
-NETWORK
+Four cores run ten of the 200 regions, and the other 190 never answer. Every run kept its promises, with the supply exact.
+
+| Run | `credit_p99_s` | `idle_link_share` | Terms begun |
+|---|---|---|---|
+| Relays sought for every region out of reach, `--for 40s`, beside other tests | 5.9 | **0.14** | 38 |
+| Relays sought only once cargo waits, `--for 40s --rest 3m`, starved by other tests | **23.2** | **0.06** | 68 |
+| The same program, alone on its cores | 6.9 | 0 | 22 |
+
+In the first, by reading, a peer that was asked to relay for the 190 was also owed whole statements. The last minute measured fell between two rounds of probes and keepalives, which come
+every five minutes on a thin terminal, so its zero is too good: a longer rest is needed. **A thousand nodes have not been run,** nor was a local payment's cost compared with that among forty.
 
 ## Options that were not built
 
