@@ -91,6 +91,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [Making the flood fast](flood-speed.md) | Hashing two at a time, verifying ahead, and a tail that was the scheduler |
 | [What a certificate costs](certificate-cost.md) | How applying an import had come to cost three times as much, and what was won back |
+| [A flood in fewer entries](fewer-entries.md) | Entries that were nearly empty, a pacer that missed a queue, a borrowed core for batches, and why a certificate was not halved |
 | [The failure detector](failure-detector.md) | A quick fixed timeout against an adaptive one, and what needless elections cost |
 | [Slow leaders](slow-leaders.md) | Telling a slow machine from a hard office, and handing over without flapping |
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |
