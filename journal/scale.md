@@ -151,3 +151,8 @@ an answer either way.
 
 The drill's first figure for a quiet link, 17 kB/s, was wrong. It took the worst of forty regions over eight seconds,
 just after trade stopped, while the last statements were still going round. `--rest` now waits them out.
+
+## Phones on five machines again
+
+The question, written before the run: on one machine the nodes share a memory bus and a loopback. Does `flood --phones` hold on five separate machines that leave each node two cores, now that a phone costs
+about a quarter less, and does it hold when two of them fall silent? Earlier, 4,000 phones a second collapsed on two-core machines, whose tunnels took 0.8 of a core. So each node here has two cores of a four-core machine, and the load has an eight-core one.
