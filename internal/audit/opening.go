@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"hash"
 	"maps"
@@ -137,7 +138,7 @@ func (d *deep) checkResent(old opening.Export) {
 		due.Keys = payer.keys
 	case certificate.Homecoming:
 	default:
-		due.Ref, due.Home = old.Ref, payer.row.Home
+		due.Ref, due.Home, due.Sale = old.Ref, payer.row.Home, old.Sale
 	}
 	e, _ := d.view.Export(old.Destination, old.Index)
 	d.exported(old.Destination, e.Index, due, old.Order, old.Made)
@@ -162,6 +163,7 @@ func (d *deep) takeCarried(event *ledger.Event) bool {
 	}
 	if event.Order == nil {
 		d.report.Postings++
+		d.carrySales(&event.Posting)
 		d.book(&event.Posting)
 	} else {
 		d.report.Orders++
@@ -171,6 +173,25 @@ func (d *deep) takeCarried(event *ledger.Event) bool {
 		d.passStatements()
 	}
 	return true
+}
+
+// carrySales comes before the line is booked.
+func (d *deep) carrySales(line *ledger.Posting) {
+	homeOf := func(payer charter.AccountID) (home charter.Address) {
+		if a := d.account(payer); a != nil {
+			home = a.row.Home
+		}
+		return home
+	}
+	for _, paid := range ledger.CarriedSales(d.report.Region, line, homeOf) {
+		s, by := sale{paid.Home, paid.Payee, paid.Amount, paid.Name}, payment{payee: line.Account, source: d.report.Region, number: line.Seq}
+		if line.Kind == ledger.Imported {
+			by.source, by.number = line.Counterparty.Region, line.Index
+		}
+		if !d.isOnlyPayment(s, by) {
+			d.sales[s] = cmp.Or(d.sales[s], by)
+		}
+	}
 }
 
 func (d *deep) passUnreadable() {

@@ -71,7 +71,7 @@ func (d *deep) wasBooked(p payment) bool {
 	if payee := d.account(p.payee); p.source == d.report.Region {
 		return payee != nil && p.number <= payee.lines
 	}
-	return p.source != 0 && d.wasImported(p.source, p.number, p.mark)
+	return p.source != 0 && (d.view.PredatesOpening(p.source, p.number) || d.wasImported(p.source, p.number, p.mark))
 }
 
 // isPaid reports whether the payee has kept any of a payment for the sale.

@@ -3,11 +3,13 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"iter"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/opening"
+	tillsale "kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -37,6 +39,7 @@ func (o *Opener) Carry(l *Ledger, record opening.Record) {
 		if l.posting.Balance != r.Balance || l.books.Posted(r.Account) != r.Seq {
 			broken("line %d of account %d does not follow from those before it", r.Seq, r.Account)
 		}
+		l.carrySales(l.posting, r.Seq)
 		o.events++
 	case *opening.Order:
 		l.carryOrder(r, o.events)
@@ -47,6 +50,33 @@ func (o *Opener) Carry(l *Ledger, record opening.Record) {
 		}
 		o.block.add(l, r)
 	}
+}
+
+// carrySales has a sale that was paid twice stand by its first payment.
+func (l *Ledger) carrySales(line Posting, seq uint64) {
+	line.Seq = seq
+	homeOf := func(payer charter.AccountID) charter.Address { return l.accounts.get(payer).Home }
+	for _, paid := range CarriedSales(l.summary.Region, &line, homeOf) {
+		if row := (sale{paid.Home, paid.Payee, paid.Amount, paid.Name}).key(); l.view.Get(saleTable, row) == nil {
+			l.putKey(saleTable, row, (&markedPosting{Posting: line}).paymentKey())
+		}
+	}
+}
+
+// CarriedSales returns the sales that a line of an earlier release has paid. It goes by the memo, as a till
+// does, since an import has no order's id. homeOf gives that of a purse, and zero for a member's account.
+func CarriedSales(here charter.RegionID, line *Posting, homeOf func(charter.AccountID) charter.Address) (paid []Sale) {
+	if line.Kind != Received && line.Kind != Imported {
+		return nil
+	}
+	for _, name := range tillsale.Names(charter.Address{Region: here, Account: line.Account}, line.Amount, line.Memo) {
+		home := line.Counterparty
+		if line.Kind == Received {
+			home = cmp.Or(homeOf(home.Account), home)
+		}
+		paid = append(paid, Sale{home, line.Account, line.Amount, name})
+	}
+	return paid
 }
 
 // carryOrder keeps an order's id used, so that a retry gets the old receipt. Nobody can retry one that no longer parses.
@@ -98,6 +128,7 @@ func exportOf(old opening.Export) Export {
 		Destination: old.Destination, Index: old.Index, Order: old.Order, Refunds: old.Refunds, Made: old.Made, Settled: old.Settled, Reason: old.Verdict,
 		Record: certificate.Export{
 			Payer: old.Payer, Payee: old.Payee, Amount: old.Amount, Made: old.Made, DeliverBy: old.DeliverBy, Purpose: old.Purpose, Ref: old.Ref, Memo: old.Memo,
+			Sale: old.Sale,
 		},
 	}
 	if old.Verdict.Refused() {

@@ -6,7 +6,9 @@ import (
 	"sort"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/sale"
 )
 
 // checkStreams refuses what only the old release can settle, since that takes its archive.
@@ -26,7 +28,7 @@ func (p *Plan) checkStreams(source, destination *Region) error {
 
 // settleExports gives each pending export the fate that its destination gave it. One that has none yet
 // is sent again, unless its payer no longer wants it there.
-func settleExports(source, destination *Region) error {
+func (p *Plan) settleExports(source, destination *Region) error {
 	out, in := source.tradeWith(destination), destination.tradeWith(source)
 	recalled := source.recalledLoads(destination)
 	credited := out.Delivered
@@ -44,6 +46,10 @@ func settleExports(source, destination *Region) error {
 		case e.Purpose == certificate.Grant:
 			verdict = certificate.Stranded // Its holder will ask again.
 		default:
+			if e.Purpose == certificate.Payment {
+				payer, payee := charter.Address{Region: source.Region, Account: e.Payer}, charter.Address{Region: e.Destination, Account: e.Payee}
+				e.Sale = sale.PaidEarlier(p.Charter, e.Order, payer, payee, e.Amount, e.Memo)
+			}
 			source.Resent = append(source.Resent, e)
 			continue
 		}

@@ -57,7 +57,7 @@ func Prepare(all []*opening.Books) (*Plan, error) {
 	if err := errors.Join(p.eachPair(p.checkStreams), p.checkCharters()); err != nil {
 		return nil, err
 	}
-	if err := p.eachPair(settleExports); err != nil {
+	if err := p.eachPair(p.settleExports); err != nil {
 		return nil, err
 	}
 	if err := p.checkSupply(); err != nil {

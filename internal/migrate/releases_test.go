@@ -1,6 +1,8 @@
 package migrate_test
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"reflect"
 	"testing"
 
@@ -48,6 +50,7 @@ func goesOnWhole(t *testing.T, release string) {
 		t.Errorf("asking for an old refusal: %v", err)
 	}
 	n.keepsItsRules()
+	n.paysNoSaleAgain()
 
 	n.run(n.Binary, "--dir", n.dir, "--timeout", "2m", "audit", "--settled", "--wait")
 	for _, region := range n.Regions {
@@ -141,4 +144,44 @@ func (n *network) keepsItsRules() {
 	if client.CodeOf(err) != "already_issued" {
 		n.Errorf("issuing under an old number: %v", err)
 	}
+}
+
+// scan pays a till's link as today's wallet does.
+func (n *network) scan(payer, payee string, amount charter.Amount, memo string) error {
+	to, id := n.Members[payee].Address, order.NewID()
+	sale := sha256.Sum256(must(json.Marshal([]any{"islandline sale", to.Region, to.Account, amount, memo, memo[len(memo)-8:]}))(n.T))
+	copy(id[:], "sale"+string(sale[:8]))
+	c, account := n.as(payer)
+	signed := must(order.Order{
+		Network: n.Charter.Network, Region: n.Members[payer].Address.Region, Generation: n.Charter.Region(n.Members[payer].Address.Region).Generation,
+		Account: account, ID: id, Body: order.Pay{To: to, Amount: amount, Memo: memo},
+	}.Sign(n.Members[payer].Secret))(n.T)
+	_, err := c.Submit(n.ctx, signed)
+	return err
+}
+
+func (n *network) paysNoSaleAgain() {
+	paid := map[string]charter.Amount{"shopper": 900 - 1 - 2 - 4 - 5 - 6 - 6, "shopper's purse": 95, "stall": 1001, "far stall": 1000 + 2 + 2 + 3 + 4 + 5 + 6 + 6}
+	n.await(paid)
+	for _, memo := range []string{`"rye" é #0000000a`, "#0000000a"} {
+		if err := n.scan("shopper", "stall", 1, memo); client.CodeOf(err) != "already_paid" {
+			n.Errorf("paying %s again: %v", memo, err)
+		}
+	}
+	for amount, memo := range map[charter.Amount]string{2: "#0000000b", 3: "wool #0000000c", 4: "rope #0000000d", 5: "rope #0000000e"} {
+		if err := n.scan("shopper's purse", "far stall", amount, memo); client.CodeOf(err) != "already_paid" {
+			n.Errorf("paying %s again from the purse: %v", memo, err)
+		}
+		check(n.T, n.scan("shopper", "far stall", amount, memo)) // It comes back.
+	}
+	n.await(paid)
+
+	// A sale that has been refunded is owed again.
+	must(n.send("stall", order.Refund{Posting: 2, Amount: 1}))(n.T)
+	must(n.send("far stall", order.Refund{Posting: 2, Amount: 2}))(n.T)
+	check(n.T, n.scan("shopper", "stall", 1, "#0000000a"))
+	check(n.T, n.scan("shopper's purse", "far stall", 2, "#0000000b"))
+	paid["shopper"] += 2
+	paid["shopper's purse"] -= 2
+	n.await(paid)
 }

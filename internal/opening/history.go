@@ -71,6 +71,9 @@ type Export struct {
 	Settled charter.Time // zero while it is pending
 	Verdict certificate.Verdict
 	Memo    string
+
+	// Sale names the till's code that it pays, if it is sent again. No history file holds that.
+	Sale uint64 `json:",omitzero"`
 }
 
 func (e *Export) fields() (byte, []any, *string) {

@@ -62,9 +62,20 @@ func (s Sale) Link(c *charter.Charter, wallet, item string) string {
 
 // ID returns the id of an account's nth try at paying the sale, from 0. A payer
 // goes on to the next only once the ledger has recorded a refusal under this one.
-func (s Sale) ID(c *charter.Charter, payer charter.Address, n int) (id order.ID) {
-	sale := sha256.Sum256(fmt.Appendf(nil, `["islandline sale",%d,%d,%d,"#%s","%[4]s"]`, s.To.Region, s.To.Account, s.Amount, s.Reference))
-	try := sha256.Sum256(fmt.Appendf(nil, `["%x","%s",%d]`, sale, c.FormatAddress(payer), n))
+func (s Sale) ID(c *charter.Charter, payer charter.Address, n int) order.ID {
+	sale := digest(s.To, s.Amount, s.Memo(""), s.Reference.String())
+	return idOf(sale, nthTry(c, sale, payer, n))
+}
+
+func digest(to charter.Address, amount charter.Amount, memo, reference string) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, `["islandline sale",%d,%d,%d,"%s","%s"]`, to.Region, to.Account, amount, inJSON.Replace(memo), reference))
+}
+
+func nthTry(c *charter.Charter, sale [sha256.Size]byte, payer charter.Address, n int) [sha256.Size]byte {
+	return sha256.Sum256(fmt.Appendf(nil, `["%x","%s",%d]`, sale, c.FormatAddress(payer), n))
+}
+
+func idOf(sale, try [sha256.Size]byte) (id order.ID) {
 	copy(id[:], "sale")
 	copy(id[4:], sale[:8])
 	copy(id[12:], try[:4])

@@ -4,11 +4,14 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -93,6 +96,18 @@ func (m *member) export(name string, body order.Body) client.ExportID {
 	return told.Exports[name]
 }
 
+// buy pays a till's code under the id that the first or the second release's wallet gave it.
+func (m *member) buy(wallet int, from *member, amount charter.Amount, item, reference string) {
+	hash := func(parts ...any) [sha256.Size]byte { return sha256.Sum256(must(json.Marshal(parts))) }
+	memo := strings.TrimSpace(item + " #" + reference)
+	id := hash("islandline sale", net.Charter.FormatAddress(from.Address), fmt.Sprintf("0.%02d", amount), memo, reference, 1)
+	if wallet == 2 {
+		sale := hash("islandline sale", from.Address.Region, from.Address.Account, amount, memo, reference)
+		id = hash(fmt.Sprintf("%x", sale), net.Charter.FormatAddress(m.Address), 1)
+	}
+	must(send(m.region, m.Address.Account, order.ID(id[:]), order.Pay{To: from.Address, Amount: amount, Memo: memo}, m.Secret))
+}
+
 func (m *member) client() *client.Client { return m.region.Client().As(m.Secret) }
 
 func (m *member) state() client.Account { return must(m.client().Account(ctx, m.Address.Account)) }
@@ -168,6 +183,15 @@ func tell(here, there *localnet.Region) {
 	must(send(here, charter.Treasury, order.EnrolID(used.Key()), order.Enrol{Key: secret("newcomer").Key()}, used))
 	told.Secrets["lost phone"], recovered.Secret = recovered.Secret, charter.NewSecret()
 	office(order.Recover{Account: recovered.Address.Account, Key: recovered.Secret.Key()})
+	shoppers := populate(here, "shopper", "stall")
+	shopper, stall, farStall := shoppers[0], shoppers[1], populate(there, "far stall")[0]
+	shopper.order(order.LoadPurse{Region: there.ID, Amount: 100})
+	shoppersPurse := shopper.purse("shopper's purse", there, 100)
+	shopper.buy(1, stall, 1, `"rye" é`, "0000000a")
+	shopper.buy(2, farStall, 2, "", "0000000b")
+	shopper.settle()
+	shoppersPurse.buy(1, farStall, 2, "", "0000000b") // The first release let both pay.
+	shoppersPurse.buy(2, farStall, 3, "wool", "0000000c")
 	check(here.Nodes[0].Rotate(false))
 	check(here.Nodes[0].Stop())
 	check(here.Amend("a new key"))
@@ -191,6 +215,11 @@ func tell(here, there *localnet.Region) {
 	cancelled := payer.export("cancelled", order.Pay{To: trader.Address, Amount: 19})
 	payer.order(order.Cancel{Destination: there.ID, Index: cancelled.Index})
 	trader.export("refund", order.Refund{Posting: 2, Amount: 25})
+	shopper.buy(1, farStall, 4, "rope", "0000000d")
+	shopper.buy(2, farStall, 5, "rope", "0000000e")
+	for range 2 {
+		shopper.order(order.Pay{To: farStall.Address, Amount: 6, Memo: "no sale #20270108"})
+	}
 	traveller.export("load", order.LoadPurse{Region: there.ID, Amount: 5})
 	travellers.export("from a purse", order.Pay{To: grocer.Address, Amount: 9})
 	recaller.export("recalled load", order.LoadPurse{Region: there.ID, Amount: 6})

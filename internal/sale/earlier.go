@@ -1,0 +1,50 @@
+package sale
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// The wallets of the first two releases paid a sale under ids that do not name it. A migration
+// names those sales as today's ids would, so that the payee's ledger refuses a second payment.
+
+// Names returns what [order.ID.Sale] would give for the sale that a memo ends with: first by
+// a link with that very memo, and then, if it tells of an item, by the sale's short code.
+func Names(to charter.Address, amount charter.Amount, memo string) (names []uint64) {
+	reference := NamedBy(memo)
+	if reference == "" {
+		return nil
+	}
+	for _, memo := range slices.Compact([]string{memo, "#" + reference}) {
+		names = append(names, idOf(digest(to, amount, memo, reference), [sha256.Size]byte{}).Sale())
+	}
+	return names
+}
+
+// mostRefusals is far more than a member has met at one till.
+const mostRefusals = 64
+
+// PaidEarlier returns the name of the sale that one of those wallets paid under an id, or zero.
+func PaidEarlier(c *charter.Charter, id order.ID, payer, to charter.Address, amount charter.Amount, memo string) uint64 {
+	reference := NamedBy(memo)
+	if reference == "" {
+		return 0
+	}
+	for n := range mostRefusals {
+		first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale","%s","%s","%s","%s",%d]`,
+			c.FormatAddress(to), c.Currency.Number(amount), inJSON.Replace(memo), reference, n))
+		second := nthTry(c, digest(to, amount, memo, reference), payer, n)
+		if id == order.ID(first[:]) || id == order.ID(second[:]) {
+			return Names(to, amount, memo)[0]
+		}
+	}
+	return 0
+}
+
+// inJSON escapes what JavaScript does of a memo, which has no control characters.
+var inJSON = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
