@@ -84,7 +84,7 @@ func (d *deep) openCarried(a *account, was *opening.Account) {
 }
 
 func (d *deep) carryOffices(o *opening.Opening) {
-	d.issued, d.loss = o.Issued, o.Loss
+	d.issued, d.loss, d.restoredInto = o.Issued, o.Loss, o.Restored
 	for _, issue := range o.Issues {
 		d.issues[issue.Number] = true
 	}

@@ -50,7 +50,9 @@ func mayImport(papers *Papers, config node.Config) error {
 	case isSuccessor(papers.Current, config.Region, config.ID):
 		return ErrSuccessor
 	case pin.Lineage == 0:
-		return nil
+		if !config.StartedEmpty() { // As after a power cut during an import.
+			return nil
+		}
 	case !pin.Unsettled() || pin.Founding.Restored:
 		return ErrFounded
 	}

@@ -99,6 +99,7 @@ func (o *Opener) End(l *Ledger) {
 		l.resume(p)
 		l.changed(p)
 	}
+	l.summary.Fence.Generation, l.summary.Generation = o.Restored, o.Numbering
 	l.summary.Issued, l.summary.Loss = o.Issued, o.Loss
 	l.summary.Holdings = l.sumOfBalances() + l.sumOfPending()
 	l.summary.Carried = l.summary.Holdings - o.Issued

@@ -1,6 +1,7 @@
 package migrate_test
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -127,6 +128,8 @@ func (n *network) migrate() {
 			for _, node := range []int{1, 1, 2, 3, 4, 5} { // The first is run twice.
 				n.run(program, importing(region, node, history)...)
 			}
+			n.startEmpty(program, n.home(region, 3))
+			n.run(program, importing(region, 3, history)...)
 			defer n.fails("already helped to found", program, importing(region, 2, history)...)
 		}
 	}
@@ -139,6 +142,20 @@ func (n *network) migrate() {
 	n.Binary = program
 	n.Cleanup(func() { n.Close() })
 	check(n.T, n.Start(n.ctx))
+}
+
+// startEmpty leaves a home as a power cut in an import does, if the node then starts by itself.
+func (n *network) startEmpty(program, home string) {
+	for _, name := range []string{"lineage", "data/log", "data/store"} {
+		check(n.T, os.RemoveAll(filepath.Join(home, name)))
+	}
+	node := exec.CommandContext(n.ctx, program, "node", "--home", home)
+	log := bufio.NewScanner(must(node.StderrPipe())(n.T))
+	check(n.T, node.Start())
+	for log.Scan() && !strings.Contains(log.Text(), "listening") {
+	}
+	check(n.T, node.Process.Kill())
+	_ = node.Wait()
 }
 
 func (n *network) as(name string) (*client.Client, charter.AccountID) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"iter"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"kestrelsound.coop/islandline/internal/migrate"
 	"kestrelsound.coop/islandline/internal/opening"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/order"
 )
 
 // history is region 1's: its treasury was issued 100 and sent 30 abroad, with an order that no release can read.
@@ -92,6 +94,47 @@ func TestDamagedBooksAreNotRead(t *testing.T) {
 	}
 }
 
+// open returns region 1's new books.
+func open(t *testing.T, plan *migrate.Plan, document []byte) *store.Store {
+	books := must(store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: plan.Charter, Region: 1, Memory: store.Small}))(t)
+	t.Cleanup(func() { books.Close() })
+	check(t, books.Apply(store.Position{Index: 1}, func(l *ledger.Ledger) {
+		opener := ledger.Opener{Opening: &plan.Regions[0].Opening}
+		opener.Begin(l, document, opening.Secret{1})
+		for _, record := range history {
+			opener.Carry(l, record)
+		}
+		opener.End(l)
+	}))
+	return books
+}
+
+func TestWhatAnOldRestoreVoidedStaysVoid(t *testing.T) {
+	all, member := someBooks(t), charter.NewSecret()
+	restored := chartertest.New("migrated", 2).Charter
+	restored.Regions[0].Generation = 1
+	for _, books := range all {
+		books.Charter, books.Trade[0].Generation = must(json.Marshal(restored))(t), 1
+		if books.Region == 1 {
+			books.Restored, books.Numbering = 1, 1
+			books.Trade[0].Pending[0].Index = certificate.Floor(1)
+			books.Accounts = append(books.Accounts, opening.Account{ID: 1, Name: "Ada", Keys: []opening.Key{{Key: member.Key()}}})
+		}
+	}
+	plan := must(migrate.Prepare(all))(t)
+	check(t, open(t, plan, plan.Regions[0].Document).Apply(store.Position{Index: 2}, func(l *ledger.Ledger) {
+		for generation, want := range []error{ledger.ErrBeforeRestore, nil, nil} {
+			unsigned := order.Order{Network: restored.Network, Region: 1, Generation: uint32(generation), Account: 1, ID: order.NewID(), Body: order.AddKey{Key: charter.NewSecret().Key()}}
+			if _, _, err := l.Apply(7, must(unsigned.Sign(member))(t)); !errors.Is(err, want) {
+				t.Errorf("an order of generation %d gets %v, and should get %v", generation, err, want)
+			}
+		}
+		if name := l.HistoryName(); name != "g1" {
+			t.Errorf("the history is named %q, so cursors into the lost one would pass", name)
+		}
+	}))
+}
+
 // doctored are books whose keeper has changed their history.
 type doctored struct {
 	*store.View
@@ -108,17 +151,7 @@ func TestTheDeepAuditHoldsMigratedBooksToTheOpeningThatWasSigned(t *testing.T) {
 	plan := must(migrate.Prepare(all))(t)
 	region := plan.Regions[0]
 	findings := func(document []byte, change func([]ledger.Event) []ledger.Event) (found []audit.Finding) {
-		books := must(store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: plan.Charter, Region: 1, Memory: store.Small}))(t)
-		defer books.Close()
-		check(t, books.Apply(store.Position{Index: 1}, func(l *ledger.Ledger) {
-			opener := ledger.Opener{Opening: &region.Opening}
-			opener.Begin(l, document, opening.Secret{1})
-			for _, record := range history {
-				opener.Carry(l, record)
-			}
-			opener.End(l)
-		}))
-		check(t, books.View(func(view *store.View) error {
+		check(t, open(t, plan, document).View(func(view *store.View) error {
 			report, err := audit.Deep(t.Context(), plan.Charter, doctored{view, change})
 			found = report.Findings
 			return err

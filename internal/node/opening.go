@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/opening"
@@ -69,6 +70,12 @@ func (c Config) RetireLedger() error {
 		_, err = c.moveAside(opening.RetiredDir+"-", names...)
 	}
 	return errors.Join(err, durable.Sync(durable.Local, c.DataDir))
+}
+
+// StartedEmpty reports whether the node has run with no ledger and no lineage. It has then made a log that holds nothing.
+func (c Config) StartedEmpty() bool {
+	log, err := raftlog.Peek(c.fs(), c.path(logDir))
+	return err == nil && log.Owner != "" && log.Lineage == 0
 }
 
 // FoundMigrated founds a region from its opening, in a new lineage. Every founder that is not absent must do the same.

@@ -24,6 +24,10 @@ type State struct {
 	Time         charter.Time   // of the last event
 	Issued, Loss charter.Amount
 	History      History
+	// Restored is the generation that its last restore began. An order of an earlier one may have been paid and forgotten.
+	Restored uint32 `json:",omitzero"`
+	// Numbering is the generation after which readers' cursors name its history.
+	Numbering uint32 `json:",omitzero"`
 
 	Accounts    []Account // by slot
 	Purses      []Purse

@@ -59,7 +59,8 @@ export class Restores {
     const { notices } = await region.ask("/v1/notices");
     const documents = notices.map((notice) => new TextDecoder().decode(fromBase64(notice)));
     // An old machine may have given the list. The generation then stays news, and the next answer has it asked for again.
-    if (!documents.some((document) => readAmendment(document).number >= charter.amendments)) return;
+    // A migrated network has generations and no amendment.
+    if (charter.amendments > 0 && !documents.some((document) => readAmendment(document).number >= charter.amendments)) return;
     const longer = (kept = documents) => (kept.length > documents.length ? kept : documents);
     await this.#shelf.update("amendments", longer);
     await this.#recall();

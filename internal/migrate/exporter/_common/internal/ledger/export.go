@@ -15,6 +15,7 @@ func (v View) Books() *opening.Books {
 	totals, inForce := v.Totals(), v.Charter()
 	b := &opening.Books{Amendments: inForce.Number, Fenced: totals.Fence.Up}
 	b.Network, b.Region, b.Issued, b.Loss = inForce.Network, v.Region(), totals.Issued, totals.Loss
+	b.Restored, b.Numbering = totals.Fence.Generation, v.numbering()
 	for account := range v.Accounts() {
 		b.Accounts = append(b.Accounts, account.exported())
 	}

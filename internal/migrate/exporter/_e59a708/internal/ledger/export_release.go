@@ -7,6 +7,7 @@ import (
 )
 
 func (a *Account) budget() uint16                          { return a.Budget }
+func (v View) numbering() uint32                           { return v.summary().Generation }
 func (i *invitation) madeBy(*charter.Region) []charter.Key { return i.By }
 
 func (v View) lastOrders() (all []opening.LastOrder) {
