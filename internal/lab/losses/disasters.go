@@ -37,6 +37,7 @@ func (w *world) closeVolume(r *ledgertest.Region) bool {
 func (w *world) goBack(r *ledgertest.Region, to *backup) {
 	r.Restart(to.books.Clone())
 	w.fate(r.ID).setbacks++
+	w.fate(r.ID).lastSetback = w.step
 	if w.Charter.Switched() {
 		r.Activate() // The backup may be older than that.
 	}

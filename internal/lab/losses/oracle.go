@@ -70,6 +70,7 @@ func (w *world) judgeMoney() {
 	for _, amends := range w.region(holder).View.Indexes().Amends {
 		heldTwice += amends.Repaid
 	}
+	demand(heldTwice <= w.spentByThiefsKeys(), "money: more is repaid than a thief's keys spent", heldTwice)
 	windfall -= heldTwice
 	demand(windfall == 0 || waived || honoured, "money: the traders have not gained what Ada has lost", earned, spent)
 
@@ -94,6 +95,18 @@ func (w *world) judgeMoney() {
 			demand(r.Treasury().Balance() == treasuryFunds-bears, "money: a treasury is not whole", r.ID, r.Treasury().Balance())
 		}
 	}
+}
+
+// spentByThiefsKeys sums what the purse paid under keys that a thief's copy of home had added.
+func (w *world) spentByThiefsKeys() (sum charter.Amount) {
+	for _, added := range w.all("add") {
+		for _, t := range w.all("sale", "spend") {
+			if added.byThief && t.signed.Region == holder && t.signed.Keys()[0] == added.signed.Body.(order.AddKey).Key {
+				sum += t.amount
+			}
+		}
+	}
+	return sum
 }
 
 // splurged reports whether she ever spent a whole load at once.
@@ -225,7 +238,7 @@ func (w *world) judgePurse() {
 	// A purse that sent home what was forged or forgotten owes that, and a later load pays: a stated limit.
 	for _, t := range w.all("load", "gift") {
 		// No correction charges for an export that both its ends have forgotten.
-		isForgotten := !w.remembers(t) && w.fate(holder).lost
+		isForgotten := !w.remembers(t) && w.fate(holder).lastSetback > t.step
 		if t.step < everAsked && (t.byThief || isForgotten) {
 			least -= t.amount
 		}
@@ -247,10 +260,29 @@ func (w *world) judgePurse() {
 	demand(holds <= most || w.thief.waived, "purse: it holds money that was recalled, or never given", holds, most)
 	// A change of keys or of level, or a thief's word, may retire the purse. Its money is then safe at home.
 	mayBeHome := w.ever("home", "add", "drop", "recover") || w.thief.forgeries > 0 || !w.Founding.Switched()
-	demand(holds >= least || mayBeHome || w.wentHomeTwice(), "purse: a load went home that no recall asked for", holds, least)
+	demand(holds >= least || mayBeHome || w.wentHomeTwice() && !w.sentHomeLoadsAfter(everAsked), "purse: a load went home that no recall asked for", holds, least)
 }
 
-// wentHomeTwice reports whether two lost histories may each have sent the purse home. It is then
+// sentHomeLoadsAfter reports whether the holder's books show more loaded before a homecoming than was sent before a step.
+// Such a homecoming is no second one of the same money, and so excuses nothing.
+func (w *world) sentHomeLoadsAfter(step int) bool {
+	var loaded, sentHome charter.Amount
+	purses, _ := w.purses()
+	for _, purse := range purses {
+		for _, line := range w.region(holder).Books.Postings(purse.Account) {
+			switch {
+			case line.Counterparty != w.ada.Address:
+			case line.Kind == ledger.MovedIn && line.Memo == "":
+				loaded += line.Amount
+			case line.Kind == ledger.Exported:
+				sentHome = loaded - line.Balance
+			}
+		}
+	}
+	return sentHome > sumOf(slices.DeleteFunc(w.all("load", "allow"), func(t told) bool { return t.step > step && t.verb == "load" }))
+}
+
+// wentHomeTwice reports whether two histories may each have sent the purse home. It is then
 // charged for both, out of later loads if need be. She has that money at home: a stated limit.
 func (w *world) wentHomeTwice() bool {
 	homecomings := slices.DeleteFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool { return line.Kind != ledger.MovedIn })

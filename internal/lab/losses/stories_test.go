@@ -1,6 +1,11 @@
 package losses
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"kestrelsound.coop/islandline/order"
+)
 
 func TestARecallReachesAPurseThatARollbackPastTheSwitchForgot(t *testing.T) {
 	endsWell(t, "switch allow rollback:2 runbook rollback:1 ask", nil)
@@ -16,4 +21,23 @@ func TestHomePaysNoDebtOfAThiefsPurseWhoseLoadItOnceBooked(t *testing.T) {
 
 func TestAForgedLoadThatWentHomeIsCollectedThoughLevel1CorrectedIt(t *testing.T) {
 	endsWell(t, "legacy load rollback:2 settle ask runbook thief:1 runbook", nil)
+}
+
+func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
+	stage(t, 2, func(a attack) {
+		a.play("set-out settle ask settle restart:2 settle")
+		asked := lastStep(a.all("ask"))
+		a.play("load settle")
+		if a.sentHomeLoadsAfter(asked) {
+			t.Error("a load that has stayed counts as sent home")
+		}
+		a.submit(a.sign(a.purse(), order.SendHome{Region: holder})) // The oracle is not told, as if the ledger had done it unasked.
+		a.settle()
+		defer func() {
+			if cause, _ := recover().(wrong); !strings.Contains(cause.clause, "no recall asked for") {
+				t.Errorf("the oracle says %q", cause.clause)
+			}
+		}()
+		a.judgePurse()
+	})
 }

@@ -60,8 +60,8 @@ type fate struct {
 	robbedSince charter.Time
 	// lost is set if it has ever lost history, and robbed if its keys have ever been stolen.
 	lost, robbed bool
-	// setbacks counts the times that its books went back to a backup.
-	setbacks int
+	// setbacks counts the times that its books went back to a backup, and lastSetback is the step of the last.
+	setbacks, lastSetback int
 	// cap is the trustees' last word on its inflow from Ada's other region.
 	cap charter.Amount
 }
