@@ -99,3 +99,16 @@ func TestARestoreIsAskedAfterUntilItsAmendmentHasCome(t *testing.T) {
 		t.Errorf("the generation that has begun, and whether it is still news: %s", begun)
 	}
 }
+
+func TestADeviceAsksOnlyOnceAboutTheGenerationsOfAMigratedNetwork(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	got := ada.await(`const { Restores } = await import("/lib/restores.js");
+		const shelf = { async get() {}, async put() {}, async update() {} };
+		const [restores, founded] = [await Restores.open(shelf), { id: 1, generation: 1 }];
+		await restores.learn({ ask: async () => ({ notices: [] }) }, { amendments: 0, regions: [founded] });
+		return restores.isNews(founded) ? "still news" : "known"`)
+	if got != "known" {
+		t.Errorf("the founding generation is %s, so every answer would have the charter fetched", got)
+	}
+}

@@ -7,12 +7,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 102 | 0 | 4 |
+| Money or keys lost, doubled or taken | 104 | 0 | 4 |
 | Wrong answers | 186 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 96 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 97 | 6 | 0 |
 | Security | 77 | 2 | 0 |
-| Under load | 15 | 0 | 0 |
-| Checks that excused too much | 27 | 0 | 0 |
+| Under load | 16 | 0 | 0 |
+| Checks that excused too much | 28 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -46,6 +46,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
+- [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
@@ -66,6 +67,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
 - [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
+- [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
 - [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
@@ -376,6 +378,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
+- [An interrupted import could not be repeated once the node had started](an-interrupted-import-could-not-be-repeated.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
@@ -538,6 +541,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+- [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 
 ## Checks that excused too much
@@ -564,6 +568,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The adversary judged void statements only by what the ledger took](the-adversary-offered-void-statements-only-to-the-ledger.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
+- [The loss oracle took a wrong homecoming for its own excuse](the-loss-oracle-took-a-wrong-homecoming-for-its-own-excuse.md)
 - [The relay's test rotated a key that need not have sealed the parcel](the-relay-test-rotated-a-key-that-sealed-nothing.md)
 - [The simulation believed a node that said a volume was mended](the-simulation-believed-that-a-volume-was-mended.md)
 - [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
