@@ -84,6 +84,7 @@ type member struct {
 	own, shop charter.Address
 	// submit, if set, stands between the gateway and the region.
 	submit func(*order.Signed) (client.Receipt, error)
+	cutOff bool
 }
 
 type line struct {
@@ -96,6 +97,13 @@ func (l line) Submit(ctx context.Context, signed *order.Signed) (client.Receipt,
 		return l.m.submit(signed)
 	}
 	return l.Client.Submit(ctx, signed)
+}
+
+func (l line) Time(ctx context.Context) (client.Readiness, error) {
+	if l.m.cutOff {
+		return client.Readiness{}, context.DeadlineExceeded
+	}
+	return l.Client.Time(ctx)
 }
 
 func unregistered(t *testing.T) *member {
@@ -291,6 +299,26 @@ func TestAPaymentThatWasTurnedAwayIsNotMadeByARepeat(t *testing.T) {
 	turnedAway := m.offer("5").types("1").sees("Not paid.*Try later")
 	m.submit = nil
 	turnedAway.repeat().sees("Not paid")
+	m.has(100_00)
+}
+
+func TestAYesThatMetASilentRegionIsNotMadeByARepeat(t *testing.T) {
+	m := newMember(t)
+	m.offer("5").types("1").sees("^END Paid")
+	shown := m.offer("5")
+	m.cutOff = true
+	unheard := shown.types("9").sees("Not paid.*Try later")
+	m.cutOff = false
+	m.dial("2580").sees("Last: Not paid")
+	unheard.repeat().sees("Not paid")
+	m.has(95_00)
+}
+
+func TestAYesThatComesAfterSheHasDialledAgainPaysNothing(t *testing.T) {
+	m := newMember(t)
+	dropped := m.offer("5")
+	m.dial("2580").sees("^CON 1 Balance")
+	dropped.types("1").sees("no new payment was made")
 	m.has(100_00)
 }
 

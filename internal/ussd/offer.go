@@ -16,14 +16,15 @@ import (
 // An offer is a payment that a caller has been shown. Nothing else can be paid, so an
 // amount typed as 12*1 is not taken for 12 and a yes, and a session's end cannot be played alone.
 type offer struct {
-	Step   digest         `json:"step"`
-	Made   time.Time      `json:"made"`
-	Yes    string         `json:"yes"` // the input that accepts it
-	ID     order.ID       `json:"id"`
-	To     string         `json:"to"`
-	Amount charter.Amount `json:"amount"`
-	Memo   string         `json:"memo,omitempty"`
-	Words  string         `json:"words"` // the amount and the payee
+	Session digest         `json:"session"`
+	Step    digest         `json:"step"`
+	Made    time.Time      `json:"made"`
+	Yes     string         `json:"yes"` // the input that accepts it
+	ID      order.ID       `json:"id"`
+	To      string         `json:"to"`
+	Amount  charter.Amount `json:"amount"`
+	Memo    string         `json:"memo,omitempty"`
+	Words   string         `json:"words"` // the amount and the payee
 }
 
 // offerLife outlasts any operator's session.
@@ -67,7 +68,7 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	} else if account.Limit == nil {
 		return "", mistake(noLimit)
 	}
-	next := &offer{Step: c.thisStep(), Made: time.Now(), Yes: "1", Amount: amount}
+	next := &offer{Session: c.step(0), Step: c.thisStep(), Made: time.Now(), Yes: "1", Amount: amount}
 	if err := c.address(next, payee); err != nil {
 		return "", err
 	}

@@ -52,11 +52,13 @@ func (c *call) accept() (Screen, error) {
 	if c.inputs[choice] != shown.Yes {
 		return end("Cancelled. No new payment was made."), c.save()
 	}
+	c.Last = &payment{offer: *shown, Accepted: c.thisStep()}
 	signed, err := c.sign(shown)
 	if err != nil {
-		return "", err
+		err = c.turnedAway(err)
+		return end(c.Last.Outcome), err
 	}
-	c.Last = &payment{offer: *shown, Accepted: c.thisStep(), Signed: signed.Bytes()}
+	c.Last.Signed = signed.Bytes()
 	if err := c.save(); err != nil {
 		return "", err
 	}
@@ -104,10 +106,15 @@ func (c *call) submit(isFirst bool) error {
 	case client.CodeOf(err) == client.CodeIDConflict:
 		return c.readOutcome()
 	case isFirst && !errors.Is(err, client.ErrUnknown):
-		c.Log.Warn("the region did not take a payment", "account", c.Account, "error", err)
-		return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
+		return c.turnedAway(err)
 	}
 	return nil
+}
+
+// turnedAway ends a payment that has surely not been made, so that no repeat of its callback makes it.
+func (c *call) turnedAway(cause error) error {
+	c.Log.Warn("the region did not take a payment", "account", c.Account, "error", cause)
+	return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
 }
 
 // settleLast ends the doubt about the last payment, if the region answers. It sends an expired order
@@ -145,7 +152,7 @@ var refusals = map[client.Code]string{
 	client.CodeExpired:           "It came too late",
 	"over_daily_limit":           "Over your daily limit",
 	"account_frozen":             "Your account is frozen",
-	"already_paid":               "Your purse has paid it",
+	"already_paid":               "You had already paid it",
 }
 
 func (c *call) record(receipt client.Receipt) error {

@@ -41,6 +41,9 @@ func (c *call) enter() (Screen, error) {
 		return c.savePIN(end(fmt.Sprintf("That is wrong. Tries left: %d.", mostTries-c.PIN.Wrong)))
 	}
 	c.PIN.Wrong = 0
+	if c.Offer != nil && c.Offer.Session != c.step(0) && len(c.inputs) == 1 {
+		c.Offer = nil // She has dialled again and will see no payment, so a yes that is still on its way must make none.
+	}
 	if err := c.save(); err != nil {
 		return "", err
 	}
