@@ -78,5 +78,7 @@ The nodes were idle meanwhile. A wallet timed its tap's hedge by its scan's wait
 
 ## Left
 
+- **The last three changes have no sound measurement:** stale dials oldest first, their seventh of the cores, and taps timed by the median. In our one round with them the host withheld 736 to 975 core-seconds of each run.
+  The market, `--down 2` and `--fail pause` did not end within 115 s. The stall left 82,162 unanswered, with nodes that got under half of their cores and spent three times as much on a payment.
 - A wallet that remembers a node by name looks like a hedge for five minutes, so a crowded node refuses it. It reaches the front door on its sixth try.
 - Tills come back by name, and so wait until a stall's backlog is short.
