@@ -90,6 +90,8 @@ type treasuryBooks struct {
 	treasury AddressParam
 }
 
+func (b treasuryBooks) Now(context.Context) (charter.Time, error) { return b.node.Now(), nil }
+
 func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
 	return b.getAccount(ctx, &b.treasury)
 }

@@ -117,12 +117,13 @@ type returnRequest struct {
 }
 
 // openRequests returns those that have not been met, newest first.
-func (s *session) openRequests(payee *actor) (open []returnRequest, err error) {
+func (s *session) openRequests(payee *actor) ([]returnRequest, error) {
+	var requests []returnRequest
 	asked := map[[2]string]charter.Time{}
-	returned := map[[2]string]charter.Amount{}
 	refunded := map[uint64]charter.Amount{}
 	cameBack := map[client.ExportID]bool{}
-	err = s.linesSince(payee, 2*claimLife, func(line client.Line) {
+	sentTo := map[string][]client.Line{}
+	err := s.linesSince(payee, 2*claimLife, func(line client.Line) {
 		switch line.Kind {
 		case client.KindReturned:
 			cameBack[*line.Export] = true
@@ -130,13 +131,12 @@ func (s *session) openRequests(payee *actor) (open []returnRequest, err error) {
 			refunded[line.Refunds] -= line.Amount
 		case client.KindExported:
 			if !cameBack[*line.Export] {
-				returned[[2]string{line.Counterparty, line.Memo}] -= line.Amount
+				sentTo[line.Counterparty] = append(sentTo[line.Counterparty], line)
 			}
 		case client.KindReceived, client.KindImported:
-			name := s.nameOfPayment(line)
-			request := [2]string{line.Counterparty, requestWords + name}
-			if left := line.Amount - refunded[line.Seq] - returned[[2]string{line.Counterparty, returnWords + name}]; asked[request] != 0 && left > 0 {
-				open = append(open, returnRequest{line, asked[request], left})
+			request := [2]string{line.Counterparty, requestWords + s.nameOfPayment(line)}
+			if asked[request] != 0 {
+				requests = append(requests, returnRequest{Payment: line, Asked: asked[request]})
 			}
 			delete(asked, request)
 			if strings.HasPrefix(line.Memo, requestWords) {
@@ -144,7 +144,35 @@ func (s *session) openRequests(payee *actor) (open []returnRequest, err error) {
 			}
 		}
 	})
-	return open, err
+	if err != nil {
+		return nil, err
+	}
+	for i := range requests {
+		payment := requests[i].Payment
+		abroad, err := s.returnedAbroad(payee, payment, sentTo[payment.Counterparty])
+		if err != nil {
+			return nil, err
+		}
+		requests[i].Left = payment.Amount - refunded[payment.Seq] - abroad
+	}
+	return slices.DeleteFunc(requests, func(request returnRequest) bool { return request.Left <= 0 }), nil
+}
+
+// returnedAbroad sums those exports to a payment's payer that give it back. An export's line does not say what it refunds.
+func (s *session) returnedAbroad(payee *actor, payment client.Line, sent []client.Line) (sum charter.Amount, err error) {
+	for _, line := range sent {
+		if line.Seq < payment.Seq {
+			continue
+		}
+		export, err := payee.Export(s.patience(), payee.account, *line.Export)
+		if err != nil {
+			return 0, err
+		}
+		if export.Refunds == payment.Seq || line.Memo == returnWords+s.nameOfPayment(payment) {
+			sum -= line.Amount
+		}
+	}
+	return sum, nil
 }
 
 type listRequestsCommand struct{}

@@ -19,6 +19,11 @@ type payersBooks struct {
 	asker *client.Client
 }
 
+func (b payersBooks) Now(context.Context) (charter.Time, error) {
+	told, err := b.payer.Time(b.s.patience())
+	return told.Time, err
+}
+
 func (b payersBooks) Account(context.Context) (client.Account, error) {
 	return b.payer.Account(b.s.patience(), b.payer.account)
 }

@@ -1,6 +1,7 @@
 package payroll
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -80,34 +81,46 @@ type earlierPayment struct {
 	memo   *wording
 	time   charter.Time
 	state  State
+	// hasPartsID tells a payroll of one row from a payment by itself.
+	hasPartsID bool
 }
 
 // An earlierRun is the payments of one earlier payroll, or of one other order.
 type earlierRun []earlierPayment
 
+// An overlap is an earlier run, as it stands against the file.
+type overlap struct {
+	same    map[int]earlierPayment // by row
+	dropped []earlierPayment       // those that are no row of the file
+	// isAnotherPeriods is set if no memo that names a period is the same, and at least as many name a new one as are the same.
+	isAnotherPeriods bool
+}
+
+func (p *Payroll) overlapOf(run earlierRun, rowsOf map[charter.Address][]wordedRow) overlap {
+	o := overlap{same: map[int]earlierPayment{}}
+	samePeriod := false
+	for _, paid := range run {
+		if at, found := p.match(paid); found {
+			o.same[at] = paid
+			samePeriod = samePeriod || paid.memo.dated
+		} else {
+			o.dropped = append(o.dropped, paid)
+		}
+	}
+	o.isAnotherPeriods = !samePeriod && countRedated(rowsOf, o.same, o.dropped) >= max(len(o.same), 1)
+	return o
+}
+
 // compare returns the newest payment of each row that has one, given runs newest first. A row is standing, and no repeat,
-// if it was in the payroll of another period: no memo that names a period is the same, and at least as many name a new one as are the same.
+// if it was in the payroll of another period.
 func (p *Payroll) compare(earlier []earlierRun) (repeated, standing map[int]earlierPayment) {
 	repeated, standing = map[int]earlierPayment{}, map[int]earlierPayment{}
 	rowsOf := p.wordingsByPayee()
 	for _, run := range slices.Backward(earlier) {
-		same := map[int]earlierPayment{}
-		var dropped []earlierPayment
-		samePeriod := false
-		for _, paid := range run {
-			if at, found := p.match(paid); found {
-				same[at] = paid
-				samePeriod = samePeriod || paid.memo.dated
-			} else {
-				dropped = append(dropped, paid)
-			}
-		}
-		into := repeated
-		if len(same) > 0 && !samePeriod && countRedated(rowsOf, same, dropped) >= len(same) {
-			into = standing
-		}
-		for at, paid := range same {
-			into[at] = paid
+		if o := p.overlapOf(run, rowsOf); o.isAnotherPeriods {
+			maps.Copy(standing, o.same)
+		} else {
+			maps.Copy(repeated, o.same)
 		}
 	}
 	return repeated, standing
@@ -157,20 +170,34 @@ func countRedated(rowsOf map[charter.Address][]wordedRow, same map[int]earlierPa
 	return len(payees)
 }
 
-// changeWindow outlasts the correcting of a month's file, and ends long before that month's name comes round again.
-const changeWindow = 90 * 24 * time.Hour
+const (
+	// changeWindow outlasts the correcting of a month's file, and ends long before that month's name comes round again.
+	changeWindow = 90 * 24 * time.Hour
+	// undatedChangeWindow ends before a weekly payroll comes round again, even a day early.
+	undatedChangeWindow = 5 * 24 * time.Hour
+)
 
-// changed returns the rows whose payees were lately paid another amount, under the same memo, and one that names a period.
-func (p *Payroll) changed(earlier []earlierRun, newest charter.Time) map[int]earlierPayment {
+// changed returns the rows whose payees were lately paid another amount under the same memo. If that names no period, the payment
+// must have been in a payroll that may be this one uncorrected: one of the last few days, or one with which it shares a row.
+func (p *Payroll) changed(earlier []earlierRun, now charter.Time) map[int]earlierPayment {
 	type wages struct {
 		to   charter.Address
 		memo string
 	}
 	others := map[wages]earlierPayment{}
+	rowsOf := p.wordingsByPayee()
 	for _, run := range slices.Backward(earlier) {
-		for _, paid := range run {
-			if _, same := p.match(paid); !same && paid.memo.dated && newest-paid.time <= charter.Time(changeWindow.Milliseconds()) {
+		o := p.overlapOf(run, rowsOf)
+		for _, paid := range o.dropped {
+			isWithin := func(window time.Duration) bool { return now-paid.time <= charter.Time(window.Milliseconds()) }
+			if !isWithin(changeWindow) {
+				continue
+			}
+			if paid.memo.dated {
 				others[wages{paid.to, paid.memo.plain}] = paid
+			}
+			if wasPayroll := paid.hasPartsID || len(run) > 1; wasPayroll && !o.isAnotherPeriods && (len(o.same) > 0 || isWithin(undatedChangeWindow)) {
+				others[wages{paid.to, paid.memo.unmarked}] = paid
 			}
 		}
 	}

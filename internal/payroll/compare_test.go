@@ -33,7 +33,7 @@ func TestAPeriodsWagesAreNotPaidAgainAtAnotherAmount(t *testing.T) {
 		now     charter.Time
 		changed int
 	}{
-		"every amount corrected": {[]payment{row(1, 11, "wages, May"), row(2, 21, "Wages [late]"), row(3, 31, "Nets")}, 1, 2},
+		"every amount corrected": {[]payment{row(1, 11, "wages, May"), row(2, 21, "Wages [late]"), row(3, 31, "Nets")}, 1, 3},
 		"a second row for May":   {[]payment{row(1, 10, "Wages May"), row(1, 11, "Wages May")}, 1, 0},
 		"June":                   {[]payment{row(1, 11, "Wages June")}, 1, 0},
 		"next May":               {[]payment{row(1, 11, "Wages May")}, 365 * 24 * 3600 * 1000, 0},

@@ -11,6 +11,7 @@ import (
 
 // Books are what the paying account may read of its region's.
 type Books interface {
+	Now(context.Context) (charter.Time, error)
 	Account(context.Context) (client.Account, error)
 	History(context.Context, client.HistoryQuery) (client.HistoryPage, error)
 	Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error)
@@ -30,7 +31,8 @@ const repeatWindow = 400 * 24 * time.Hour
 type past struct {
 	runs     []earlierRun // newest first
 	returned earlierRun
-	newest   charter.Time
+	now      charter.Time
+	newest   charter.Time // of the account's lines
 	// oldExport is the account's newest export that is as old as doubtAfterRestore, if it has one.
 	oldExport *client.ExportID
 	// retried is set if the order that is only being sent again is among them.
@@ -52,9 +54,13 @@ func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past,
 		return nil, err
 	}
 	for _, draft := range waiting {
+		made := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds())
 		for _, row := range paymentsOf(draft.Body, from.Address.Region) {
-			found.add(draft.ID, earlierPayment{row.to, row.amount, found.memos.of(row.memo), draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds()), Waiting})
+			found.add(draft.ID, earlierPayment{to: row.to, amount: row.amount, memo: found.memos.of(row.memo), time: made, state: Waiting})
 		}
+	}
+	if found.now, err = books.Now(ctx); err != nil {
+		return nil, err
 	}
 	pending, err := readPending(ctx, books)
 	if err != nil {
@@ -65,6 +71,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past,
 
 func (p *past) add(id order.ID, paid earlierPayment) {
 	run := runOf(id)
+	paid.hasPartsID = isPartsID(id)
 	if _, known := p.runAt[run]; !known {
 		p.runAt[run] = len(p.runs)
 		p.runs = append(p.runs, nil)
@@ -115,7 +122,7 @@ func (p *past) readHistory(ctx context.Context, books Books, pending map[client.
 				continue
 			}
 			p.retried = p.retried || retried != nil && line.Order == *retried
-			paid := earlierPayment{to, -line.Amount, p.memos.of(line.Memo), line.Time, Paid}
+			paid := earlierPayment{to: to, amount: -line.Amount, memo: p.memos.of(line.Memo), time: line.Time, state: Paid}
 			if line.Export != nil && cameBack[*line.Export] {
 				p.returned = append(p.returned, paid)
 				continue

@@ -41,9 +41,11 @@ type Part struct {
 // DraftID is the id under which the part is proposed.
 func (p Part) DraftID() order.ID { return p.ID.AsDraft(p.Body.Kind()) }
 
+func isPartsID(id order.ID) bool { return id.IsDraft() || string(id[:len(idMark)]) == idMark }
+
 // runOf returns what the ids of one file's parts have in common.
 func runOf(id order.ID) order.ID {
-	if id.IsDraft() || string(id[:len(idMark)]) == idMark {
+	if isPartsID(id) {
 		copy(id[:], idMark)
 		clear(id[partAt:])
 	}

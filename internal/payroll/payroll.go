@@ -52,7 +52,7 @@ const (
 	Paid      State = "paid"
 	OnItsWay  State = "on_its_way"
 	Waiting   State = "waiting" // for a second officer
-	Changed   State = "changed" // The payee has had another amount for the same period.
+	Changed   State = "changed" // The payee has had another amount for what seems the same thing.
 	Closed    State = "closed"
 	NoAccount State = "no_account"
 )

@@ -94,7 +94,7 @@ func (p *Payroll) doubt(here charter.RegionID, earlier *past) string {
 
 func (p *Payroll) judge(earlier *past) {
 	repeated, standing := p.compare(earlier.runs)
-	changed := p.changed(earlier.runs, earlier.newest)
+	changed := p.changed(earlier.runs, earlier.now)
 	returned, _ := p.compare([]earlierRun{earlier.returned})
 	for at := range p.Rows {
 		row := &p.Rows[at]

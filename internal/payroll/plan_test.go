@@ -17,6 +17,7 @@ import (
 // books carry out any part under a new id. They call beforeRead as each read begins.
 type books struct {
 	network    *charter.Charter
+	now        charter.Time
 	lines      []client.Line
 	used       map[order.ID]bool
 	beforeRead func()
@@ -58,6 +59,7 @@ func (b *books) Payees(_ context.Context, accounts []charter.AccountID) ([]clien
 func (b *books) Account(context.Context) (client.Account, error) {
 	return client.Account{Balance: charter.MaxAmount}, nil
 }
+func (b *books) Now(context.Context) (charter.Time, error)        { return b.now, nil }
 func (b *books) Waiting(context.Context) ([]*order.Signed, error) { return nil, nil }
 func (b *books) Pending(context.Context, *client.ExportID) (client.ExportPage, error) {
 	return client.ExportPage{}, nil
@@ -126,6 +128,50 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 		b := &books{network: network, lines: []client.Line{{Seq: 1, Kind: client.KindExported, Export: &export}, {Seq: 2, Time: c.age}}, beforeRead: func() {}}
 		if plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}}); err != nil || (plan.Doubt != "") != c.inDoubt {
 			t.Errorf("%s: %q, %v", name, plan.Doubt, err)
+		}
+	}
+}
+
+func TestAnUndatedRowIsNotPaidAgainAtAnotherAmount(t *testing.T) {
+	const day = 24 * 3600 * 1000
+	network := chartertest.New("payroll", 2).Charter
+	address := func(account charter.AccountID) string {
+		return network.FormatAddress(charter.Address{Region: 1, Account: account})
+	}
+	spell := strings.NewReplacer("ann", address(1), "bo", address(2), ";", "\n").Replace
+	for name, c := range map[string]struct {
+		first, period, second string
+		later                 charter.Time
+		due                   int
+	}{
+		"one row corrected":            {"ann,1,Wages;bo,2,Wages", "", "ann,3,Wages;bo,2,Wages", 30 * day, 0},
+		"every row corrected":          {"ann,1,Wages;bo,2", "", "ann,3,Wages;bo,4", 2 * day, 0},
+		"the only row corrected":       {"ann,1,Wages", "", "ann,3,Wages", 0, 0},
+		"corrected, with no period":    {"ann,1,Rent", "2031-05", "ann,3,Rent", 0, 0},
+		"the difference":               {"ann,1,Wages", "", "ann,2,Wages short", 0, 1},
+		"next week's, with none since": {"ann,1,Wages;bo,2", "", "ann,3,Wages;bo,4", 6 * day, 2},
+		"named as another period's":    {"ann,1,Week 1;bo,2,Hire", "", "ann,1,Week 2;bo,4,Hire", 0, 2},
+		"next year's, with none since": {"ann,1,Bonus December", "", "ann,3,Bonus December", 365 * day, 1},
+	} {
+		b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
+		pay := func(rows, period string) int {
+			wages, err := Read([]byte(spell(rows)), period, network, network.ParseAddress)
+			if err != nil {
+				t.Fatal(err)
+			}
+			plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, part := range plan.Parts {
+				b.carryOut(part)
+			}
+			return plan.Payments
+		}
+		pay(c.first, c.period)
+		b.now = c.later
+		if due := pay(c.second, ""); due != c.due {
+			t.Errorf("%s: %d rows are paid", name, due)
 		}
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -171,11 +173,20 @@ func TestAPaymentToAnotherIslandIsAskedBackAndThePayeeMayKeepIt(t *testing.T) {
 	cai.see("130.01 KSD")
 	cai.lacks("asks you to return")
 
+	must(cai.ledger.Send(t.Context(), cai.account, order.NewID(), order.Refund{Posting: cai.lineOf("wool"), Amount: 10_00}))(t)
+	cai.see("120.01 KSD")
 	cai.press("Received")
 	cai.press("See the request")
+	cai.see("20.00 KSD")
 	cai.press("Return it")
 	ann.open(ann.origin + "/wallet")
 	ann.see("99.99 KSD")
+}
+
+// lineOf returns the number of the first line with a memo.
+func (m member) lineOf(memo string) uint64 {
+	lines := must(m.ledger.History(m.Context(), m.account, client.HistoryQuery{}))(m.T).Lines
+	return lines[slices.IndexFunc(lines, func(line client.Line) bool { return line.Memo == memo })].Seq
 }
 
 func TestATreasuryAsksForAPaymentBackAndReturnsOne(t *testing.T) {

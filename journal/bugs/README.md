@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
-| Wrong answers | 187 | 0 | 1 |
+| Wrong answers | 189 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 97 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 16 | 0 | 0 |
@@ -181,6 +181,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
+- [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
@@ -238,6 +239,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
 - [An expired order that named no era was good again when the time went back](an-order-with-no-era-revives-when-time-goes-back.md)
 - [An overtaken recall took a later payment home when the clock went back](an-overtaken-recall-took-a-payment-when-the-clock-went-back.md)
+- [A corrected row whose memo named no period was paid twice](an-undated-corrected-row-was-paid-twice.md)
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 - [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)

@@ -18,4 +18,4 @@ A row is held back if its payee was paid another amount in the last 90 days, und
 
 ## What it cost
 
-Whoever pays weekly under the month's name must add `--period`. A corrected row whose memo names no period is still taken for a new payment.
+Whoever pays weekly under the month's name must add `--period`. A row whose memo names no period was [still paid again](an-undated-corrected-row-was-paid-twice.md).

@@ -115,7 +115,7 @@ function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval
     obstacle && note("bad", `Nothing can be paid: ${obstacle}.`),
     doubt && note("bad", doubt),
     done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
-    changed > 0 && note("bad", `Paid another amount for the same period, and not paid again: ${plural(changed, "payee")}. Pay any difference under another memo.`),
+    changed > 0 && note("bad", `Lately paid another amount under the same memo, and not paid again: ${plural(changed, "payee")}. Pay any difference under another memo. ${again}`),
     needsApproval && !obstacle && note("plain", "This is more than one officer may spend today, so another treasurer or a registrar must approve it."),
   ];
 }

@@ -39,7 +39,7 @@ export function requestIn(line) {
 }
 
 /** Whether a line gives a claim's payment back. @param {Line} line @param {Claim} claim */
-export const settles = (line, claim) => line.counterparty === claim.party && line.memo === returnMemo(claim);
+const settles = (line, claim) => line.counterparty === claim.party && line.memo === returnMemo(claim);
 
 /**
  * Finds a claim's payment among an account's lines, with what has followed it.
@@ -63,5 +63,19 @@ export function standingIn(lines, claim, side) {
   return { payment, isAsked: later.some(({ memo }) => memo === requestMemo(claim)), left: Math.max(left, 0) };
 }
 
-/** Reads the lines in which a payment that was asked back at some time may be. @param {any} account @param {number} time @param {AbortSignal} [signal] */
-export const linesSince = async (account, time, signal) => (await readLines(account, { from: Math.max(time - claimLife, 1) }, signal)).lines;
+/**
+ * Reads the lines in which a payment that was asked back at some time may be. An export's line does not say what it
+ * refunds, so that is looked up for those to anyone who has asked.
+ *
+ * @param {any} account
+ * @param {number} time
+ * @param {AbortSignal} [signal]
+ */
+export async function linesSince(account, time, signal) {
+  const { lines } = await readLines(account, { from: Math.max(time - claimLife, 1) }, signal);
+  const askers = new Set(lines.filter(requestIn).map(({ counterparty }) => counterparty));
+  for (const line of lines) {
+    if (line.kind === "exported" && askers.has(line.counterparty)) line.refunds = (await account.ask(`/exports/${line.export}`)).refunds;
+  }
+  return lines;
+}

@@ -3,7 +3,7 @@
 
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
-import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, settles, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
@@ -79,7 +79,7 @@ async function linesUpTo(account, seq, { seen, history }) {
 async function stillOpen(account, open, fresh, signal) {
   const now = account.region.clock.now();
   const requests = [...open, ...fresh.filter(requestIn)].filter((request, i, all) => now - request.time < claimLife && all.findIndex((other) => isSame(other, request)) === i);
-  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => settles(line, claimIn(request)) || (line.refunds && line.counterparty === request.counterparty));
+  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => line.counterparty === request.counterparty);
   if (!requests.length || !fresh.some(mayAnswer)) return requests;
   const lines = await linesSince(account, requests[0].time, signal);
   return requests.filter((request) => standingIn(lines, claimIn(request), "payee")?.left);
