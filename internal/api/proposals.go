@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -82,8 +83,8 @@ func (s *Server) proposal(view *store.View, p ledger.Proposal, inFull bool) clie
 		if state == client.ProposalWaiting {
 			out.Waiting += order.Commits(draft.Body)
 		}
-		payroll, _ := draft.Body.(order.PayMany)
-		out.Payments += max(len(payroll.Shares), 1)
+		many, _ := draft.Body.(order.PayMany)
+		out.Payments += max(len(many.Shares), 1)
 		if inFull {
 			out.Orders = append(out.Orders, client.ProposedOrder{
 				Order: draft.Bytes(), Kind: draft.Body.Kind().String(), State: state, Refusal: refusal, Payments: s.paymentsOf(view, draft.Body),
@@ -103,6 +104,8 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 	case decided:
 		return client.ProposalRefused, receipt.Refusal.Error()
 	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
+		return client.ProposalLapsed, ""
+	case view.AcceptedOfTreasury(payroll.DirectID(draft.ID)): // The same file was paid in the moment that it was proposed.
 		return client.ProposalLapsed, ""
 	case refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
 		return client.ProposalLapsed, ""

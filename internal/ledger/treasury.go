@@ -105,5 +105,10 @@ func (v View) Proposed(p Proposal) (body order.Propose) {
 	return body
 }
 
+// AcceptedOfTreasury reports whether any officer's order has been carried out under an id.
+func (v View) AcceptedOfTreasury(id order.ID) bool {
+	return slices.ContainsFunc(v.officialOrders(id), func(decided officialOrder) bool { return decided.Receipt.Refusal == Accepted })
+}
+
 // UsedByTreasury reports whether any officer's order has been decided under an id.
 func (v View) UsedByTreasury(id order.ID) bool { return len(v.officialOrders(id)) > 0 }

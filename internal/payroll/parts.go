@@ -41,6 +41,12 @@ type Part struct {
 // DraftID is the id under which the part is proposed.
 func (p Part) DraftID() order.ID { return p.ID.AsDraft(p.Body.Kind()) }
 
+// DirectID returns the id under which a proposed part would have been paid with no proposal.
+func DirectID(draft order.ID) order.ID {
+	copy(draft[:], idMark)
+	return draft
+}
+
 func isPartsID(id order.ID) bool { return id.IsDraft() || string(id[:len(idMark)]) == idMark }
 
 // runOf returns what the ids of one file's parts have in common.
@@ -59,7 +65,9 @@ func (p *Payroll) sorted() []payment {
 }
 
 // Divide returns the parts of the whole file, with no ids. It does not matter which rows have been paid.
-func (p *Payroll) Divide(here charter.RegionID) (parts []Part) {
+func (p *Payroll) Divide(here charter.RegionID) []Part { return p.divide(here, true) }
+
+func (p *Payroll) divide(here charter.RegionID, inFileOrder bool) (parts []Part) {
 	var local, abroad []int
 	for _, row := range p.sorted() {
 		if row.to.Region == here {
@@ -69,7 +77,9 @@ func (p *Payroll) Divide(here charter.RegionID) (parts []Part) {
 		}
 	}
 	for rows := range slices.Chunk(local, order.MaxList) {
-		slices.Sort(rows)
+		if inFileOrder {
+			slices.Sort(rows)
+		}
 		parts = append(parts, p.partOf(rows, here))
 	}
 	for rows := range slices.Chunk(abroad, 1) {

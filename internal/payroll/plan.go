@@ -40,7 +40,9 @@ type Plan struct {
 //
 // The ids are found before the history is read. An order that is decided in between then either holds its id, or shows in the history.
 func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan, err error) {
-	parts := p.Divide(from.Address.Region)
+	// Two treasurers' orders under one id are one only if they are alike, so they must not follow how each has sorted the file.
+	sharesIDs := from.Address.Account == charter.Treasury && (from.Retried == nil || isPartsID(*from.Retried))
+	parts := p.divide(from.Address.Region, !sharesIDs)
 	if err := p.name(ctx, books, from, parts); err != nil {
 		return plan, err
 	}

@@ -3,6 +3,7 @@ package payroll
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -173,5 +174,25 @@ func TestAnUndatedRowIsNotPaidAgainAtAnotherAmount(t *testing.T) {
 		if due := pay(c.second, ""); due != c.due {
 			t.Errorf("%s: %d rows are paid", name, due)
 		}
+	}
+}
+
+func TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile(t *testing.T) {
+	network := chartertest.New("payroll", 2).Charter
+	ann, bo := network.FormatAddress(charter.Address{Region: 1, Account: 1})+",1\n", network.FormatAddress(charter.Address{Region: 1, Account: 2})+",2\n"
+	var parts []Part
+	for _, content := range []string{ann + bo, bo + ann} {
+		wages, _ := Read([]byte(content), "", network, network.ParseAddress)
+		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}, Payer{Address: charter.Address{Region: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts = append(parts, plan.Parts...)
+	}
+	if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
+		t.Fatalf("the orders are %+v", parts)
+	}
+	if direct := DirectID(parts[0].DraftID()); direct != parts[0].ID {
+		t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
 	}
 }

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
-| Wrong answers | 189 | 0 | 1 |
+| Wrong answers | 190 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 97 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 16 | 0 | 0 |
@@ -323,6 +323,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
+- [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
