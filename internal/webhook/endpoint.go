@@ -62,13 +62,13 @@ func NewEndpoint(address, secretFile string) (*Endpoint, error) {
 var poster = &http.Client{Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
 // post makes one attempt.
-func (e *Endpoint) post(ctx context.Context, event Event) error {
+func (e *Endpoint) post(ctx context.Context, id string, event Event) error {
 	body, err := json.Marshal(event)
 	if err != nil {
 		return err
 	}
 	now := time.Now()
-	signature, err := e.signer.Sign(event.id(), now, body)
+	signature, err := e.signer.Sign(id, now, body)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (e *Endpoint) post(ctx context.Context, event Event) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set(standard.HeaderWebhookID, event.id())
+	request.Header.Set(standard.HeaderWebhookID, id)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := poster.Do(request)

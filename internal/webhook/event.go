@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/client"
@@ -40,10 +41,15 @@ func eventOf(address string, line client.Line) Event {
 	return event
 }
 
-// id is the same in every delivery of an event, whichever forwarder makes it.
-func (e Event) id() string {
-	if e.Type == LineForgotten {
-		return "gone_" + e.Data.ID
+// id is the same in every delivery of an event, whichever forwarder makes it. A line that was taken back
+// may return with a newer backup, and a shop that passes over repeats must hear of that.
+func (e entry) id() string {
+	id := "line_" + e.Event.Data.ID
+	if e.Event.Type == LineForgotten {
+		id = "gone_" + e.Event.Data.ID
 	}
-	return "line_" + e.Data.ID
+	if e.Returns > 0 {
+		id += fmt.Sprint("_", e.Returns)
+	}
+	return id
 }

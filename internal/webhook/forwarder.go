@@ -76,8 +76,8 @@ func (f *Forwarder) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		next := entry{Event: eventOf(f.Address, line)}
-		if err := f.sent.put(next); err != nil {
+		next, err := f.sent.add(eventOf(f.Address, line))
+		if err != nil {
 			return err
 		}
 		if err := f.finish(ctx, next); err != nil {
@@ -105,7 +105,7 @@ func (f *Forwarder) resume(ctx context.Context) (client.Cursor, error) {
 			return line.Cursor(), f.finish(ctx, last)
 		}
 		last.Event.Type = LineForgotten
-		if err := f.deliver(ctx, last.Event); err != nil {
+		if err := f.deliver(ctx, last); err != nil {
 			return client.Cursor{}, err
 		}
 		if err := f.sent.remove(last); err != nil {
@@ -133,7 +133,7 @@ func (f *Forwarder) finish(ctx context.Context, e entry) error {
 	if e.Delivered {
 		return nil
 	}
-	if err := f.deliver(ctx, e.Event); err != nil {
+	if err := f.deliver(ctx, e); err != nil {
 		return err
 	}
 	e.Delivered = true
@@ -141,14 +141,14 @@ func (f *Forwarder) finish(ctx context.Context, e entry) error {
 }
 
 // deliver never gives an event up, since a shop that missed one would keep a paid order waiting for ever.
-func (f *Forwarder) deliver(ctx context.Context, event Event) error {
+func (f *Forwarder) deliver(ctx context.Context, e entry) error {
 	for wait := firstPause; ctx.Err() == nil; wait = min(2*wait, longestPause) {
-		err := f.Endpoint.post(ctx, event)
+		err := f.Endpoint.post(ctx, e.id(), e.Event)
 		if err == nil || err == ErrGone {
 			return err
 		}
 		if ctx.Err() == nil {
-			f.Log.Warn("a webhook will be sent again, and later ones wait for it", "id", event.id(), "line", event.Data.Seq, "error", err)
+			f.Log.Warn("a webhook will be sent again, and later ones wait for it", "id", e.id(), "line", e.Event.Data.Seq, "error", err)
 			pause(ctx, wait/2+rand.N(wait/2))
 		}
 	}

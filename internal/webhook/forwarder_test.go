@@ -184,6 +184,24 @@ func TestARestoreTakesBackJustTheLinesThatItForgot(t *testing.T) {
 	s.hears(errRevoked, "line.forgotten new", "line.forgotten kept")
 }
 
+func TestALineThatANewerBackupBringsBackIsNoRepeat(t *testing.T) {
+	s := newShop(t)
+	s.receive("fish")
+	newer, seen := s.lines, map[string]bool{}
+	for generation := range 5 {
+		s.history, s.lines = fmt.Sprint("g", generation), newer
+		want := "payment.received fish"
+		if generation%2 == 1 {
+			s.lines, want = nil, "line.forgotten fish"
+		}
+		id := s.hears(errRevoked, want)[0]
+		if seen[id] {
+			t.Fatalf("%s came under the id %s, which the shop has dealt with", want, id)
+		}
+		seen[id] = true
+	}
+}
+
 func TestOnlyAnotherAccountsPaymentNamesASale(t *testing.T) {
 	s := newShop(t)
 	s.receive("#00000001", "#00000002", "#00000003", "#00000004")

@@ -3,6 +3,7 @@ package webhook
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +17,8 @@ type entry struct {
 	Event Event `json:"event"`
 	// Delivered need not be durable: without it the event is only sent again.
 	Delivered bool `json:"delivered"`
+	// Returns counts the times that the line had been taken back before.
+	Returns uint64 `json:"returns,omitempty"`
 }
 
 type quiet struct{ pebble.Logger }
@@ -30,7 +33,23 @@ func openSentLog(dir string) (sentLog, error) {
 	return sentLog{db}, nil
 }
 
-func (e entry) key() []byte { return binary.BigEndian.AppendUint64(nil, e.Event.Data.Seq) }
+func seqKey(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }
+
+func (e entry) key() []byte { return seqKey(e.Event.Data.Seq) }
+
+// returnsKey is under seq 0, which no line has.
+func (e entry) returnsKey() []byte { return append(seqKey(0), e.Event.Data.ID...) }
+
+func (l sentLog) add(event Event) (entry, error) {
+	e := entry{Event: event}
+	if count, held, err := l.db.Get(e.returnsKey()); err == nil {
+		e.Returns, _ = binary.Uvarint(count)
+		held.Close()
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return e, err
+	}
+	return e, l.put(e)
+}
 
 func (l sentLog) put(e entry) error {
 	value, err := json.Marshal(e)
@@ -40,11 +59,15 @@ func (l sentLog) put(e entry) error {
 	return l.db.Set(e.key(), value, &pebble.WriteOptions{Sync: !e.Delivered})
 }
 
-func (l sentLog) remove(e entry) error { return l.db.Delete(e.key(), pebble.Sync) }
+func (l sentLog) remove(e entry) error {
+	batch := l.db.NewBatch()
+	defer batch.Close()
+	return errors.Join(batch.Delete(e.key(), nil), batch.Set(e.returnsKey(), binary.AppendUvarint(nil, e.Returns+1), nil), batch.Commit(pebble.Sync))
+}
 
 // last returns the newest entry, if there is one.
 func (l sentLog) last() (e entry, found bool, err error) {
-	entries, err := l.db.NewIter(nil)
+	entries, err := l.db.NewIter(&pebble.IterOptions{LowerBound: seqKey(1)})
 	if err != nil {
 		return e, false, err
 	}
