@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
 | Wrong answers | 191 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 97 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 98 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 16 | 0 | 0 |
 | Checks that excused too much | 28 | 0 | 0 |
@@ -438,6 +438,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
+- [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 

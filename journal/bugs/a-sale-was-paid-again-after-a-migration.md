@@ -21,4 +21,4 @@ The other way was for the wallet to look up both old ids. That adds requests to 
 
 ## What it cost
 
-One or two rows for each old sale. No payment does more work. The wallet says that another of her accounts has paid, though it may be the same one.
+One or two rows for each old sale. No payment does more work.

@@ -120,7 +120,7 @@ export class Account {
     return this.#submit(order, false);
   }
 
-  /** Sends an order that may have been sent before, as after `unknown` or a crash. It stays `unknown` until it is `applied` or `refused`. */
+  /** Sends an order that may have been sent before, as after `unknown` or a crash. It stays `unknown` until it is `applied` or `refused`, or for ever if its code is `before_restore`. */
   resend(order: SignedOrder): Promise<Outcome> {
     return this.#submit(order, true);
   }

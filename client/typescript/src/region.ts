@@ -90,6 +90,8 @@ export class Region {
       inDoubt ||= reply.answer === "unknown";
       const pause = 1000 * (reply.retry_after ?? 0) + Math.min(firstPause * 2 ** n, longestPause) * (0.5 + Math.random() / 2);
       const declined = reply.answer === "not_now" && reply.code !== "pass_expired";
+      // No later attempt can do better, so the caller must be able to tell this doubt from one that will end.
+      if (inDoubt && reply.code === "before_restore") return { ...reply, answer: "unknown" };
       if (declined || performance.now() + pause >= end)
         return inDoubt && reply.answer !== "unknown"
           ? { answer: "unknown", code: "unknown", detail: `one attempt may have been applied, and another got ${reply.code}: ${reply.detail}` }

@@ -102,6 +102,12 @@ test("once an answer is lost, a later not now leaves the order unknown", async (
   assert.equal(said(await ada.send(await ada.signPayment({ to: world.bram, amount: 1 }))), "unknown unknown");
 });
 
+test("an order that a restore has voided says so, and is not resent for ever", async (t) => {
+  const voided = say(409, { answer: "not_now", code: "before_restore", detail: "restored" });
+  const ada = await open(t, (await behindProxy(t, ...new Array<Mishap>(100).fill(voided))).options);
+  assert.equal(said(await ada.resend(await ada.signPayment({ to: world.bram, amount: 1 }))), "unknown before_restore");
+});
+
 test("an order that no node takes is busy", async (t) => {
   const overBudget = say(429, { answer: "busy", code: "over_budget", detail: "wait", retry_after: 1000 });
   const { options } = await behindProxy(t, ...new Array<Mishap>(100).fill(overBudget));
