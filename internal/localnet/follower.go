@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 )
@@ -26,6 +27,11 @@ func (r *Region) StartFollower(ctx context.Context) error {
 	}
 	if err := durable.MakeDir(durable.Local, r.followerDir(), 0o700); err != nil {
 		return err
+	}
+	if recipients := filepath.Join(n.Dir, backup.RecipientsFile); !durable.Exists(recipients) { // An earlier release laid out none.
+		if err := backup.CreateKey(filepath.Join(n.Dir, backup.KeyFile), recipients, nil); err != nil {
+			return err
+		}
 	}
 	key := filepath.Join(r.followerDir(), "follower.key")
 	if err := (home.KeyFile{Secret: charter.NewSecret()}).Create(key); err != nil && !errors.Is(err, fs.ErrExist) {

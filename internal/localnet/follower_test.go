@@ -273,3 +273,12 @@ func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
 		t.Errorf("the restored region has not activated: %v", err)
 	}
 }
+
+func TestANetworkThatWasLaidOutWithNoBackupKeyGetsAFollower(t *testing.T) {
+	network := startSmall(t.Context(), t, must(localnet.Build(t.Context(), t.TempDir())), localnet.Plan{Level1: true})
+	for _, name := range []string{"backup.pub", "backup.key"} {
+		check(t, os.Remove(filepath.Join(network.Dir, name)))
+	}
+	check(t, network.Regions[0].StartFollower(t.Context()))
+	check(t, network.Regions[0].WaitCopied(t.Context()))
+}

@@ -105,7 +105,7 @@ export async function otherAccount(wallet, payer, payeesRegion, sale) {
  */
 export async function whoPaid(wallet, { address, about, receipt }) {
   // The payee's own ledger has said so, and the other account's island may be away for weeks.
-  if (receipt?.refusal === "already_paid") return { name: "Another of your accounts", paid: "paid" };
+  if (receipt?.refusal === "already_paid") return { name: "One of your accounts", paid: "paid" };
   const payer = await wallet.account(address);
   const paidHere = await hasPaid(payer, about.sale);
   if (paidHere) return { name: wallet.describe(payer.region), paid: paidHere };
