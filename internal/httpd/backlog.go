@@ -16,6 +16,9 @@ const (
 	headStart = 40 * time.Millisecond
 	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
 	staleAfter = 1500 * time.Millisecond
+	// crowdedEvery keeps one turn in so many for hosts' further dials. It is all that hosts which
+	// dial without end can take from the others, and all that a busy address is sure of.
+	crowdedEvery = 16
 )
 
 // A dial is a connection that waits to be let in.
@@ -74,14 +77,15 @@ func (l *line) next(now time.Duration, evenIfStale bool) *dial {
 // A backlog orders the dials that wait. It has no clock or lock.
 //
 // A host's dial joins the common line if it has no other waiting. The rest wait in a line of the
-// host's own, and such hosts take turns at what the common line leaves. So a host gains nothing by
-// dialling without end, and the phones behind one address are ordered as all others are.
+// host's own, and such hosts take turns at a small share, and at what the common line leaves. So a host
+// gains little by dialling without end, and the phones behind one address are never shut out.
 type backlog struct {
 	common line
 	hosts  map[lobby.Host]*hostDials
 	// crowded are the hosts whose own lines have dials, with the next to go first.
 	crowded list.List
 	size    int
+	takes   uint
 }
 
 type hostDials struct {
@@ -123,14 +127,27 @@ func (b *backlog) remove(d *dial) {
 
 // take removes the dial that goes next, and returns nil if there is none.
 func (b *backlog) take(now time.Duration, evenIfStale bool) *dial {
-	d := b.common.next(now, evenIfStale)
+	var d *dial
+	if b.takes++; b.takes%crowdedEvery == 0 {
+		d = b.nextOfCrowded(now, false)
+	}
+	if d == nil {
+		d = b.common.next(now, evenIfStale)
+	}
+	if d == nil {
+		d = b.nextOfCrowded(now, evenIfStale)
+	}
+	if d != nil {
+		b.remove(d)
+	}
+	return d
+}
+
+func (b *backlog) nextOfCrowded(now time.Duration, evenIfStale bool) (d *dial) {
 	for left := b.crowded.Len(); d == nil && left > 0; left-- {
 		turn := b.crowded.Front()
 		b.crowded.MoveToBack(turn)
 		d = turn.Value.(*hostDials).own.next(now, evenIfStale)
-	}
-	if d != nil {
-		b.remove(d)
 	}
 	return d
 }

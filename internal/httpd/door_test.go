@@ -56,6 +56,29 @@ func TestHostsThatDialWithoutEndTakeTurnsAtWhatOthersLeave(t *testing.T) {
 	}
 }
 
+// Twenty hosts each dial again as soon as they are let in, so the common line is never empty.
+func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
+	const others, phones, turns = 20, 100, 1000
+	var b backlog
+	for host := range others {
+		b.add(&dial{host: hostAt(1 + host)})
+	}
+	for range phones {
+		b.add(&dial{host: hostAt(0)})
+	}
+	var let int
+	for range turns {
+		if d := b.take(0, false); d.host == hostAt(0) {
+			let++
+		} else {
+			b.add(&dial{host: d.host})
+		}
+	}
+	if equalShare := turns / (others + 1); let < equalShare || let > 2*equalShare {
+		t.Errorf("the address had %d turns of %d", let, turns)
+	}
+}
+
 func TestAHedgeIsRefusedOnlyBehindALongBacklog(t *testing.T) {
 	d := newDoor(2)
 	long := longBacklogPerCore * d.cores

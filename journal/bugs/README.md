@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
 | Wrong answers | 191 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 98 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 99 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 16 | 0 | 0 |
 | Checks that excused too much | 28 | 0 | 0 |
@@ -389,6 +389,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
 - [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
 - [Batches stuck to a node that was catching up](batches-stuck-to-a-lagging-node.md)
+- [Busy hosts shut out the phones behind one address](busy-hosts-shut-out-phones-behind-one-address.md)
 - [Cargo for a dark region used up a relay's quota](cargo-for-a-dark-region-used-up-a-relay.md)
 - [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
