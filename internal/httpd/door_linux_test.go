@@ -82,6 +82,28 @@ func TestAfterAStallAFirstDialIsGreetedAndItsHedgeIsResetWithoutATurn(t *testing
 	}
 }
 
+func TestAPromptHedgeIsGreetedWithAHeadStart(t *testing.T) {
+	t.Parallel()
+	p := serve(t, 8, echo)
+	unjam := p.jam()
+	defer unjam()
+	began := p.door.now()
+	hedge := p.knock(1, p.config.HedgeName, 0)
+	p.accept(hedge.socket)
+	accepted := p.door.now()
+	if accepted-began > staleAfter/2 {
+		t.Skip("the machine stalled, so the hedge may rightly be refused")
+	}
+	eventually(t, "the hedge to wait", func() bool { return p.Usage().DialsWaiting == 1 })
+	p.door.mu.Lock()
+	came := p.door.backlog.common.dials[0].came
+	p.door.mu.Unlock()
+	unjam()
+	if err := <-hedge.greeted; err != nil || came > accepted-headStart {
+		t.Errorf("it heard %v, and counted as %v old", err, accepted-came)
+	}
+}
+
 func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
