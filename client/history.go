@@ -19,7 +19,7 @@ type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
 	History      string         `json:"history,omitempty" doc:"Names the history that seq counts in, once the region has been restored or restarted. Send it with any seq"`
 	Time         charter.Time   `json:"time"`
-	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,limit_set,recovered,frozen,thawed,closed"`
+	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,limit_set,inspected,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
 	Balance      charter.Amount `json:"balance" doc:"After this line"`
 	Counterparty string         `json:"counterparty,omitempty"`

@@ -8,10 +8,18 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A Registry gives the orders that an account's next recovery and thaw must replace.
+// A Registry says how an account stands, and gives the orders that its next recovery and thaw must replace.
 type Registry struct {
 	LastRecovery order.ID `json:"last_recovery" doc:"Its digest, or all zeros if there has been none"`
 	LastFreeze   order.ID `json:"last_freeze" doc:"Its digest, or all zeros if there has been none"`
+
+	Exists   bool      `json:"exists"`
+	Name     string    `json:"name,omitempty"`
+	Frozen   bool      `json:"frozen,omitempty"`
+	Closed   bool      `json:"closed,omitempty"`
+	Home     string    `json:"home,omitempty" doc:"Whose travel purse it is"`
+	History  string    `json:"history,omitempty" doc:"It changes when the region is restored"`
+	Handover *Handover `json:"handover,omitempty" doc:"The recovery that waits for a second registrar"`
 }
 
 // A LastCap gives the order that the next cap on one source must replace.
@@ -56,7 +64,7 @@ func (c *Client) last(ctx context.Context, subject order.Subject) (order.ID, err
 		last, err := fetchJSON[LastReconciliation](ctx, c, get("/v1/reconciliation"))
 		return last.Order, err
 	}
-	registry, err := fetchJSON[Registry](ctx, c, get("/v1/registry/"+c.address(charter.AccountID(subject.Number))))
+	registry, err := c.Registry(ctx, charter.AccountID(subject.Number))
 	if subject.Kind == order.KindRecover {
 		return registry.LastRecovery, err
 	}

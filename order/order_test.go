@@ -45,6 +45,8 @@ var (
 		order.SetLimit{Daily: 500},
 		order.Propose{Title: "May", Orders: []byte{1, 2, 3}},
 		order.GrantLimit{Account: 4, Daily: 900},
+		order.FileCards{Cards: []order.Card{{Account: 4, Number: "M-17", Phone: "+44 7700 900123"}}},
+		order.Note{Errand: order.Inheritance, Account: 4, Text: "Ona", Draft: []byte{1, 2}},
 	}
 )
 

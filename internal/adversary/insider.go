@@ -203,7 +203,7 @@ func (a *insider) send(to *region, signed *order.Signed) (accepted bool) {
 func (a *insider) mayCause(in *region, line ledger.Posting) bool {
 	owner := in.ownerOf(line.Account)
 	openedByHim := owner.Region == insiders && owner.Account != charter.Treasury && !slices.Contains(a.members, owner)
-	registrarsWork := in.ID == insiders && slices.Contains([]ledger.PostingKind{ledger.Frozen, ledger.Thawed, ledger.Closed, ledger.LimitSet}, line.Kind)
+	registrarsWork := in.ID == insiders && slices.Contains([]ledger.PostingKind{ledger.Frozen, ledger.Thawed, ledger.Closed, ledger.LimitSet, ledger.Inspected}, line.Kind)
 	switch a.role {
 	case Nodes:
 		return owner.Region == robbed && in.ID != robbed

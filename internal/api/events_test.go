@@ -17,7 +17,7 @@ func FuzzAFeedWritesALineJustAsTheHistoryDoes(f *testing.F) {
 	network := skerry.Charter()
 	names := new(skerry.Names())
 	memos := []string{"", "eggs #1a2b", `"<a\b>" & c`, "две рыбы\u2028", "\n\ndata: \x7f\xff"}
-	for kind := range uint8(ledger.LimitSet + 1) {
+	for kind := range uint8(ledger.Inspected + 1) {
 		for i, memo := range memos {
 			f.Add(kind, uint16(i%4), uint64(i), int64(2-i), memo, i%2 == 0)
 		}

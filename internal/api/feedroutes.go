@@ -112,7 +112,7 @@ func (f *feed) open(ctx context.Context) error {
 	}
 	defer leaveCore(ctx)
 	var followed ledger.Account
-	begin := s.entitled(ctx, f.account, func(view *store.View, account ledger.Account) error {
+	begin := s.entitled(ctx, f.account, s.mayRead, func(view *store.View, account ledger.Account) error {
 		followed = account
 		return f.begin(view, account)
 	})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +24,7 @@ func (s *Server) readAsRegistrar(ctx context.Context, read func(*store.View)) er
 
 func (s *Server) getInvitations(ctx context.Context, in *struct {
 	After string `query:"after" doc:"The key of the last invitation on the page before"`
+	Limit int    `query:"limit" minimum:"0" maximum:"1000" doc:"0 means 100"`
 }) (page client.InvitationPage, err error) {
 	var after charter.Key
 	if in.After != "" && after.UnmarshalText([]byte(in.After)) != nil {
@@ -31,7 +33,7 @@ func (s *Server) getInvitations(ctx context.Context, in *struct {
 	page.Invitations = []client.Invitation{}
 	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		for invited := range view.Invitations(after, s.regionIn(view.View), s.node.Now(), s.node.Elapsed()) {
-			page.More = len(page.Invitations) == defaultPage
+			page.More = len(page.Invitations) == cmp.Or(in.Limit, defaultPage)
 			if page.More {
 				break
 			}

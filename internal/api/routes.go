@@ -28,6 +28,7 @@ func (s *Server) addRoutes() {
 	s.addOrderRoutes()
 	s.addAccountRoutes()
 	s.addSubjectRoutes()
+	s.addDeskRoutes()
 	s.addHistoryRoutes()
 	s.addExportRoutes()
 	s.addProposalRoutes()

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *Server) addSubjectRoutes() {
-	serve(s, s.reading("/v1/registry/{address}", "registry", "Find, as a registrar, the orders that a recovery or a thaw must replace"), s.getRegistry)
+	serve(s, s.reading("/v1/registry/{address}", "registry", "Read, as a registrar, how an account stands, and the orders that a recovery or a thaw must replace"), s.getRegistry)
 	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
 	serve(s, s.reading("/v1/registry/members", "members", "List, as a registrar, the accounts that were opened here"), s.getMembers)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
@@ -27,6 +27,9 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		out.LastRecovery = view.Last(order.Subject{Kind: order.KindRecover, Number: uint64(account)})
 		out.LastFreeze = view.Last(order.Subject{Kind: order.KindFreeze, Number: uint64(account)})
+		held, exists := view.Account(account)
+		out.Exists, out.Name, out.Frozen, out.Closed, out.Home = exists, held.Name, held.Frozen, held.Closed, s.format(held.Home)
+		out.History, out.Handover = view.HistoryName(), s.handover(view, account, out.LastRecovery)
 	})
 	return out, err
 }

@@ -56,6 +56,8 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
 	do(d.ada.Order(order.SetLimit{Daily: 60}))
 	do(d.skerry.AsRegistrars(order.GrantLimit{Account: d.ada.Account, Daily: 70}))
+	do(d.skerry.AsRegistrars(order.FileCards{Cards: []order.Card{{Account: d.ada.Account, Number: "17", Phone: "555123"}}}))
+	do(d.skerry.AsRegistrars(order.Note{Errand: order.Statement, Account: d.ada.Account, Text: "asked", Draft: []byte{1}}))
 	do(d.skerry.Treasury().Order(order.Propose{Title: "wages", Orders: []byte{1}}))
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))

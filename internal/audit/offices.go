@@ -58,6 +58,17 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.forbid(r, r.Account != charter.Treasury, "only a treasury has proposals")
 	case order.GrantLimit:
 		d.changeLimit(r, body.Account, certificate.Limit{Daily: body.Daily})
+	case order.FileCards:
+		for _, card := range body.Cards {
+			d.inCare(r, card.Account)
+		}
+	case order.Note:
+		if body.Errand != order.Search {
+			d.inCare(r, body.Account)
+		}
+		if body.Errand == order.Statement {
+			d.note(r, body.Account, ledger.Inspected, body.Text)
+		}
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:

@@ -11,16 +11,21 @@ import (
 )
 
 type accountCommand struct {
-	Invite      inviteCommand      `cmd:"" help:"Make an invitation with which one person can enrol."`
-	Invitations invitationsCommand `cmd:"" help:"List the invitations, and the account that each has opened."`
-	Withdraw    withdrawCommand    `cmd:"" help:"End an invitation that has not been used."`
-	Open        openCommand        `cmd:"" help:"Open an account for a key, or for each key in a file."`
-	Recover     recoverCommand     `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
-	Freeze      freezeCommand      `cmd:"" help:"Stop an account from spending."`
-	Thaw        thawCommand        `cmd:"" help:"Let it spend again."`
-	Close       closeCommand       `cmd:"" help:"Stop an account from being paid, for good."`
-	Limit       grantLimitCommand  `cmd:"" help:"Change an account's daily limit at once."`
-	Budget      budgetCommand      `cmd:"" help:"Draft a larger budget for an account, for two registrars to sign, or put it back."`
+	Find        findCommand            `cmd:"" help:"Find a member by name, member number or phone. The search is recorded."`
+	Card        cardCommand            `cmd:"" help:"File the member number and the phone by which a member is found."`
+	Statement   memberStatementCommand `cmd:"" help:"Write a member's statement. It is recorded, and shows in her history."`
+	HandOver    handOverCommand        `cmd:"" help:"Give an account to a new phone or to an heir. Two registrars each run this."`
+	Notes       notesCommand           `cmd:"" help:"List the registrars' searches, statements and hand-overs."`
+	Invite      inviteCommand          `cmd:"" help:"Make an invitation with which one person can enrol."`
+	Invitations invitationsCommand     `cmd:"" help:"List the invitations, and the account that each has opened."`
+	Withdraw    withdrawCommand        `cmd:"" help:"End an invitation that has not been used."`
+	Open        openCommand            `cmd:"" help:"Open an account for a key, or for each key in a file."`
+	Recover     recoverCommand         `cmd:"" help:"Draft the replacement of an account's lost keys, for two registrars to sign."`
+	Freeze      freezeCommand          `cmd:"" help:"Stop an account from spending."`
+	Thaw        thawCommand            `cmd:"" help:"Let it spend again."`
+	Close       closeCommand           `cmd:"" help:"Stop an account from being paid, for good."`
+	Limit       grantLimitCommand      `cmd:"" help:"Change an account's daily limit at once."`
+	Budget      budgetCommand          `cmd:"" help:"Draft a larger budget for an account, for two registrars to sign, or put it back."`
 }
 
 type openCommand struct {
@@ -216,7 +221,7 @@ func (c thawCommand) Run(s *session) error {
 }
 
 func (c closeCommand) Run(s *session) error {
-	return accountChange(c).send(s, "closed", func(a charter.AccountID) order.Body { return order.Close{Account: a} })
+	return accountChange(c).send(s, "closed. Its keys can still pay out what it holds, unless it is frozen", func(a charter.AccountID) order.Body { return order.Close{Account: a} })
 }
 
 type budgetCommand struct {

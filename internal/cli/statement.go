@@ -30,13 +30,21 @@ type statementCommand struct {
 
 func (c statementCommand) Run(s *session) error {
 	member, err := s.member()
-	if err != nil {
+	if err := cmp.Or(err, c.checkDates()); err != nil {
 		return err
 	}
-	query := client.HistoryQuery{From: c.From.first(), Until: c.To.after(), Limit: client.MaxPage}
-	if query.Until != 0 && query.Until <= query.From {
+	return c.write(s, member)
+}
+
+func (c statementCommand) checkDates() error {
+	if until := c.To.after(); until != 0 && until <= c.From.first() {
 		return usagef("--to is before --from")
 	}
+	return nil
+}
+
+func (c statementCommand) write(s *session, member *actor) (err error) {
+	query := client.HistoryQuery{From: c.From.first(), Until: c.To.after(), Limit: client.MaxPage}
 	lines := s.allLines(member, query, &err)
 	out := bufio.NewWriter(s.stdout)
 	switch {

@@ -23,7 +23,7 @@ var floors = [][]string{
 	{"internal/home"},
 	{"internal/web"},
 	{"internal/api"},
-	{"internal/courier", "internal/payroll"},
+	{"internal/courier", "internal/payroll", "internal/desk"},
 	{"internal/node"},
 	{"internal/audit", "internal/backup"},
 	{"internal/store"},

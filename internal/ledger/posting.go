@@ -56,13 +56,14 @@ const (
 	Closed
 	MovedIn // the holder's own money: a purse's load, a top-up, or a purse come home
 	LimitSet
+	Inspected // a registrar asked for its history
 )
 
 var postingKinds = [...]string{
 	Issued: "issued", Paid: "paid", Received: "received", Exported: "exported", Imported: "imported",
 	Returned: "returned", RefundSent: "refund_sent", RefundReceived: "refund_received", Corrected: "corrected",
 	KeyAdded: "key_added", KeyRevoked: "key_revoked", Recovered: "recovered",
-	Frozen: "frozen", Thawed: "thawed", Closed: "closed", MovedIn: "moved_in", LimitSet: "limit_set",
+	Frozen: "frozen", Thawed: "thawed", Closed: "closed", MovedIn: "moved_in", LimitSet: "limit_set", Inspected: "inspected",
 }
 
 // String returns the kind's stable name.

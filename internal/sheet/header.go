@@ -15,6 +15,8 @@ type Column struct {
 	IsAmount bool
 	// Headed is set if the column is read only from a file whose header names it.
 	Headed bool
+	// Outranks is set if its word decides wherever it stands in a heading, as in "phone number".
+	Outranks bool
 }
 
 // Amounts returns the table of address, amount and memo.
@@ -68,12 +70,15 @@ func (t Table) layout(records []Row) (first int, places []int, err error) {
 // headed returns the column that a heading names, or -1. Its last known word decides, as in "member's key".
 func (t Table) headed(heading string) int {
 	words := strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
-	for _, word := range slices.Backward(words) {
+	column := -1
+	for _, word := range words {
 		if at := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == word || slices.Contains(c.Words, word) }); at >= 0 {
-			return at
+			if column = at; t.Columns[at].Outranks {
+				break
+			}
 		}
 	}
-	return -1
+	return column
 }
 
 // isHeader reports whether a record names every required column.

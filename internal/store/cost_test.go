@@ -151,6 +151,8 @@ func useEveryFeature(v *victim) {
 			v.as(mallory, order.SetLimit{Daily: 5})
 			v.submit(check(v.unsigned(charter.Treasury, order.Propose{Orders: make([]byte, 100)}).Sign(v.network.Regions[home].Treasurer)))
 			v.asRegistrars(order.GrantLimit{Account: mallory, Daily: 9})
+			v.asRegistrars(order.Note{Errand: order.Statement, Account: mallory, Draft: make([]byte, 512)})
+			v.asRegistrars(order.FileCards{Cards: slices.Repeat([]order.Card{{Account: mallory}}, order.MaxList)})
 		}
 		v.asRegistrars(order.Freeze{Account: mallory, Frozen: true})
 		v.asRegistrars(order.SetBudget{Account: mallory, Times: 2})

@@ -2,6 +2,10 @@
 // The console's sections, beside its overview. To add one, write its screens in a file of its own, and list it here.
 
 import { approvals, approvalsBadge, proposal } from "/console/approvals.js";
+import { invitations } from "/console/desk-invitations.js";
+import { member, statement } from "/console/desk-member.js";
+import { recover, secondRegistrar } from "/console/desk-recovery.js";
+import { desk, deskBadge, record } from "/console/desk.js";
 import { askBack, giveBack } from "/console/mistakes.js";
 import { treasury } from "/console/treasury.js";
 import { h } from "/lib/dom.js";
@@ -22,6 +26,8 @@ import { heading, note } from "/lib/parts.js";
 const sections = [
   { title: "Treasury", role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
   { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
+  { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
+  { title: "Registrars' record", role: "approver", screens: { record } },
 ];
 
 const keyNames = { overseer: "an operator's or a treasurer's", treasurer: "a treasurer's", registrar: "a registrar's", approver: "a treasurer's or a registrar's" };

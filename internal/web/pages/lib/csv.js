@@ -1,6 +1,7 @@
 // @ts-check
 
 import { h } from "/lib/dom.js";
+import * as money from "/lib/money.js";
 
 // A spreadsheet runs a cell that begins like a formula, quoted or not. One that splits at semicolons sees a cell begin
 // after each of those too. The apostrophe makes it text.
@@ -28,3 +29,21 @@ export function saveCSV(name, rows) {
   const file = new Blob(["\ufeff", rows.join("\r\n"), "\r\n"], { type: "text/csv" });
   /** @type {HTMLElement} */ (h("a", { href: URL.createObjectURL(file), download: name })).click();
 }
+
+/** @typedef {import("/lib/period.js").Line} Line */
+
+/** @param {Line[]} lines @param {(line: Line) => string | undefined} nameOn */
+export const statementRows = (lines, nameOn) => [
+  "line,time,time_zone,kind,amount,balance,counterparty,name,memo",
+  ...lines.map((line) => [
+    line.seq,
+    localTime(line.time),
+    zoneAt(line.time),
+    line.kind,
+    money.plain(line.amount),
+    money.plain(line.balance),
+    line.counterparty,
+    cell(nameOn(line)),
+    cell(line.memo),
+  ]),
+];

@@ -89,10 +89,11 @@ export function boundsOf({ first, last }) {
 /** @param {number} time */
 export const dateOf = (time) => new Date(time).toLocaleDateString("sv"); // which is ISO 8601's form
 
+/** @param {string} text */
+export const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
 /** Whether every word is in a line's memo, amount or counterparty, or in its other texts. @param {Line} line @param {string} [words] @param {...any} texts */
 export function matches(line, words = "", ...texts) {
-  /** @param {string} text */
-  const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
   const all = fold([line.memo, line.counterparty, line.name, money.plain(line.amount), money.digits(line.amount), ...texts].join(" "));
   return fold(words).split(/\s+/).every((word) => all.includes(word));
 }

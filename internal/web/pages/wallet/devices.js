@@ -54,6 +54,7 @@ export async function devices(wallet, _, signal) {
     ),
     await earlierKeys(network, "wallet", signal),
     h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
+    h("a", { href: "#inherit" }, "I have inherited an account"),
   ];
 }
 
@@ -142,6 +143,15 @@ export function nameDevice(wallet, { key }) {
 }
 
 export const lostKey = () => [heading("If a key is lost", "#devices"), recoverySteps()];
+
+export const inherit = ({ network, key }) => [
+  heading("Inherit an account", "#devices"),
+  h(
+    "section.card.stack",
+    h("p", "Two registrars give the account to a new key on this device. Your own key is kept, and Devices then offers a way back to it."),
+    form(() => startAgain(network, "wallet", key, "recover"), h("button", "Show the registrars a new key")),
+  ),
+];
 
 export function recoverySteps() {
   return h(

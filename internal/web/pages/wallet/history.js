@@ -21,6 +21,7 @@ const kinds = {
   key_added: ["key", "Device added"],
   key_revoked: ["key", "Device removed"],
   limit_set: ["key", "Daily limit"],
+  inspected: ["info", "Statement read by a registrar"],
   recovered: ["key", "Recovered by the registrars"],
   frozen: ["alert", "Account frozen"],
   thawed: ["check", "Account thawed"],

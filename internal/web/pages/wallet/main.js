@@ -5,7 +5,7 @@ import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { orderWithCode, payEitherWay } from "/wallet/code.js";
 import { contact, contacts } from "/wallet/contacts.js";
-import { addDevice, devices, lostKey, nameDevice, removeDevice } from "/wallet/devices.js";
+import { addDevice, devices, inherit, lostKey, nameDevice, removeDevice } from "/wallet/devices.js";
 import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
@@ -56,6 +56,7 @@ start(async (network) => {
     contacts,
     contact,
     "lost-key": lostKey,
+    inherit,
     safety: unlessRemoved(safety),
     pin: changePin,
     "forgotten-pin": forgottenPin,

@@ -1,7 +1,7 @@
 // @ts-check
 // The screens that look back: one line's details, a search, and a statement.
 
-import { cell, localTime, saveCSV, zoneAt } from "/lib/csv.js";
+import { saveCSV, statementRows } from "/lib/csv.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { facts, figure, heading, note } from "/lib/parts.js";
@@ -91,25 +91,9 @@ async function found(wallet, account, wanted, signal) {
           ["Money out", money.format(-sum(moved.filter((line) => line.amount < 0)))],
           ["Closing balance", money.format(closing)],
         ),
-        h("button.quiet", { onclick: () => saveCSV(file, statement(wallet, moved)) }, "Download as CSV"),
+        h("button.quiet", { onclick: () => saveCSV(file, statementRows(moved, (line) => nameOn(wallet, line))) }, "Download as CSV"),
       ),
     h("p", { role: "status" }, `${plural(hits.length, "line")} found.`, hits.length > mostShown && ` These are the newest ${mostShown}.`),
     h("section.stack.history", byDay(wallet, account, hits.slice(-mostShown))),
   ];
 }
-
-/** @param {any} wallet @param {Line[]} lines */
-const statement = (wallet, lines) => [
-  "line,time,time_zone,kind,amount,balance,counterparty,name,memo",
-  ...lines.map((line) => [
-    line.seq,
-    localTime(line.time),
-    zoneAt(line.time),
-    line.kind,
-    money.plain(line.amount),
-    money.plain(line.balance),
-    line.counterparty,
-    cell(nameOn(wallet, line)),
-    cell(line.memo),
-  ]),
-];

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// The ledger only keeps the registrars' cards and notes. No rule reads one.
+const (
+	cardTable     Table = 116 // slot
+	noteTable     Table = 117 // the complement of its number, so that the newest is first
+	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it
+)
+
+// A Card is what the registrars have on file about an account.
+type Card struct{ Number, Phone string }
+
+func (card *Card) code(c *coder) {
+	c.text(&card.Number)
+	c.text(&card.Phone)
+}
+
+func (l *Ledger) fileCards(filed order.FileCards) Refusal {
+	for _, card := range filed.Cards {
+		if refusal := l.mayCareFor(card.Account); refusal != Accepted {
+			return refusal
+		}
+	}
+	for _, card := range filed.Cards {
+		l.put(cardTable, key(uint64(l.Slot(card.Account))), &Card{card.Number, card.Phone})
+	}
+	return Accepted
+}
+
+// Cards returns those of the accounts in some slots, which are blank where none was filed.
+func (v View) Cards(from, count int) []Card {
+	cards := make([]Card, count)
+	for row, value := range v.Scan(cardTable, key(uint64(from)), key(uint64(from+count))) {
+		decode(cardTable, value, &cards[int(keyParts(cardTable, row, 1)[0])-from])
+	}
+	return cards
+}
+
+// A Note is an [order.Note] that was accepted.
+type Note struct {
+	order.Note
+	Number uint64 // its place among the treasury's orders, from 1
+	Time   charter.Time
+	By     charter.Key
+}
+
+func (n *Note) code(c *coder) {
+	number(c, &n.Errand)
+	number(c, &n.Account)
+	c.text(&n.Text)
+	c.bytes(&n.Draft)
+	number(c, &n.Number)
+	number(c, &n.Time)
+	c.fixed(n.By[:])
+}
+
+// keepNote tells a member, in her own history, of each time that it is opened to a registrar.
+func (l *Ledger) keepNote(signed *order.Signed, body order.Note) Refusal {
+	if refusal := l.mayCareFor(body.Account); refusal != Accepted && body.Errand != order.Search {
+		return refusal
+	}
+	note := Note{Note: body, Number: l.summary.Official + 1, Time: l.now, By: l.EntitledSigners(signed)[0]}
+	l.insert(noteTable, key(math.MaxUint64-note.Number), &note)
+	switch body.Errand {
+	case order.Statement:
+		l.put(lastNoteTable, statementKey(body.Account, note.By), &note)
+		l.note(body.Account, Inspected, &signed.Order, body.Text)
+	case order.Recovery, order.Inheritance:
+		l.put(lastNoteTable, key(uint64(body.Account)), &note)
+	}
+	return Accepted
+}
+
+func statementKey(account charter.AccountID, registrar charter.Key) []byte {
+	return slices.Concat(key(uint64(account)), registrar[:])
+}
+
+// Notes yields those numbered below some number, or all for zero, newest first.
+func (v View) Notes(before uint64) iter.Seq[Note] {
+	return rows[Note](v, noteTable, key(math.MaxUint64-(before-1)), nil)
+}
+
+// LastStatement returns the last note by which one registrar asked for an account's history.
+func (v View) LastStatement(account charter.AccountID, registrar charter.Key) (note Note, found bool) {
+	found = v.get(lastNoteTable, statementKey(account, registrar), &note)
+	return note, found
+}
+
+// LastHandover returns an account's last note of a recovery or an inheritance.
+func (v View) LastHandover(account charter.AccountID) (note Note, found bool) {
+	found = v.get(lastNoteTable, key(uint64(account)), &note)
+	return note, found
+}

@@ -1,0 +1,166 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func (b tab) find(words string) {
+	b.Helper()
+	b.await(`location.hash = "desk"; return true`)
+	b.fill("Name, member number", words)
+	b.press("Find")
+}
+
+// aimAt shows a phone's code to the camera.
+func (b tab) aimAt(phone tab) {
+	b.Helper()
+	phone.await(`document.querySelector(".qr").scrollIntoView({ block: "center" }); return true`)
+	b.pointCameraAt(phone)
+}
+
+func (w *world) newPhone(t *testing.T) tab {
+	phone := w.newDevice(t)
+	phone.open(w.front(w.skerry) + "/wallet#recover")
+	phone.see("Check code")
+	return phone
+}
+
+func TestALostPhoneIsFrozenAndRecoveredByTwoRegistrarsDuringASplit(t *testing.T) {
+	w := rough(t)
+	ase, bo := w.enrol(t, w.skerry, "Åse Sørlie <b>"), w.enrol(t, w.skerry, "Bo")
+	w.cutOff(w.skerry)
+	first, second := w.console(t, "skerry-registrar-1"), w.console(t, "skerry-registrar-2")
+	first.press("Members")
+	first.find("sorlie ase")
+	first.press("Åse Sørlie <b>")
+	first.fill("Member number", "M-0042")
+	first.fill("Phone", "12")
+	first.press("Save the card")
+	first.see("at least 6 digits")
+	first.fill("Phone", "+44 7700 900123")
+	first.press("Save the card")
+	first.see("Saved.")
+
+	first.find("07700 900123")
+	first.see("1 member found", "No. M-0042")
+	first.look("found")
+	first.press("Åse")
+	first.press("Freeze the account")
+	first.see("Frozen")
+	first.look("member")
+	ase.see("Account frozen")
+
+	phone, stranger := w.newPhone(t), w.newPhone(t)
+	first.aimAt(phone)
+	first.press("Recover to a new phone")
+	first.press("Sign as the first registrar")
+	first.see("You have signed")
+
+	second.see("Members")
+	second.find("m42")
+	second.press("Åse")
+	second.press("Go on with it")
+	second.fill("The phone's code", stranger.scan())
+	second.press("Take the key")
+	second.see("not the phone that the first registrar scanned")
+	second.fill("The phone's code", phone.await(`return document.querySelector("#key").innerText`))
+	second.press("Take the key")
+	second.see("does not match the checksum")
+	phone.lacks("Is this your account?")
+	second.aimAt(phone)
+	second.await(`dispatchEvent(new Event("hashchange")); return true`)
+	second.press("Sign as the second registrar")
+	second.see("It is still frozen")
+	second.press("Back to the member")
+	second.press("Thaw the account")
+	second.see("Freeze the account")
+	ase.see("has been removed")
+	phone.press("Yes, use this account")
+	ase.tab = phone
+	ase.see("100.00 KSD")
+	ase.review(bo.address, "5", "")
+	ase.press("Pay")
+	bo.see("105.00 KSD")
+}
+
+func TestARegistrarGivesAStatementAndTheMemberIsTold(t *testing.T) {
+	w := calm(t)
+	ann, bo := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.skerry, "Bo")
+	w.pays(ann, bo, 12_40, "fish")
+	registrar := w.console(t, "skerry-registrar-1")
+	registrar.see("Members")
+	registrar.find(strings.ToUpper(ann.address))
+	registrar.press("Statement")
+	registrar.fill("Reason", "For her tax return")
+	registrar.press("Show the statement")
+	registrar.see("Opening balance 0.00", "Money in 100.00", "Money out 12.40", "Closing balance 87.60", "fish")
+	registrar.look("statement")
+	ann.see("Statement read by a registrar", "For her tax return")
+
+	treasurer := w.console(t, "skerry-treasurer")
+	treasurer.press("Registrars' record")
+	treasurer.see("Read a statement: For her tax return", "Searched for: "+ann.address)
+	treasurer.await(`location.hash = "desk"; return true`)
+	treasurer.see("This needs a registrar's key")
+}
+
+func TestAnHeirWithAWalletOfHerOwnIsHandedAnAccountAndEmptiesIt(t *testing.T) {
+	w := calm(t)
+	late, heir := w.enrol(t, w.skerry, "Old Magnus"), w.enrol(t, w.skerry, "Ona")
+	heir.await(`location.hash = "devices"; return true`)
+	heir.press("I have inherited")
+	heir.press("Show the registrars")
+	heir.see("Check code")
+
+	first, second := w.console(t, "skerry-registrar-1"), w.console(t, "skerry-registrar-2")
+	first.see("Members")
+	first.find("old magnus")
+	first.press("Old Magnus")
+	first.aimAt(heir.tab)
+	first.press("Hand to an heir")
+	first.fill("The heir's name", "Ona Magnusdottir")
+	first.press("Sign as the first registrar")
+	first.see("You have signed")
+	late.see("Account frozen")
+
+	second.see("Members")
+	second.find(late.address)
+	second.aimAt(heir.tab)
+	second.press("Go on with it")
+	second.see("Ona Magnusdottir")
+	second.press("Sign as the second registrar")
+	second.press("Back to the member")
+	second.see("Closed to payments")
+	second.lacks("Frozen")
+	late.see("has been removed")
+
+	heir.press("Yes, use this account")
+	heir.see("Old Magnus", "100.00 KSD")
+	heir.review(heir.address, "100", "estate")
+	heir.press("Pay")
+	heir.see("Paid")
+	heir.holds(200_00)
+	heir.await(`location.hash = "devices"; return true`)
+	heir.press("Go back to " + heir.address)
+	heir.see("200.00 KSD")
+}
+
+func TestAnInvitationIsFoundInTheListAndWithdrawn(t *testing.T) {
+	w := calm(t)
+	astray, used := w.invite(t, w.skerry, "Zoë Astray"), w.enrol(t, w.skerry, "Zoe Arrived")
+	registrar := w.console(t, "skerry-registrar-1")
+	registrar.press("Members")
+	registrar.press("Invitations")
+	registrar.fill("Find by name", "zoe a")
+	registrar.await(`return document.querySelector("[type=search]").dispatchEvent(new Event("input"))`)
+	registrar.see("2 invitations", "Zoë Astray Open", "Zoe Arrived Used", used.address)
+	registrar.look("invitations")
+	registrar.press("Withdraw")
+	registrar.see("Zoë Astray Ended")
+
+	finder := w.newDevice(t)
+	finder.open(w.front(w.skerry) + astray)
+	finder.press("Open my account")
+	finder.see("been withdrawn")
+}
