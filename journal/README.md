@@ -121,6 +121,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
+| [The registrar's desk](desk.md) | Cards and a record as orders that no rule reads, and a search with no index |
 | [Two officers, long payrolls and mistaken payments](treasury.md) | A daily limit on one treasurer, proposals that no rule reads, and requests that are payments |
 | [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
 | [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |

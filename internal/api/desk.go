@@ -13,7 +13,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// membersInATurn take about half a millisecond to search, so no payment waits longer behind a search.
+// membersInATurn take under a millisecond to search, so no payment waits longer behind a search.
 const membersInATurn = 2048
 
 func (s *Server) addDeskRoutes() {
@@ -78,9 +78,9 @@ func (s *Server) getFound(ctx context.Context, in *struct {
 	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		for _, slot := range slots {
 			for account := range view.AccountsFrom(uint32(slot)) {
-				card := view.Cards(slot, 1)[0]
+				card := view.Card(slot)
 				found.Members = append(found.Members, client.FoundMember{
-					Address: s.address(account.ID), Name: account.Name, Number: card.Number, Phone: card.Phone, State: stateOf(view, account),
+					Address: s.address(account.ID), Name: account.Name, Number: string(card.Number), Phone: string(card.Phone), State: stateOf(view, account),
 				})
 				break
 			}
@@ -95,18 +95,22 @@ func (s *Server) scanMembers(ctx context.Context, text string) (slots []int, cou
 	if err != nil {
 		return nil, 0, refuse(client.CodeMalformed, "%v", err)
 	}
-	best := map[desk.Match][]int{}
+	best, byCard := map[desk.Match][]int{}, make([]desk.Match, membersInATurn)
 	for from, more := 1, true; more && err == nil; from += membersInATurn { // Slot 0 is the treasury's.
 		err = s.peek(ctx, func(view *store.View) error {
-			names := s.node.Names().All(from, membersInATurn)
-			for i, card := range view.Cards(from, len(names)) {
-				if match := query.Match(names[i], card.Number, card.Phone); match != desk.None {
+			names := s.node.Names()
+			more = from+membersInATurn < names.Len()
+			clear(byCard)
+			for slot, card := range view.Cards(from, membersInATurn) {
+				byCard[slot-from] = query.MatchCard(card.Number, card.Phone)
+			}
+			for i := range min(membersInATurn, names.Len()-from) {
+				if match := max(byCard[i], query.MatchName(names.In(from+i))); match != desk.None {
 					if count++; len(best[match]) < client.MostFound {
 						best[match] = append(best[match], from+i)
 					}
 				}
 			}
-			more = len(names) == membersInATurn
 			return nil
 		})
 	}

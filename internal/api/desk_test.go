@@ -83,6 +83,17 @@ func TestNothingIsShownToARegistrarThatSheHasNotPutOnRecord(t *testing.T) {
 	}
 }
 
+func TestANoteOpensNothingOnceItIsStale(t *testing.T) {
+	r := start(t)
+	one := r.officers.Registrars[0]
+	searched := r.decree(order.Note{Errand: order.Search, Text: "anna"}, one)
+	r.decree(order.Note{Errand: order.Statement, Account: alice}, one)
+	must(r.client.As(one).Account(r.ctx, alice))(t)
+	r.setClocks(2*time.Hour, "time_jumped")
+	refused(r.client.As(one).Found(r.ctx, searched.ID))(t, client.CodeNotFound)
+	refused(r.client.As(one).Account(r.ctx, alice))(t, client.CodeForbidden)
+}
+
 func TestOnlyARecoveryThatIsJustWhatItsNoteSaysAwaitsASecondRegistrar(t *testing.T) {
 	r := start(t)
 	one, other := r.officers.Registrars[0], r.officers.Registrars[1]

@@ -144,6 +144,10 @@ var unjudged = map[string][]string{
 	"A proposal moves nothing, and no rule reads it. Its orders are judged when they are given.": {
 		"propose.ID", "propose.Body.Title", "propose.Body.Orders", "propose receipt.Refusal",
 	},
+	"No rule reads a card, or the draft in a note, which is judged when it is given.": {
+		"file_cards.ID", "file_cards.Body.Cards.Account", "file_cards.Body.Cards.Number", "file_cards.Body.Cards.Phone",
+		"file_cards receipt.Refusal", "file_cards receipt.Time", "note.Body.Draft",
+	},
 	"Nothing signed says when a record from abroad arrived. Its time matters only against a deadline.": {
 		"imported line.Time", "moved_in line.Time", "refund_received line.Time",
 		"key_added line.Time", "key_revoked line.Time", "frozen line.Time", "thawed line.Time", "limit_set line.Time",

@@ -45,14 +45,12 @@ func ParseQuery(text string) (*Query, error) {
 	return q, nil
 }
 
-// Match allocates nothing, unless a name has letters outside ASCII.
-func (q *Query) Match(name, number, phone string) Match {
-	if number != "" {
-		if q.scratch = appendNumberKey(q.scratch[:0], number); string(q.scratch) == q.number {
-			return Wholly
-		}
+// MatchCard judges a member number and a phone. Like MatchName, it allocates nothing for one of a usual length.
+func (q *Query) MatchCard(number, phone []byte) Match {
+	if q.scratch = appendNumberKey(q.scratch[:0], string(number)); string(q.scratch) == q.number {
+		return Wholly
 	}
-	return max(q.matchPhone(phone), q.matchName(name))
+	return q.matchPhone(string(phone))
 }
 
 // matchPhone lets either side lack the code of the country or of the area.
@@ -71,7 +69,8 @@ func (q *Query) matchPhone(phone string) Match {
 	return Partly
 }
 
-func (q *Query) matchName(name string) Match {
+// MatchName judges an account's name.
+func (q *Query) MatchName(name string) Match {
 	q.scratch = appendFolded(q.scratch[:0], name)
 	letters := 0
 	for _, word := range q.words {
@@ -141,24 +140,33 @@ var plainLetters = map[rune]string{'ø': "o", 'æ': "ae", 'œ': "oe", 'ß': "ss"
 
 // appendFolded writes small letters with no accents, and digits. Apostrophes are dropped, and all else is a space.
 func appendFolded(to []byte, text string) []byte {
-	if strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf }) {
-		text = norm.NFKD.String(text)
-	}
 	for _, r := range text {
-		switch r = unicode.ToLower(r); {
+		switch {
 		case 'a' <= r && r <= 'z', '0' <= r && r <= '9':
 			to = append(to, byte(r))
+		case 'A' <= r && r <= 'Z':
+			to = append(to, byte(r-'A'+'a'))
 		case r == '\'':
 		case r < utf8.RuneSelf:
 			to = append(to, ' ')
-		case unicode.In(r, unicode.Mn, unicode.Cf), strings.ContainsRune("‘’ʻʼ", r):
-		case plainLetters[r] != "":
-			to = append(to, plainLetters[r]...)
-		case unicode.In(r, unicode.Letter, unicode.Number, unicode.Mark):
-			to = utf8.AppendRune(to, r)
 		default:
-			to = append(to, ' ')
+			to = appendUnaccented(to, unicode.ToLower(r))
 		}
 	}
 	return to
+}
+
+func appendUnaccented(to []byte, r rune) []byte {
+	whole := utf8.AppendRune(to, r)
+	switch parts := norm.NFKD.Properties(whole[len(to):]).Decomposition(); {
+	case parts != nil:
+		return appendFolded(to, string(parts))
+	case unicode.In(r, unicode.Mn, unicode.Cf), strings.ContainsRune("‘’ʻʼ", r):
+		return to
+	case plainLetters[r] != "":
+		return append(to, plainLetters[r]...)
+	case unicode.In(r, unicode.Letter, unicode.Number, unicode.Mark):
+		return whole
+	}
+	return append(to, ' ')
 }

@@ -18,11 +18,11 @@ func TestAMemberIsFoundHoweverHerDetailsAreTyped(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := q.Match(name, number, phone); got != want {
+		if got := max(q.MatchName(name), q.MatchCard([]byte(number), []byte(phone))); got != want {
 			t.Errorf("%q matches as %d, want %d", text, got, want)
 		}
 	}
-	if q, _ := ParseQuery("小明"); q.Match("王小明", "", "") != Partly {
+	if q, _ := ParseQuery("小明"); q.MatchName("王小明") != Partly {
 		t.Error("a given name is not found within an unspaced one")
 	}
 	if _, err := ParseQuery(" - "); err == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,11 +18,11 @@ const (
 )
 
 // A Card is what the registrars have on file about an account.
-type Card struct{ Number, Phone string }
+type Card struct{ Number, Phone []byte }
 
 func (card *Card) code(c *coder) {
-	c.text(&card.Number)
-	c.text(&card.Phone)
+	c.bytes(&card.Number)
+	c.bytes(&card.Phone)
 }
 
 func (l *Ledger) fileCards(filed order.FileCards) Refusal {
@@ -31,18 +32,36 @@ func (l *Ledger) fileCards(filed order.FileCards) Refusal {
 		}
 	}
 	for _, card := range filed.Cards {
-		l.put(cardTable, key(uint64(l.Slot(card.Account))), &Card{card.Number, card.Phone})
+		l.put(cardTable, key(uint64(l.Slot(card.Account))), &Card{[]byte(card.Number), []byte(card.Phone)})
 	}
 	return Accepted
 }
 
-// Cards returns those of the accounts in some slots, which are blank where none was filed.
-func (v View) Cards(from, count int) []Card {
-	cards := make([]Card, count)
-	for row, value := range v.Scan(cardTable, key(uint64(from)), key(uint64(from+count))) {
-		decode(cardTable, value, &cards[int(keyParts(cardTable, row, 1)[0])-from])
+// Card returns that of the account in a slot, which is blank if none was filed.
+func (v View) Card(slot int) (card Card) {
+	v.get(cardTable, key(uint64(slot)), &card)
+	return card
+}
+
+// Cards yields those filed for some slots, each valid until the next. It copies none,
+// since a search reads them all, and payments are slow while garbage is collected.
+func (v View) Cards(from, count int) iter.Seq2[int, Card] {
+	return func(yield func(int, Card) bool) {
+		for row, value := range v.Scan(cardTable, key(uint64(from)), key(uint64(from+count))) {
+			slot := 0
+			for _, digit := range row[1:] {
+				slot = slot<<8 | int(digit)
+			}
+			r := wire.NewReader(value)
+			card := Card{r.Bytes(order.MaxMemoBytes), r.Bytes(order.MaxMemoBytes)}
+			if err := r.Close(); err != nil {
+				broken("a card is unreadable: %v", err)
+			}
+			if !yield(slot, card) {
+				return
+			}
+		}
 	}
-	return cards
 }
 
 // A Note is an [order.Note] that was accepted.

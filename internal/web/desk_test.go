@@ -1,8 +1,14 @@
 package web_test
 
 import (
+	"flag"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 func (b tab) find(words string) {
@@ -26,12 +32,34 @@ func (w *world) newPhone(t *testing.T) tab {
 	return phone
 }
 
+var rollSize = flag.Int("members", 5000, "how many members the desk's test searches among")
+
+// enlist opens accounts, each with a card.
+func (w *world) enlist(t *testing.T, count int) {
+	registrar := w.skerry.Client().As(w.skerry.Registrars[0])
+	for from := 0; from < count; from += order.MaxList {
+		var open order.Open
+		var filed order.FileCards
+		for i := from; i < min(count, from+order.MaxList); i++ {
+			open.Members = append(open.Members, order.Member{Key: charter.Key{1, byte(i), byte(i >> 8), byte(i >> 16)}, Name: fmt.Sprint("Åse Isbister", i)})
+		}
+		first := must(w.Charter.ParseAddress(must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), open))(t).Opened))(t).Account
+		for i := range open.Members {
+			filed.Cards = append(filed.Cards, order.Card{Account: first + charter.AccountID(i), Number: fmt.Sprint("R", from+i), Phone: fmt.Sprintf("01595 %06d", from+i)})
+		}
+		must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), filed))(t)
+	}
+}
+
 func TestALostPhoneIsFrozenAndRecoveredByTwoRegistrarsDuringASplit(t *testing.T) {
 	w := rough(t)
 	ase, bo := w.enrol(t, w.skerry, "Åse Sørlie <b>"), w.enrol(t, w.skerry, "Bo")
+	w.enlist(t, *rollSize)
 	w.cutOff(w.skerry)
 	first, second := w.console(t, "skerry-registrar-1"), w.console(t, "skerry-registrar-2")
 	first.press("Members")
+	first.find("ase")
+	first.see("These are 50.")
 	first.find("sorlie ase")
 	first.press("Åse Sørlie <b>")
 	first.fill("Member number", "M-0042")
@@ -42,12 +70,14 @@ func TestALostPhoneIsFrozenAndRecoveredByTwoRegistrarsDuringASplit(t *testing.T)
 	first.press("Save the card")
 	first.see("Saved.")
 
+	began := time.Now()
 	first.find("07700 900123")
 	first.see("1 member found", "No. M-0042")
-	first.look("found")
+	found := time.Since(began)
 	first.press("Åse")
 	first.press("Freeze the account")
 	first.see("Frozen")
+	t.Logf("among %d members, she is found in %v, and her account frozen in %v", *rollSize, found, time.Since(began))
 	first.look("member")
 	ase.see("Account frozen")
 
