@@ -38,6 +38,11 @@ The garbage mattered more than the time, since payments are slow while it is col
 In Chromium, against five processes cut off from the other islands, she was found in 0.21 s and frozen 1.3 s after the search began. One second of that is the consent box's wait:
 `go test ./internal/web -run ALostPhoneIsFrozenAnd -v -members 300000`.
 
+## Left for later
+
+Bringing members in from a spreadsheet was not begun. It needs no new rule either: open each account under a hash of its member number, which is nobody's key, fund it by a payroll
+whose treasurer checks that key, and let two registrars hand it over. A letter is then no secret. The price is two registrars' time for every member.
+
 ## A wrong guess
 
 The reader of spreadsheets let a heading's last known word decide, so "Phone number" would have been filed as the member number. A column can now outrank the others.

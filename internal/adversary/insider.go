@@ -44,6 +44,9 @@ func newInsider(w *world, role Role) *insider {
 	if role == Treasurer {
 		a.limitTreasury()
 	}
+	if role == Registrar || role == Registrars {
+		a.kinds = slices.Concat(a.kinds, deskBodies)
+	}
 	return a
 }
 

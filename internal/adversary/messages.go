@@ -18,13 +18,16 @@ var records = []any{
 	certificate.KeyHistory{}, certificate.NothingLeft{}, certificate.Recall{},
 }
 
-// bodies has one of each kind of order, but for the one that only a treasurer can give.
+// bodies has one of each kind of order, but for the one that only a treasurer can give, and deskBodies.
 var bodies = []order.Body{
 	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.RevokeKey{},
 	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{}, order.SetLimit{},
 	order.Open{}, order.Invite{}, order.Enrol{}, order.Recover{}, order.Freeze{}, order.Close{}, order.Withdraw{},
 	order.SetBudget{}, order.GrantLimit{}, order.Issue{}, order.SetCap{}, order.Reconcile{},
 }
+
+// deskBodies are tried only by registrars.
+var deskBodies = []order.Body{order.FileCards{}, order.Note{}}
 
 // Coverage records what adversaries have sent, so that a test can tell what they
 // never do. The zero value is empty.

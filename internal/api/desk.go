@@ -35,14 +35,14 @@ func (s *Server) mayInspect(view ledger.View, account ledger.Account, key charte
 	return found && s.isFresh(note.Time)
 }
 
-// notedSearch takes the text from the record, so that no search can differ from it.
+// notedSearch takes the text from the record, so that no search can differ from it. The record names one registrar, so only one may have signed.
 func (s *Server) notedSearch(ctx context.Context, idText string) (text string, err error) {
 	id, malformed := order.ParseID(idText)
 	found := false
 	err = s.readAsRegistrar(ctx, func(view *store.View) {
 		for _, decided := range view.Decisions(charter.Treasury, id, order.MaxBytes) {
 			note, is := decided.Order.Body.(order.Note)
-			if is && note.Errand == order.Search && decided.Receipt.Refusal == ledger.Accepted && s.isFresh(decided.Receipt.Time) && slices.Contains(decided.Signers, bearer(ctx)) {
+			if is && note.Errand == order.Search && decided.Receipt.Refusal == ledger.Accepted && s.isFresh(decided.Receipt.Time) && slices.Equal(decided.Signers, []charter.Key{bearer(ctx)}) {
 				text, found = note.Text, true
 			}
 		}

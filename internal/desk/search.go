@@ -125,10 +125,10 @@ func appendNumberKey(to []byte, number string) []byte {
 
 func isDigit(b byte) bool { return '0' <= b && b <= '9' }
 
-// appendDigits leaves out leading zeros, which depend on where a call is made from.
+// appendDigits leaves out leading zeros and the one in "+44 (0)1595", which depend on where a call is made from.
 func appendDigits(to []byte, phone string) []byte {
 	for i := range len(phone) {
-		if isDigit(phone[i]) && (phone[i] != '0' || len(to) > 0) {
+		if isDigit(phone[i]) && (phone[i] != '0' || len(to) > 0 && !strings.HasPrefix(phone[i-1:], "(0)")) {
 			to = append(to, phone[i])
 		}
 	}

@@ -12,7 +12,7 @@ func TestAMemberIsFoundHoweverHerDetailsAreTyped(t *testing.T) {
 		"sør åse": Partly, "marie": Partly, "A\u030ase": Partly,
 		"rensen": None, "ase jensen": None,
 		"m42": Wholly, "M 042": Wholly, "42": None, "m420": None, "m4": None,
-		"0044 7700 900123": Wholly, "07700 900123": Partly, "900-123": Partly, "0123": None, "7700 900124": None, "x900123": None,
+		"0044 7700 900123": Wholly, "+44 (0)7700 900123": Wholly, "07700 900123": Partly, "900-123": Partly, "0123": None, "7700 900124": None, "x900123": None,
 	} {
 		q, err := ParseQuery(text)
 		if err != nil {

@@ -121,6 +121,7 @@ func TestAStolenKeyCanBeStoppedAgainBeforeTheFenceIsLifted(t *testing.T) {
 	s.rejected(s.skerry, s.skerry.Sign(charter.Treasury, recovery, s.Regions[1].Registrars...), ledger.ErrFenced)
 	s.takes(s.skerry, s.NewGeneration(1), nil)
 	s.rejected(s.skerry, s.skerry.Sign(s.ada.Account, order.AddKey{Key: charter.Key{1}}, s.ada.Secret), ledger.ErrFenced)
+	s.accepted(s.skerry.AsRegistrars(order.Note{Errand: order.Search, Text: "ada"}))
 	s.accepted(s.skerry.AsRegistrars(recovery))
 
 	s.skerry.Submit(s.reconciliation(s.skerry, order.Reconcile{}))

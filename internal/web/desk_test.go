@@ -18,6 +18,13 @@ func (b tab) find(words string) {
 	b.press("Find")
 }
 
+func (b tab) freeze(m member) {
+	b.Helper()
+	b.find(m.address)
+	b.press("Freeze the account")
+	b.see("Frozen")
+}
+
 // aimAt shows a phone's code to the camera.
 func (b tab) aimAt(phone tab) {
 	b.Helper()
@@ -193,4 +200,28 @@ func TestAnInvitationIsFoundInTheListAndWithdrawn(t *testing.T) {
 	finder.open(w.front(w.skerry) + astray)
 	finder.press("Open my account")
 	finder.see("been withdrawn")
+}
+
+func aForgottenFreezeIsListed(t *testing.T, w *world, backup, restore func()) {
+	early, late := w.enrol(t, w.skerry, "Early"), w.enrol(t, w.skerry, "Late")
+	early.open("about:blank")
+	late.open("about:blank")
+	registrar := w.console(t, "skerry-registrar-1")
+	registrar.see("Members")
+	registrar.freeze(early)
+	backup()
+	registrar.freeze(late)
+	restore()
+
+	registrar.open(w.front(w.skerry) + "/console")
+	registrar.see("1 forgotten")
+	registrar.press("Members")
+	registrar.see("forgotten the freeze of " + late.address)
+	registrar.lacks(early.address)
+	registrar.press(late.address)
+	registrar.press("Freeze the account")
+	registrar.see("Frozen")
+	registrar.await(`const network = await (await import("/lib/network.js")).Network.load();
+		const keys = await (await import("/console/officers.js")).officerKeys(network);
+		return (await (await import("/console/desk-orders.js")).forgotten({ network, keys })).length === 0`)
 }

@@ -114,6 +114,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a removed device is removed again":      aRemovedDeviceIsRemovedAgain,
 		"a new key repeats no removal":           aNewKeyRepeatsNoRemoval,
 		"what the wallet only saw is remembered": whatTheWalletOnlySawIsRemembered,
+		"a forgotten freeze is listed":           aForgottenFreezeIsListed,
 		"a random day":                           aRandomDay,
 	}
 	w := must(newWorld())(t)

@@ -86,6 +86,12 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	upgrade(w.skerry.Nodes[1:])
 	upgrade(w.holm.Nodes)
 	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2", "Region's level 1")
+	registrar := w.console(t, "skerry-registrar-1")
+	registrar.see("Members")
+	registrar.freeze(bram)
+	registrar.see("The member number and phone cannot be shown")
+	registrar.press("Thaw the account")
+	registrar.see("Freeze the account")
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
 	console.see("Region's level 2", "Network's level 1")
 

@@ -32,7 +32,8 @@ import { capital, count, moment } from "/lib/words.js";
 export async function readMember(app, address = "") {
   const { number } = app.network.locate(address);
   const held = await ask(app, encodeURIComponent(address));
-  if (!held.exists || number === 0) throw new Error(`${app.network.here.title} has no such member.`);
+  // A node of level 1 does not say.
+  if (held.exists === false || number === 0) throw new Error(`${app.network.here.title} has no such member.`);
   return { ...held, address, account: number };
 }
 
