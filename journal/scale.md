@@ -156,3 +156,28 @@ just after trade stopped, while the last statements were still going round. `--r
 
 The question, written before the run: on one machine the nodes share a memory bus and a loopback. Does `flood --phones` hold on five separate machines that leave each node two cores, now that a phone costs
 about a quarter less, and does it hold when two of them fall silent? Earlier, 4,000 phones a second collapsed on two-core machines, whose tunnels took 0.8 of a core. So each node here has two cores of a four-core machine, and the load has an eight-core one.
+
+It held with five nodes, and not with three: [the figures](../docs/scale.md#the-flood-with-phones). The first try repeated an old mistake, and made all the load on one machine. That starved, 85 s late at p99, and left 15,242 unanswered.
+The load was then shared among five.
+
+With two nodes cut off, the three that were left kept up for 25 s with a long tail, and then fell behind for good. Their hosts were about three quarters busy in all, tunnels included. We did not profile them.
+The likely cause is plain want of processor, followed by the retries that [make a stall feed itself](backlog.md).
+
+The earlier runs, from when a phone cost 1.6 ms:
+
+**No run with `--phones` kept its worst window under 300 ms, and on two cores 4,000 phones a second collapse.** No promise about money broke in any.
+Times are in milliseconds. Cores are those that the node's process used, and then the whole machine with its tunnel and kernel.
+
+| Machine | Phones/s | Commit | Unpaid | p50 | p99 | Worst window | Till's p99 | Drain, s | Cores | Elections |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 2 cores | 4,000 | 18346c3 | **80%** | | | | | 218, the last 80 alone | 0.75, 1.55 | 2 |
+| 2 cores | 1,500 | e2c19f5 | **0.4%** | 143 | 1,489 | | 522 | 292 | 0.85, 1.35 | 8 |
+| 2 cores, others | 1,500 | 0273014 | 0 | 76 | 249 | **373** | 141 | 187 | 0.85, 1.35 | 13 |
+| 2 cores | 1,000 | 87f2b0d | 0 | 81 | 231 | **352** | 125 | 190 | 1.0, 1.45 | 6 |
+| 4 cores | 4,000 | 18346c3 | 0 | 75 | 324 | **418** | 186 | 120 | 2.05, 2.85 | 1 |
+| 4 cores | 4,000 | e2c19f5 | 0 | 71 | 279 | **361** | 149 | 129 | 1.85, 2.55 | 0 |
+| 4 cores, others | 4,000 | 0273014 | 0 | 70 | 276 | **429** | 136 | 150 | 1.95, 2.85 | 1 |
+| 4 cores, after 100 million payments | 4,000 | 87f2b0d | 0 | 58 | 246 | **448** | 153 | 126 | 2.0, 3.0 | 0 |
+
+The first two broke the promise about reads, 55,372 and 104 times, as scans were turned away. The rest kept every promise. Without a flood,
+`steady --phones` on four cores had a p50 of 56 ms, a p99 of 134 and a worst window of 243. [Two more runs](scale.md#phones-on-slow-machines) left phones unpaid, with faults in the load itself.

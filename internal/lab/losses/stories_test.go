@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -40,4 +41,16 @@ func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
 		}()
 		a.judgePurse()
 	})
+}
+
+// Booked, it would count as the stop for that restore, which remembers a revocation that the draft lacks.
+func TestAStopThatWasDraftedBeforeAPeersRestoreIsRefused(t *testing.T) {
+	a := attack{T: t, world: familyNamed("debt").begin()}
+	a.play("swap runbook older:1 backup older:2 freeze runbook thaw restart:1")
+	stale := a.draft(a.region(home), a.confirmations(), a.honestly).Orders("a loss")[0]
+	a.play("restore:2")
+	a.hear(a.region(home))
+	if refusal := a.region(home).AsTrustees(stale).Refusal; len(stale.Stops) == 0 || refusal != ledger.CorrectionOutdated {
+		t.Errorf("a draft of %d stops is answered %v", len(stale.Stops), refusal)
+	}
 }
