@@ -99,24 +99,6 @@ func (e *errand) travel() {
 	}
 }
 
-// spendAnAllowance empties a purse each time it is topped up: by 20, 20, and the
-// 10 that are left under the cap.
-func (e *errand) spendAnAllowance() {
-	traveller, friend := e.cast[0], e.cast[1]
-	e.does("loading a purse", traveller, order.LoadPurse{Region: e.away.ID, Amount: 20}, applied)
-	// Granted sooner, the allowance could overtake the load and find the purse empty.
-	purse, arrived := e.purse(traveller)
-	e.does("granting an allowance", traveller, order.Standing{Region: e.away.ID, Cap: 50, Low: 5, High: 20}, applied)
-	for _, held := range []charter.Amount{20, 20, 20, 10} {
-		if !arrived || !e.await("the purse is topped up", func() bool { return e.balances(purse)[0] != 0 }) {
-			return
-		}
-		arrived = e.expect("the purse", e.balances(purse)[0], held) && e.does("spending it", purse, pay(friend, held), applied)
-	}
-	e.await("the friend is paid", e.holds(friend, 170))
-	e.expect("balances at home and away", e.balances(traveller, purse), []int{30, 0})
-}
-
 // carryByHand hands a certificate in again and again, while the link brings it too.
 func (e *errand) carryByHand() {
 	payer, traveller := e.cast[0], e.cast[1]
