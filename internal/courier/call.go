@@ -89,6 +89,9 @@ func (c *Courier) awaitReason(ctx context.Context, p *peer, s *search) bool {
 		part = rand.Float64()
 	}
 	for opening := false; ctx.Err() == nil; {
+		if s.invited && c.mayLackAmendments(p) {
+			p.errand.Store(true)
+		}
 		wait, why := reconsiderEvery, c.reasonFor(p)
 		switch {
 		case why != noReason:

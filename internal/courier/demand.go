@@ -122,23 +122,44 @@ func (s *session) isSpent(now time.Time) bool {
 // sendErrands has one peer called at a time: one that has yet to hear what this region's
 // statement says of it, and now and then whoever has gone longest without a call.
 func (c *Courier) sendErrands() {
-	visited := time.Now()
+	round := errandRound{visited: time.Now()}
 	c.whileLeading(func() time.Duration {
-		visitDue := time.Since(visited) >= visitEvery
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		var idle []*peer
 		for _, p := range c.peers {
-			if p.link != nil && !c.routes.connected[p.region] && !p.errand.Load() && (visitDue || p.unstated()) {
+			if p.link != nil && !c.routes.connected[p.region] && !p.errand.Load() {
 				idle = append(idle, p)
 			}
 		}
-		if len(idle) > 0 {
-			next := slices.MinFunc(idle, func(a, b *peer) int { return cmp.Compare(a.calledAt.Load(), b.calledAt.Load()) })
+		if next := round.next(time.Now(), idle); next != nil {
 			next.errand.Store(true)
 			signal(next.work)
-			visited = time.Now()
 		}
 		return max(linger, c.config.timeToSend(callBytes, errandShare))
 	})
+}
+
+// An errandRound times the visits by themselves. Other errands never end while a peer that is owed one is out of reach.
+type errandRound struct{ visited time.Time }
+
+// next returns the idle peer to call, or nil.
+func (r *errandRound) next(now time.Time, idle []*peer) *peer {
+	if now.Sub(r.visited) >= visitEvery {
+		r.visited = now
+	} else {
+		idle = slices.DeleteFunc(slices.Clone(idle), func(p *peer) bool { return !p.unstated() })
+	}
+	if len(idle) == 0 {
+		return nil
+	}
+	return slices.MinFunc(idle, func(a, b *peer) int { return cmp.Compare(a.calledAt.Load(), b.calledAt.Load()) })
+}
+
+// mayLackAmendments reports whether a peer that has called is to be called back, with nothing else to send. Amendments
+// go only from a caller, and the peer may reach no other region. It may be asked only by the peer's keeper.
+func (c *Courier) mayLackAmendments(p *peer) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.node.Charter().Number > 0 && p.last.ended.IsZero() && !c.routes.handsOver(p.region)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ type greetings struct {
 	// offered holds each notice that was offered: true once the peer has it.
 	offered map[offer]bool
 	named   map[charter.RegionID]bool // the authors of those
-	lined   offer                     // the last of this region's statements whose line was sent
+	lined   offer                     // the statement whose line was sent since the last hello
 	queued  []queued
 }
 
@@ -175,6 +176,7 @@ func (s *session) gossipEvery() time.Duration {
 }
 
 // offers returns the statements that the peer may lack: all of them, or only those that bear on this link.
+// They are in no order, since a budget goes to those that come first.
 func (s *session) offers(all bool) (notices []ledger.Notice, urgent bool) {
 	bearing := s.bearing()
 	for _, notice := range s.board.list() {
@@ -185,6 +187,7 @@ func (s *session) offers(all bool) (notices []ledger.Notice, urgent bool) {
 			urgent = urgent || !offered && bears && s.isUrgent(notice.Region)
 		}
 	}
+	rand.Shuffle(len(notices), func(i, j int) { notices[i], notices[j] = notices[j], notices[i] })
 	return notices, urgent
 }
 
@@ -201,6 +204,7 @@ func (s *session) isUrgent(author charter.RegionID) bool {
 
 func (s *session) hello(now time.Time, notices []ledger.Notice, asks []charter.RegionID) hello {
 	s.greetedAt, s.unanswered = now, true
+	s.lined = offer{} // A line that was skipped goes again.
 	// Copying only what is on the board forgets statements that were superseded.
 	offered := make(map[offer]bool)
 	for _, notice := range s.board.list() {

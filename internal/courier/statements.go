@@ -35,8 +35,9 @@ func newStatementBudget(config Config) statementBudget {
 	return statementBudget{each(), each()}
 }
 
+// spend may leave a debt. If a statement had to be saved up for, shorter ones would always come before it.
 func spend(budget *rate.Limiter, now time.Time, bytes int) bool {
-	return budget.AllowN(now, min(bytes, budget.Burst()))
+	return budget.TokensAt(now) > 0 && budget.ReserveN(now, min(bytes, budget.Burst())).OK()
 }
 
 // isSmall reports whether every peer is a neighbour. Such a network needs no budget.
@@ -130,7 +131,7 @@ func (s *session) sendStatement(next queued) error {
 	return s.sendFrame(cargo.FrameNotice(next.sending), func(result cargo.Delivery) {
 		if result.OverQuota > 0 {
 			s.offered[offerOf(next.Notice)] = false // So it is offered again.
-		} else if next.Region == s.node.Region() {
+		} else if result.Skipped() == 0 && next.Region == s.node.Region() {
 			s.noteTold(next.Notice)
 			if whole {
 				s.peer.toldEpoch = next.Epoch
