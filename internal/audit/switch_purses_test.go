@@ -101,6 +101,25 @@ func TestATravellerGoesOnSpendingAndAddsADeviceAfterTheSwitch(t *testing.T) {
 	d.ends(75, 100, 120)
 }
 
+func TestAnAllowanceOfLevel1GoesOnInTheNewPurseWithinItsCap(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
+	old := d.loadAdasPurse(20)
+	d.ada.Order(order.Standing{Region: 2, Cap: 30, Low: 5, High: 20})
+	d.Settle()
+	d.switchMidway()
+	old.Pay(d.cai, 17) // The top-up retires it, and the 3 that are left come home.
+	for _, holds := range []charter.Amount{17, 13, 0} {
+		d.Settle()
+		next := d.ada.In(d.holm)
+		d.holdsAndOwes("the old purse", old, 0, 0)
+		d.holdsAndOwes("the new purse", next, holds, 0)
+		if holds > 0 && !d.spends(next, holds) {
+			t.Fatal("Ada cannot spend her new purse")
+		}
+	}
+	d.ends(53, 100, 147)
+}
+
 func TestARegionThatIsRestoredToBeforeTheSwitchLosesNoPurse(t *testing.T) {
 	for _, lost := range []int{0, 1} {
 		for _, knewThePurse := range []bool{false, true} {

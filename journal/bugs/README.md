@@ -9,10 +9,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
 | Wrong answers | 191 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 99 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 102 | 6 | 0 |
 | Security | 77 | 2 | 0 |
 | Under load | 16 | 0 | 0 |
-| Checks that excused too much | 28 | 0 | 0 |
+| Checks that excused too much | 29 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -371,10 +371,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
+- [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
+- [A line that the peer skipped counted as told](a-skipped-line-is-not-sent-again.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
@@ -424,6 +426,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
@@ -563,6 +566,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
 - [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
+- [An errand kept the address of a purse that the switch retires](an-errand-keeps-the-address-of-a-retired-purse.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)
 - [Neither the audit, the simulation nor the adversary knew of sales](nothing-checked-that-a-sale-is-paid-once.md)
