@@ -73,9 +73,11 @@ func TestARegionThatOnlyCallsIsGivenTheAmendments(t *testing.T) {
 	home, near, far := islands[0], islands[1], islands[3]
 	window(true, home, near)
 	nextKeys(home)()
-	nodetest.Eventually(t, "a standing link under the new charter", func(context.Context) bool {
-		return near.Any().Charter().Number == 1 && home.leader().Status().Peers[0].Connected
-	})
+	nodetest.Eventually(t, "the neighbour to hear", func(context.Context) bool { return near.Any().Charter().Number == 1 })
+	// While it has no link, the first region calls anyone. So the one under the new charter must stand first.
+	window(true, home, near)
+	home.export(near.ID, 1, noMemo)
+	home.awaitSettled()
 	window(true, home, far)
 	nodetest.Eventually(t, "the amendment to arrive", func(context.Context) bool { return far.Any().Charter().Number == 1 })
 }
