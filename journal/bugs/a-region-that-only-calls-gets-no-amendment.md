@@ -14,4 +14,8 @@ Amendments go only from a caller, and a call was [no longer returned](../links-o
 
 ## How it was fixed
 
-Once there is an amendment, a caller is called back until one call to it has been welcomed under that charter. That costs one call for each such peer and leader. Visits keep their own time.
+Once there is an amendment, a caller is called back until one call to it has been welcomed under that charter. Visits keep their own time.
+
+## What it cost
+
+One call back for each such peer, after each amendment or change of leader. It was not measured.

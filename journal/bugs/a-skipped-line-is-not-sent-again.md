@@ -15,3 +15,7 @@ Any receipt but "over quota" counted as delivery, and a call sent each line only
 ## How it was fixed
 
 A peer is told only by a receipt that skips nothing. Otherwise the line follows the next hello.
+
+## What it cost
+
+One line for each hello, while the peer skips it.

@@ -17,3 +17,7 @@ In the short run that `make test` makes, the errands are over before the switch.
 
 The errand follows the purse once, and only if it had no anchor, has shut its owner out, and another with an anchor has taken its place. The top-ups must still be 20, 20 and 10.
 A load that was not yet spent must come home whole. The documents now name the top-up.
+
+## What it cost
+
+Nothing in the product. With the same seed, ten errands followed their purses, and each ended right.

@@ -15,3 +15,7 @@ Offers were in the order of the charter, and the budget went to the first. Besid
 ## How it was fixed
 
 Offers are shuffled, and a statement may leave the budget in debt. Asking for the stalest first would be quicker, but a peer could then use up the budget by offering that one and never sending it.
+
+## What it cost
+
+The budget may be overdrawn by one statement, which it then repays.
