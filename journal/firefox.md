@@ -25,3 +25,17 @@ Firefox gives it one, so two presses within 400 ms were a double tap. The guard 
 
 Debian's firefox-esr comes with no geckodriver. Firefox's own protocol, Marionette, is JSON over a socket, and the five calls that a story needs took under 200 lines. So the same helpers drive both browsers.
 A script that Marionette runs hangs for ever on `import()`, so the Firefox stories use only what is on the screen.
+
+## A failure that has not been explained
+
+`TestInFirefoxAPurseIsSpentWhileHomeIsDown` failed once on a loaded machine with `corruptedContentError`. Which page it was opening is not known. These were tried in 153 ESR, on four crowded cores, and none showed it:
+
+| Guess | Trial |
+|---|---|
+| Load alone | 24 runs of the test |
+| A page is opened while the worker installs, or the node's sockets spoil a response | 560 openings at random moments, over 40 first visits |
+| The worker is stopped as a page asks for it | 150 openings with home down and its idle time at 200 ms, and 79 rounds at 1 ms |
+| The hop from another island's page changes process | 350 hops with home down |
+| The worker finds nothing in its cache, and fails | With the cache deleted and home down, Firefox says `connectionFailure` |
+
+So a worker that fails to answer is not the cause: Firefox then asks the network. Nothing was changed. If it comes again, keep the failing line and the error page's address.
