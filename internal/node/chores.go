@@ -53,6 +53,7 @@ func (n *Node) startChores() {
 // generation has lost, and lets in imports that a cap held back.
 func (n *Node) lead(ctx context.Context) {
 	if !n.Leads() {
+		n.heldUp.lacked = 0 // Another leader may pass over what this node can read.
 		return
 	}
 	if n.fence.Load().Unnumbered() {
