@@ -20,6 +20,8 @@ type Registry struct {
 	Home     string    `json:"home,omitempty" doc:"Whose travel purse it is"`
 	History  string    `json:"history,omitempty" doc:"It changes when the region is restored"`
 	Handover *Handover `json:"handover,omitempty" doc:"The recovery that waits for a second registrar"`
+
+	HandedTo *charter.Key `json:"handed_to,omitempty" doc:"The key of the last hand-over, if that was carried out and no recovery has followed"`
 }
 
 // A LastCap gives the order that the next cap on one source must replace.

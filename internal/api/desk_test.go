@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -121,6 +122,27 @@ func TestOnlyARecoveryThatIsJustWhatItsNoteSaysAwaitsASecondRegistrar(t *testing
 	r.decree(order.Recover{Account: alice, Key: charter.NewSecret().Key()}, one, other)
 	if got := must(r.client.As(other).Registry(r.ctx, alice))(t).Handover; got != nil {
 		t.Errorf("after another recovery, %+v is still offered", got)
+	}
+}
+
+func TestAFirstSignatureThatWasReplacedCannotBeCountersigned(t *testing.T) {
+	if knownbug.StillFails(t, "a-replaced-first-signature-still-counts", `the account went to the key that was replaced`) {
+		return
+	}
+	r := start(t)
+	one, other := r.officers.Registrars[0], r.officers.Registrars[1]
+	signFirst := func() order.Order {
+		draft := order.Order{
+			Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindRecover),
+			NotAfter: charter.TimeOf(time.Now().Add(order.ProposalLife)), Body: order.Recover{Account: alice, Key: charter.NewSecret().Key()},
+		}
+		r.decree(order.Note{Errand: order.Recovery, Account: alice, Draft: must(draft.Sign(one))(t).Bytes()}, one)
+		return draft
+	}
+	mistaken := signFirst()
+	signFirst()
+	if _, err := r.client.Submit(r.ctx, must(mistaken.Sign(one, other))(t)); err == nil {
+		t.Error("the account went to the key that was replaced")
 	}
 }
 

@@ -137,6 +137,9 @@ func (c handOverCommand) Run(s *session) error {
 		return err
 	}
 	account := fmt.Sprintf("%s, of %q,", s.charter.FormatAddress(address), registry.Name)
+	if registry.HandedTo != nil && *registry.HandedTo == key {
+		return c.finish(s, by, address, registry, account)
+	}
 	waiting := registry.Handover
 	if waiting == nil || waiting.By == by.key.Public() {
 		if err := c.signFirst(s, by, order.Recover{Account: address.Account, Key: key, Replaces: registry.LastRecovery}); err != nil {
@@ -146,7 +149,7 @@ func (c handOverCommand) Run(s *session) error {
 	}
 	if inherited := waiting.Errand == order.Inheritance.String(); waiting.Key != key || inherited != (c.Heir != "") {
 		return failf("%s awaits another %s, by the registrar %.16s, to the key %s. Nothing was changed.", account, waiting.Errand, waiting.By, waiting.Key).
-			hinting("give the same key, with --heir only for an inheritance; or draft another with \"islandline account recover\"")
+			hinting("sign only for a key that you have seen on the phone yourself, with --heir only for an inheritance. If that key is another, draft a recovery with \"islandline account recover\"")
 	}
 	if err := s.signSecond(by, waiting.Order); err != nil {
 		return err
@@ -154,11 +157,26 @@ func (c handOverCommand) Run(s *session) error {
 	if c.Heir != "" {
 		return s.releaseToHeir(by, address, registry, account)
 	}
-	still := ""
-	if registry.Frozen {
-		still = fmt.Sprintf("\nIt is still frozen: run \"islandline account thaw %s\".", s.charter.FormatAddress(address))
+	return s.report(fields{"state": "recovered"}, "%s now has only that key.%s", account, s.stillFrozen(address, registry))
+}
+
+// finish answers a command that is run again after the key has changed. It leaves a closed account frozen, since that freeze may be a later one.
+func (c handOverCommand) finish(s *session, by *actor, address charter.Address, registry client.Registry, account string) error {
+	state := "recovered"
+	if c.Heir != "" {
+		if !registry.Closed {
+			return s.releaseToHeir(by, address, registry, account)
+		}
+		state = "inherited"
 	}
-	return s.report(fields{"state": "recovered"}, "%s now has only that key.%s", account, still)
+	return s.report(fields{"state": state}, "%s was already handed to that key.%s", account, s.stillFrozen(address, registry))
+}
+
+func (s *session) stillFrozen(address charter.Address, registry client.Registry) string {
+	if !registry.Frozen {
+		return ""
+	}
+	return fmt.Sprintf("\nIt is still frozen: run \"islandline account thaw %s\".", s.charter.FormatAddress(address))
 }
 
 func (c handOverCommand) signFirst(s *session, by *actor, recovery order.Recover) error {

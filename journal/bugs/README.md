@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
-| Wrong answers | 191 | 0 | 1 |
+| Wrong answers | 192 | 0 | 1 |
 | Crashes, hangs, and what stays stuck | 102 | 6 | 0 |
-| Security | 77 | 2 | 0 |
+| Security | 77 | 3 | 0 |
 | Under load | 16 | 0 | 0 |
 | Checks that excused too much | 29 | 0 | 0 |
 
@@ -232,6 +232,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
+- [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
@@ -451,6 +452,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**
