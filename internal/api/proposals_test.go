@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
@@ -31,6 +32,27 @@ func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
 	must(treasurer.Send(r.ctx, charter.Treasury, payroll.DirectID(draft.ID), wages))(t)
 	if after := state(); before != client.ProposalWaiting || after != client.ProposalLapsed {
 		t.Errorf("it was %s, and is %s", before, after)
+	}
+}
+
+func TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce(t *testing.T) {
+	if knownbug.StillFails(t, "a-payroll-approved-during-a-direct-run-is-paid-twice", `the treasury paid 20 for wages of 10`) {
+		return
+	}
+	r := startLimited(t)
+	treasurer, wages := r.client.As(r.officers.Treasurer), order.Pay{To: r.at(bob), Amount: 10}
+	balance := func() charter.Amount { return must(treasurer.Account(r.ctx, charter.Treasury))(t).Balance }
+	before := balance()
+	unsigned := order.Order{
+		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(wages.Kind()), Body: wages,
+		NotAfter: must(treasurer.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+	}
+	// The direct run has read the books by now, and found nothing paid or proposed.
+	r.decree(order.Propose{Orders: must(unsigned.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	must(r.client.Submit(r.ctx, must(unsigned.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
+	_, err := treasurer.Send(r.ctx, charter.Treasury, payroll.DirectID(unsigned.ID), wages)
+	if paid := before - balance(); paid != wages.Amount {
+		t.Errorf("the treasury paid %d for wages of %d, and the direct run's error was %v", paid, wages.Amount, err)
 	}
 }
 

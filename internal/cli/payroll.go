@@ -185,10 +185,15 @@ func (r *payrollRun) alreadyPaid(done []payroll.Row) error {
 	if slices.ContainsFunc(done, func(row payroll.Row) bool { return row.State == payroll.Changed }) {
 		hint = "to correct an amount, pay the difference under another memo; " + hint
 	}
+	reworded, besides := len(r.rowsThat(func(row payroll.Row) bool { return row.State == payroll.Reworded })), ""
+	if reworded > 0 {
+		besides = fmt.Sprintf(", and seemingly %d more under another memo", reworded)
+		hint = "if a row with another memo is a new payment, pay it from a file of its own; " + hint
+	}
 	if r.whole != nil {
 		hint += "; or to pay them twice, add --again"
 	}
-	return usagef("this account has already %s %d of the %s in %s:\n%sThis run paid nothing.", verb, len(done), count(len(r.Rows), "row"), r.File, r.list(done, mostRowsShown)).
+	return usagef("this account has already %s %d of the %s in %s%s:\n%sThis run paid nothing.", verb, len(done)-reworded, count(len(r.Rows), "row"), r.File, besides, r.list(done, mostRowsShown)).
 		hinting("%s", hint)
 }
 

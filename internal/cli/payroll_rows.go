@@ -51,7 +51,8 @@ func nameOn(row payroll.Row) string {
 
 var stateWords = map[payroll.State]string{
 	payroll.Due: "due", payroll.Returned: "sent back", payroll.Paid: "paid", payroll.OnItsWay: "on its way", payroll.Waiting: "awaits approval",
-	payroll.Changed: "paid another amount", payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
+	payroll.Changed: "paid another amount", payroll.Reworded: "paid under another memo",
+	payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
 }
 
 func (r *payrollRun) stateOf(row payroll.Row) string {

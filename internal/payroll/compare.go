@@ -209,3 +209,28 @@ func (p *Payroll) changed(earlier []earlierRun, now charter.Time) map[int]earlie
 	}
 	return changed
 }
+
+// reworded returns the rows whose payees were lately paid the same amount under a memo that the file no longer has,
+// in a payroll that shares a row with it and is not another period's.
+func (p *Payroll) reworded(earlier []earlierRun, now charter.Time) map[int]earlierPayment {
+	dropped := map[payment]earlierPayment{} // with no memos
+	rowsOf := p.wordingsByPayee()
+	for _, run := range slices.Backward(earlier) {
+		o := p.overlapOf(run, rowsOf)
+		if len(o.same) == 0 || o.isAnotherPeriods {
+			continue
+		}
+		for _, paid := range o.dropped {
+			if now-paid.time <= charter.Time(changeWindow.Milliseconds()) {
+				dropped[payment{to: paid.to, amount: paid.amount}] = paid
+			}
+		}
+	}
+	reworded := map[int]earlierPayment{}
+	for at, row := range p.Rows {
+		if paid, found := dropped[payment{to: row.to, amount: row.Amount}]; found {
+			reworded[at] = paid
+		}
+	}
+	return reworded
+}

@@ -34,7 +34,7 @@ type Row struct {
 	Memo    string         `json:"memo,omitempty"`
 	Listed  string         `json:"listed,omitempty" doc:"The name that the file gives"`
 
-	State    State          `json:"state" enum:"due,returned,paid,on_its_way,waiting,changed,closed,no_account"`
+	State    State          `json:"state" enum:"due,returned,paid,on_its_way,waiting,changed,reworded,closed,no_account"`
 	Name     string         `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
 	Time     charter.Time   `json:"time,omitempty" doc:"When it was paid. On a row that is due, when it was paid in another period's payroll"`
 	PaidThen charter.Amount `json:"paid_then,omitempty" doc:"For a changed row, the amount that was paid"`
@@ -51,8 +51,9 @@ const (
 	Returned  State = "returned" // Another region sent it back, so it is due again.
 	Paid      State = "paid"
 	OnItsWay  State = "on_its_way"
-	Waiting   State = "waiting" // for a second officer
-	Changed   State = "changed" // The payee has had another amount for what seems the same thing.
+	Waiting   State = "waiting"  // for a second officer
+	Changed   State = "changed"  // The payee has had another amount for what seems the same thing.
+	Reworded  State = "reworded" // The payee has had this amount under a memo that seems to have been corrected.
 	Closed    State = "closed"
 	NoAccount State = "no_account"
 )

@@ -97,6 +97,7 @@ func (p *Payroll) doubt(here charter.RegionID, earlier *past) string {
 func (p *Payroll) judge(earlier *past) {
 	repeated, standing := p.compare(earlier.runs)
 	changed := p.changed(earlier.runs, earlier.now)
+	reworded := p.reworded(earlier.runs, earlier.now)
 	returned, _ := p.compare([]earlierRun{earlier.returned})
 	for at := range p.Rows {
 		row := &p.Rows[at]
@@ -107,6 +108,8 @@ func (p *Payroll) judge(earlier *past) {
 			row.State, row.Time, row.PaidThen = Changed, paid.time, paid.amount
 		} else if paid, found := returned[at]; found {
 			row.State, row.Time = Returned, paid.time
+		} else if paid, found := reworded[at]; found {
+			row.State, row.Time = Reworded, paid.time
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -194,5 +195,57 @@ func TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile(t *testing.T) {
 	}
 	if direct := DirectID(parts[0].DraftID()); direct != parts[0].ID {
 		t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
+	}
+}
+
+// paidAfter pays one file, and returns how many rows of the next are then paid.
+func paidAfter(t *testing.T, first, second string) (payments int) {
+	network := chartertest.New("payroll", 2).Charter
+	address := func(account charter.AccountID) string {
+		return network.FormatAddress(charter.Address{Region: 1, Account: account})
+	}
+	spell := strings.NewReplacer("ann", address(1), "bo", address(2), ";", "\n").Replace
+	b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
+	for _, rows := range []string{first, second} {
+		wages, err := Read([]byte(spell(rows)), "", network, network.ParseAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, part := range plan.Parts {
+			b.carryOut(part)
+		}
+		payments = plan.Payments
+	}
+	return payments
+}
+
+func TestARowIsNotPaidAgainUnderACorrectedMemo(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second string
+		due           int
+	}{
+		"a word corrected":         {"ann,1,Wgaes;bo,2,Wages", "ann,1,Wages;bo,2,Wages", 0},
+		"a month corrected":        {"ann,1,April;bo,2,May", "ann,1,May;bo,2,May", 0},
+		"a row added beside it":    {"ann,1,Invoice 7;bo,2,Nets", "ann,1,Invoice 7;ann,1,Invoice 8;bo,2,Nets", 1},
+		"another amount and memo":  {"ann,1,Invoice 7;bo,2,Nets", "ann,3,Invoice 8;bo,2,Nets", 1},
+		"in a file of its own":     {"ann,1,Invoice 7;bo,2,Nets", "ann,1,Invoice 8", 1},
+		"another period's payroll": {"ann,1,Week 1;bo,2,Hire", "ann,1,Week 2;bo,2,Hire", 2},
+	} {
+		if due := paidAfter(t, c.first, c.second); due != c.due {
+			t.Errorf("%s: %d rows are paid", name, due)
+		}
+	}
+}
+
+func TestAFileIsNotPaidAgainWithEveryMemoCorrected(t *testing.T) {
+	if knownbug.StillFails(t, "a-payroll-with-every-memo-corrected-is-paid-again", `2 rows are paid again`) {
+		return
+	}
+	if due := paidAfter(t, "ann,1,Wgaes;bo,2,Wgaes", "ann,1,Wages;bo,2,Wages"); due != 0 {
+		t.Errorf("%d rows are paid again", due)
 	}
 }

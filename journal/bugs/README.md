@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
-| Wrong answers | 192 | 0 | 1 |
+| Wrong answers | 193 | 2 | 1 |
 | Crashes, hangs, and what stays stuck | 102 | 6 | 0 |
 | Security | 77 | 3 | 0 |
 | Under load | 16 | 0 | 0 |
@@ -132,6 +132,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Wrong answers
 
+**Open**
+
+- [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
+- [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
+
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
@@ -201,6 +206,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
+- [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)

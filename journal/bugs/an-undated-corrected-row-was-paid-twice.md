@@ -19,4 +19,4 @@ An undated row is held back if the earlier payment was in a payroll that shares 
 
 ## What it cost
 
-Whoever pays the same people under the same memo twice in 5 days must add `--period`, or change the memo. A row whose memo was corrected is still a new payment to `--resume`, since it cannot be told from the next invoice.
+Whoever pays the same people under the same memo twice in 5 days must add `--period`, or change the memo. A corrected memo was [dealt with later](a-row-with-a-corrected-memo-was-paid-twice.md).

@@ -25,6 +25,7 @@ const states = {
   on_its_way: ["wait", "On its way"],
   waiting: ["wait", "Awaits approval"],
   changed: ["bad", "Paid another amount"],
+  reworded: ["bad", "Paid under another memo"],
   closed: ["bad", "Account closed"],
   no_account: ["bad", "No such account"],
 };
@@ -108,7 +109,7 @@ export async function reviewPayroll(app, source, signal) {
 /** @param {Plan} plan @param {Source} source @param {boolean} hasRun */
 function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval }, { isTyped }, hasRun) {
   const among = (/** @type {string[]} */ ...wanted) => rows.filter(({ state }) => wanted.includes(state)).length;
-  const [done, changed] = [among("paid", "on_its_way", "waiting"), among("changed")];
+  const [done, changed, reworded] = [among("paid", "on_its_way", "waiting"), among("changed"), among("reworded")];
   const again = isTyped ? "To pay it a second time, give it another memo." : "If they are due again in a new month or week, name that period.";
   return [
     !isTyped && titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
@@ -116,6 +117,7 @@ function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval
     doubt && note("bad", doubt),
     done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
     changed > 0 && note("bad", `Lately paid another amount under the same memo, and not paid again: ${plural(changed, "payee")}. Pay any difference under another memo. ${again}`),
+    reworded > 0 && note("bad", `Lately paid the same amount under another memo, and not paid again: ${plural(reworded, "payment")}. Pay any that is new from a file of its own.`),
     needsApproval && !obstacle && note("plain", "This is more than one officer may spend today, so another treasurer or a registrar must approve it."),
   ];
 }
