@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -61,11 +62,26 @@ func oldNetwork(t *testing.T, release string) *network {
 	t.Cleanup(cancel)
 	n := &network{T: t, ctx: ctx, dir: filepath.Join(t.TempDir(), "network"), bin: t.TempDir(), out: t.TempDir()}
 	n.run("exporter/build", release, n.bin, "./cmd/export", "./cmd/story", "./cmd/islandline")
-	port, claim, err := localnet.ClaimPorts()
-	check(t, err)
-	t.Cleanup(func() { claim.Close() })
-	check(t, json.Unmarshal([]byte(n.run(n.bin+"/story", n.dir, n.bin+"/islandline", strconv.Itoa(port))), n))
+	check(t, json.Unmarshal([]byte(n.run(n.bin+"/story", n.dir, n.bin+"/islandline", strconv.Itoa(claimPorts(t)))), n))
 	return n
+}
+
+// claimPorts holds two blocks in a row until the test ends, since the regions keep their ports from one program to the next.
+func claimPorts(t *testing.T) (first int) {
+	const portsPerRegion, browsersRefuse = 16, 10080
+	for {
+		first, claim, err := localnet.ClaimPorts()
+		check(t, err)
+		t.Cleanup(func() { claim.Close() })
+		next, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", first+portsPerRegion))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { next.Close() })
+		if first+portsPerRegion != browsersRefuse && localnet.CheckPorts(first, 2) == nil {
+			return first
+		}
+	}
 }
 
 func (n *network) try(program string, args ...string) (stdout string, err error) {

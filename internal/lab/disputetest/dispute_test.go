@@ -236,9 +236,27 @@ func TestAnOperatorCanBreakATieInFavourOfThePreviousRelease(t *testing.T) {
 	for _, node := range r.Nodes {
 		r.start(node)
 	}
-	nodetest.Eventually(t, "the old nodes to be shunned, and to fall behind", func(context.Context) bool {
+	nodetest.Eventually(t, "the tie to be found, and the old nodes to be shunned", func(context.Context) bool {
 		status, _ := r.operate("status")
-		return strings.Count(status, "waiting: for three nodes to agree") == 3 && strings.Count(status, "entries behind") == 2
+		return strings.Count(status, "waiting: for three nodes to agree") == 3 && strings.Count(status, "waiting: ") == 5
+	})
+	// Only a new leader adds an entry now, and there is none if an upgraded node led already.
+	r.must(r.Nodes[0].Pause())
+	nodetest.Eventually(t, "the leader to be lost", func(ctx context.Context) bool {
+		status, err := r.Nodes[1].Client().Once().As(r.Operator).Status(ctx)
+		return err == nil && status.Leader == 0
+	})
+	r.must(r.Nodes[0].Resume())
+	nodetest.Eventually(t, "the old nodes to fall behind", func(ctx context.Context) bool {
+		applied := make([]uint64, len(r.Nodes))
+		for i, node := range r.Nodes {
+			status, err := node.Client().Once().As(r.Operator).Status(ctx)
+			if err != nil || !status.Full {
+				return false
+			}
+			applied[i] = status.Applied
+		}
+		return applied[2] > max(applied[3], applied[4])
 	})
 	if output, err := r.operate("recopy", "3", "--from", "4", "--yes"); err != nil {
 		t.Fatalf("%v: %s", err, output)
