@@ -107,6 +107,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Sockets on a beat](poller.md) | Waking threads was the largest cost of a phone; quiet feeds; spare threads and lulls go |
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
+| [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
 
 ## The people who use it

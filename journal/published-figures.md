@@ -1,0 +1,164 @@
+# The published figures, commit by commit
+
+[docs/performance.md](../docs/performance.md) has one commit's figures. This entry has the runs behind those, and the figures that they replaced.
+Each section was measured on machines of its own, so compare only within one.
+
+## The runs of 733e4b54
+
+Seeds, in the order of the manual's figures:
+
+| | 733e4b54 | e1dfa224 |
+|---|---|---|
+| `flood --phones` | 685974201071, 490108582510, 399842845087 | 350094010109, 87928353212 |
+| `flood` | 645192599598, 907583338948, 614327884113 | 693826604205, 707525471718, 402737308484 |
+| `steady --phones --for 20s` | 761451002263, 5023156693, 329957794847 | 815627765066, 11583286560, 629761308918 |
+
+The floods with phones had one machine, and `--give-up 240s`, which none reached. The rest had another, whose host was busy. Over 20 GiB of each machine's memory was touched first, since [a first run pays for that](poller.md).
+Beside phones the nodes used 1.4 to 1.6 cores. Every ten seconds of those floods had a second with a p99 of 140 to 294 ms, so the miss is no single stall.
+The pooled flood's median wait was 16 to 22 ms, against 10 to 14 at e1dfa224, and its worst window was worse in two pairs of three, though less was withheld from it.
+
+## Phones, at 7551a82
+
+**With members' own phones,** 4,000 a second, each on a new connection, and 5,000 tills watching, while 30 million certificates arrive:
+
+| `go run ./cmd/drill flood --phones` | Three runs at 7551a82 | Target |
+|---|---|---|
+| A member's wait from scan to receipt, p99 in the worst ten seconds | 136, 188 and 189 ms | Always under 300; we aim for 100 |
+| From the tap to the till's "Paid", p99 | 51, 75 and 74 ms | 100 |
+| Time to take in the flood | Over 150 s, when the drill stopped paying | 90 s |
+
+Nobody went unpaid, and no till lost its feed. At e2621953 the worst ten seconds were [197, 198 and 261 ms](under-load.md), and the flood took 179 to 190 s. [The journal](lulls.md) says what holds it back. On five separate and slower machines
+[it missed the 300 ms too](../docs/scale.md#the-flood-with-phones): 361 to 448 ms with four cores each, and with two, most phones went unpaid.
+
+## Misses, as they were last measured before that
+
+- **Phones prolong a stall.** After all five nodes were frozen for ten seconds at 4,000 a second, new payments were quick again in three seconds, but the stalled members' orders then made
+  [a second wave](backlog.md#a-stall). Recovery took 13.5 s, and 60 payments went unanswered. Recovery from overload is about as slow.
+- **Phones leave a region little to spare.** They take over half of five two-core nodes at 4,000 a second. With two nodes down all are paid, but [the worst ten seconds](backlog.md#two-nodes-down)
+  were 348 ms on a quiet machine, and 6 to 15 s while its host withheld time. On five slower machines the flood's worst ten seconds were 361 to 448 ms with four cores each,
+  and with two, 80% went unpaid (18346c3). With a silent leader, a market of phones took 2.7 s.
+- **An old region starts slowly.** At 100 million payments [a blackout cost 39 s](../docs/scale.md#a-hundred-million-payments) on disks of 4,000 operations a second,
+  and 10 to 13 s on fast ones (18346c3). A start now makes far fewer reads, but has not been timed on such disks.
+- **A besieged node can be slow.** With 15,000 hostile connections on one node during the flood, and all five nodes and their load on eight cores, one payment took 14 s
+  and the flood's p99 was 2.3 s (5c8b46a). [A cause was found](door.md#the-siege), and with no flood the longest wait is now about a second. The siege has not been run beside a flood since.
+- **Some stalls were never explained.** Once a stall of ten seconds left a region [without answers for 39](final-check.md). In the flood, p99 was once 736 ms,
+  and with the leader killed the worst ten seconds were once 315 ms (e59a708), and once 407 (a61b33c8). The last shared its machine. [Eight floods on a quiet machine](under-load.md) had no such stall.
+
+## The Go client, at 46e767c
+
+"Then" is 46e767c, and the baseline is the first version that passed `flood` and `limbo`, 78f19c6. Each cell is the median of
+three alternating runs (four for the floods, and then the worse middle), with the worst in brackets. The machines are 32-core AMD EPYC
+virtual machines with nothing else on them, and an fsync takes 0.2 to 0.5 ms. Every balance was checked, and 100,000 lines of
+history. Every run in this section kept every promise. Figures in bold missed their target.
+
+| Drill | Figure | Target | Baseline | Then | PostgreSQL 15 |
+|---|---|---|---|---|---|
+| `flood` | worst window p99, ms | 50 | 37.5 (42.0) | 19.6 (20.5) | 172 (693), over 4 s |
+| | drain, s | 60 | **62.3** (**67.0**) | 26.2 (28.1) | |
+| | imports/s | 500,000 | **482,000** (**448,000**) | 1,145,000 (1,068,000) | 39,627 (32,739) |
+| | memory, MiB | 2,048 | 847 (861) | 1,196 (1,199) | |
+| | bytes a certificate, repeats included | 16 | 11.2 | 11.2 | |
+| `peak` | payments/s, for a minute | 40,000 | **did not hold 25,000** | 61,917 (55,763) | 5,322 (5,252) |
+| | p99 meanwhile, ms | 300 | **560** (**609**) | 124 (243) | 12 (34) |
+| `peak --hot` | payments/s, for a minute | within 20% of `peak` | not measured | 61,956 (55,773) | 5,320 (5,266) |
+
+A fifth pair of floods, the first that ran, is not in the table, because the host withheld 10% of the machine's time from ours and 21% from the
+baseline's. Ours drained in 50.8 s, with **266 ms** in the worst window. The baseline's whole drill took 328 s instead of about 100.
+In every other run the host withheld less than 0.2%.
+
+`peak` began at 62,000 a second, held it twice, and once stepped down a tenth, when the drill itself ran 541 ms late. No higher rate was
+tried. `--hot` began at the rate that `peak` had just held, and held it each time. The baseline's `peak` is from earlier rounds, in which it was
+offered 25,000 for half a minute.
+
+![Payment latency through a flood, for the baseline and 46e767c](../docs/pictures/flood.svg)
+
+The plot is of one round, in which the baseline drained in 56.3 s and ours in 26.2.
+
+The flood's limit is the leader's two cores, of which it uses 1.6 to 1.7: more imports at once drain sooner, and
+[cost payments their p99](pacing.md#the-allowance-again). At the peak the busiest node uses 1.8 to 1.9 of its two, and the others 1.6 to 1.8.
+
+| Islandline over PostgreSQL, round by round | Ratio |
+|---|---|
+| Payments/s | 11.6 (9.7) |
+| Payments/s to one account, which PostgreSQL splits over many rows | 11.1 (10.5) |
+| The same, with PostgreSQL's in one row: 1,062 (993) | 56 (55) |
+| Imports/s beside 4,000 payments/s | 22 (15) |
+| The same imports/s, against PostgreSQL doing nothing else: 147,224 (120,329) | 7.8 (4.0) |
+
+The worst of both import ratios is that disturbed flood. On payments, say ten times: in earlier rounds on another such machine
+PostgreSQL made 6,236 a second, our rate was the same, and the ratio was 9.8.
+
+### The other drills
+
+Every run of each is shown, all of 46e767c at full size. `limbo`, `peak` and `overload` had the machine alone. The rest ran two at a time,
+each on 16 cores and sharing a disk: `steady` and `ebb` beside `flood --singles`, and the others beside `aged` or each other.
+
+| Drill | Figure | Target | Measured |
+|---|---|---|---|
+| `steady` | p99, ms | 15 | 4.8, 4.8, 4.6 |
+| | the same beside `aged`, in three more runs | 15 | 5.7, 6.4, 6.0 |
+| | bytes on disk a payment | 180 | 172 each time |
+| `flood --hot` | worst window p99, ms | 50 | 21, 21, 17 |
+| | drain, s | 60 | 25, 22, 21 |
+| `flood --failover` | p99, ms | 300 | 25, 29, 23 |
+| | worst window p99, ms | | 35, 56, 40 |
+| | drain, s | | 32, 34, 30 |
+| | the killed node catches up, s | | 16, 16, 14 |
+| `flood --singles` | worst window p99, ms | 50 | **81**, 19, 17 |
+| | drain, s | | 136, 139, 132 |
+| `flood --slow 2` | worst window p99, ms | 50 | 21, 18, 16 |
+| | drain, s | 60 | 38, 29, 31 |
+| `flood --slow-leader` | worst window p99, ms | 50 | **152**, **143**, **142** |
+| | drain, s | 60 | 39, 35, 33 |
+| `ebb` | worst window p99, ms | | 44, 49, 47 |
+| | two million exports settle, s | | 27, 27, 23 |
+| `market` | slowest burst, s | 2 | 0.88, 1.06, 0.98 |
+| | gap when the leader is killed, ms | 300 | 117, 92, 85 |
+| | paused, ms | 1,000 | 418, 440, 432 |
+| | deaf, ms | 1,000 | 413, 637, 445 |
+| `limbo` | settled after the last heal, s | 15 | 2.7, 2.1, 2.3 |
+| | local payments' p99 meanwhile, ms | | 21, 21, 21 |
+| `peak --batch 256 --rate 110000` | payments/s, for a minute | 100,000 | 109,902, 109,906, 109,937 |
+| | p99, ms | 300 | 139, 95, 75 |
+| `overload --rate 62000` | goodput of 186,000/s offered | 43,400 | 45,542, 60,280, 66,303 |
+| | recovery, s | 5 | 0.2, 0.4, 0 |
+| | p99 of the 20 s that follow, ms | | 250, 206, 213 |
+| `aged` | p99 after 20 million payments, ms | twice `steady`'s | 7.6, 8.4, 7.8 |
+| | worst window p99, ms | | 13, 18, 14 |
+| | restart, s | 10 | 5.8, 3.8, 3.3 |
+| | an emptied node catches up, s | 180 | 42, 41, 41 |
+| | memory, MiB | 2,048 | 1,417, 1,463, 1,465 |
+
+- A slow leader is stopped for 100 ms at a time, and at that commit payments waited five seconds or more for it to hand over.
+  The rows for a slow, paused or deaf leader are from before [the failure detector](failure-detector.md), which has newer figures.
+- In the first `flood --singles` the region once decided nothing for 79 ms. The cause is not known; that run's p99 was 17 ms.
+- `ebb` was faster at 02d87d7, with worst windows of 26 to 28 ms and settled in 20 to 21 s, and so was the drain of `flood --singles`, at 118 to 126 s.
+  Those runs were on another machine and did not alternate with these, so whether the code got slower is not known.
+- In `overload` two thirds to three quarters of the offered payments found none of the drill's 12,000 connections free, and were never sent.
+- In `limbo` twenty nodes share the cores, unpinned, and speak through the drill's proxies.
+
+In three earlier rounds the baseline gave a `steady` p99 of 17, 14 and 20 ms; a `flood --hot` of 71, 67 and 63 s with worst windows of 53, 49 and
+63 ms; and a `market` whose slowest bursts took 1.2, 1.1 and 1.1 s.
+
+### The deep audit
+
+After a full flood a region's backup is 954 MiB: 30.6 million postings, 154,000 signed orders and 11,000 slices. Checking all of
+it took 35 to 36 s and 1.1 GiB of memory in three runs of an older version, c5b3fed, on two cores of a busy AMD EPYC virtual machine.
+
+    bin/drill flood --keep --dir kept
+    bin/islandline backup salvage flood.backup --home kept/*/network/skerry/node1
+    taskset -c 0,1 /usr/bin/time bin/islandline --dir kept/*/network backup verify flood.backup
+
+### What those figures left out
+
+The figures of 46e767c flattered it:
+
+- **They are for a young ledger.** At 100 million payments the batched rate is down to [about three quarters](../docs/scale.md#a-hundred-million-payments).
+- **This flood has no memos,** though every till sale has one. With one on each, a certificate took 24 bytes and not 11, and a
+  smaller flood took half as long again.
+- **They are without marks on a second device,** which are now the ordinary set-up, and [cost some 1.5 ms](bugs/three-nodes-paid-nothing-after-a-blackout.md).
+- **The code has changed since.** At 2856ba4 the flood took 31 s (34), with 24 ms in its worst ten seconds (31), on another machine of the same kind.
+- **A shared host can cost much.** A fifth flood, while the host withheld 10% of the time, took 51 s, with 266 ms in its worst ten seconds.
+
+A PostgreSQL ledger with quorum commit on the same cores (`make bench-postgres`) made a seventh to a twelfth as many payments, at one to a transaction.
+With its commits grouped, as ours are, it made a third or a quarter as many.
