@@ -71,29 +71,29 @@ func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 		}
 	}
 	listed := map[string]map[string]bool{
-		"open":  bugsListed(t, "Known issues", `\(journal/bugs/([a-z0-9-]+)\.md\)`),
-		"limit": bugsListed(t, "Known limits", `(?m)^- \*\*\[.*\(journal/bugs/([a-z0-9-]+)\.md\)\.\*\*$`),
+		"open":  bugsListed(t, "Known issues", `\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`),
+		"limit": bugsListed(t, "Known limits", `(?m)^- \*\*\[.*\(\.\./journal/bugs/([a-z0-9-]+)\.md\)\.\*\*$`),
 	}
 	for name, state := range unfixed {
 		if !marked[name] {
 			t.Errorf("%s is not fixed, and lacks a test that is expected to fail", name)
 		}
 		if !listed[state][name] {
-			t.Errorf("%s is in the state %q, and the README does not list it so", name, state)
+			t.Errorf("%s is in the state %q, and docs/limits.md does not list it so", name, state)
 		}
 	}
 	for state, names := range listed {
 		for name := range names {
 			if unfixed[name] != state {
-				t.Errorf("the README lists %s as in the state %q, and its file does not", name, state)
+				t.Errorf("docs/limits.md lists %s as in the state %q, and its file does not", name, state)
 			}
 		}
 	}
 }
 
-// bugsListed returns the bugs that one section of the README names by such a link.
+// bugsListed returns the bugs that one section of docs/limits.md names by such a link.
 func bugsListed(t *testing.T, heading, link string) map[string]bool {
-	_, section, _ := strings.Cut(read(t, "../../README.md"), "\n## "+heading+"\n")
+	_, section, _ := strings.Cut(read(t, "../../docs/limits.md"), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	names := map[string]bool{}
 	for _, match := range regexp.MustCompile(link).FindAllStringSubmatch(section, -1) {

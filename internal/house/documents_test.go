@@ -99,7 +99,7 @@ func declaredTests(t *testing.T) map[string]bool {
 
 func TestEachPromiseNamesTestsThatExist(t *testing.T) {
 	exists := declaredTests(t)
-	for _, list := range []string{"docs/promises.md", "check/PROMISES.md", "README.md"} {
+	for _, list := range []string{"docs/promises.md", "check/PROMISES.md", "docs/limits.md"} {
 		for _, name := range testName.FindAllString(read(t, "../../"+list), -1) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which is gone", list, name)

@@ -1,8 +1,8 @@
 # Bugs
 
 One file for each bug of the correctness round: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
-An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the README's [known issues](../../README.md#known-issues).
-A limit is a bug that no design can remove. Its test too is expected to fail, and it is one of the [known limits](../../README.md#known-limits).
+An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the [known issues](../../docs/limits.md#known-issues).
+A limit is a bug that no design can remove. Its test too is expected to fail, and it is one of the [known limits](../../docs/limits.md#known-limits).
 A bug that is partly fixed has a file for each part. Earlier bugs have [a line each](../bugs.md).
 
 | Kind | Fixed | Open | Limits |
