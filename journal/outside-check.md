@@ -1123,3 +1123,9 @@ These were planted in 5c6d4d60, several in one checkout, and the last in 3983a37
 | `slow-copy` | 3194763331 | No log is kept for a node that is behind | 40. The same seed passes without it |
 
 No bug was planted for `joining` or `region-budget`.
+
+## A stranded homecoming among other returns
+
+One run of `restore` broke promise 33: a purse sent 9 home with no order, and kept 166. The 9 was a homecoming that the restore had stranded, and it arrived once.
+The judge knew that such money leaves again, but only on the very next line. At level 2 it leaves once the whole slice is taken in, and two stranded sales had come back in between.
+The amount must now be just what has come back of homecomings since the last one left, so a returned sale of the same amount no longer explains it. The kept run passes that.

@@ -16,12 +16,17 @@ import (
 func (j *judge) homecomings(purse *account) {
 	requests := j.recalls(purse)
 	explained := pairing{fits: map[*line][]int{}, taken: map[int]*line{}}
-	for i, l := range purse.lines {
+	var cameBack charter.Amount // of homecomings, since the last one left
+	for _, l := range purse.lines {
+		if l.Kind == client.KindReturned && l.other == purse.home {
+			cameBack += l.Amount
+		}
 		if l.Kind != client.KindExported || l.other != purse.home {
 			continue
 		}
-		// What a new generation has stranded is sent again by itself, and alone.
-		again := i > 0 && purse.lines[i-1].Kind == client.KindReturned && purse.lines[i-1].Amount == -l.Amount && j.wasRestored()
+		// What a new generation has stranded is sent again by itself, and alone. Other lines may come between.
+		again := cameBack == -l.Amount && j.wasRestored()
+		cameBack = 0
 		explained.fits[l] = j.requestsThatFit(l, requests)
 		var right bool
 		switch {
