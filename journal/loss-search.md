@@ -112,8 +112,9 @@ Two more needed a longer search: a second refund that the payer keeps (five move
 | 8,000 random, from seed 77,700,000 | With that bug fixed | 1: the oracle did not know that level 1 repays a thief's spending, and books that as held twice |
 | 100,000 random | With that bug fixed | 1: [a false finding](bugs/the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md) of the deep audit's |
 | 110,000 random, from seed 179941699000000 | "audit: let a purse spend by the word that it may have followed" | None |
+| 110,000 random | "cli: let a paused link end before the payment that must wait" | [A freeze is forgotten](bugs/a-freeze-that-a-thief-restated-is-forgotten.md), which was so before too |
 
-The runbook never took more than three rounds. **Only the last of six such runs was clean.** Each of the others found something new, so more is likely to be there.
+The runbook never took more than three rounds. **Only one of seven such runs was clean.** Each of the others found something new, so more is likely to be there.
 The four bugs have their own files, which say whether they are still open:
 [a recall](bugs/a-recall-after-a-rollback-past-the-switch-misses-the-purse.md), [a freeze](bugs/a-freeze-misses-a-purse-whose-only-load-was-waived.md),
 [a thief's debt](bugs/home-pays-a-thiefs-purse-whose-load-it-booked.md) and [a forged load](bugs/a-forged-load-that-level-1-corrected-is-kept.md).

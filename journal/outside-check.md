@@ -1128,4 +1128,5 @@ No bug was planted for `joining` or `region-budget`.
 
 One run of `restore` broke promise 33: a purse sent 9 home with no order, and kept 166. The 9 was a homecoming that the restore had stranded, and it arrived once.
 The judge knew that such money leaves again, but only on the very next line. At level 2 it leaves once the whole slice is taken in, and two stranded sales had come back in between.
-The amount must now be just what has come back of homecomings since the last one left, so a returned sale of the same amount no longer explains it. The kept run passes that.
+Our first rule let any homecoming that had come back explain it, and a review found that this would pass a cancelled one. Now only returns may lie between,
+and the amount must be that of the homecomings among them from an earlier generation. The kept run passes that.

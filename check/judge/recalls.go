@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/record"
@@ -16,17 +17,12 @@ import (
 func (j *judge) homecomings(purse *account) {
 	requests := j.recalls(purse)
 	explained := pairing{fits: map[*line][]int{}, taken: map[int]*line{}}
-	var cameBack charter.Amount // of homecomings, since the last one left
-	for _, l := range purse.lines {
-		if l.Kind == client.KindReturned && l.other == purse.home {
-			cameBack += l.Amount
-		}
+	for i, l := range purse.lines {
 		if l.Kind != client.KindExported || l.other != purse.home {
 			continue
 		}
-		// What a new generation has stranded is sent again by itself, and alone. Other lines may come between.
-		again := cameBack == -l.Amount && j.wasRestored()
-		cameBack = 0
+		// What a new generation has stranded is sent again by itself, and alone.
+		again := purse.strandedBefore(i) == -l.Amount && j.wasRestored()
 		explained.fits[l] = j.requestsThatFit(l, requests)
 		var right bool
 		switch {
@@ -47,6 +43,20 @@ func (j *judge) homecomings(purse *account) {
 			j.demand(promise.Purses, j.wasHonoured(request, purse), "purse %s was asked for in %v, and never came down to its later loads", j.name(purse.Address), request)
 		}
 	}
+}
+
+// strandedBefore sums the homecomings of earlier generations among the returns that come just before a line.
+func (purse *account) strandedBefore(at int) (sum charter.Amount) {
+	generation := certificate.GenerationOf(purse.lines[at].Export.Index)
+	for _, l := range slices.Backward(purse.lines[:at]) {
+		if l.Kind != client.KindReturned {
+			break
+		}
+		if l.other == purse.home && certificate.GenerationOf(l.Export.Index) < generation {
+			sum += l.Amount
+		}
+	}
+	return sum
 }
 
 // requestsThatFit returns the positions of those that would have left a purse as one of its lines does.

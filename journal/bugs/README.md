@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 104 | 0 | 4 |
 | Wrong answers | 193 | 2 | 1 |
 | Crashes, hangs, and what stays stuck | 102 | 6 | 0 |
-| Security | 77 | 3 | 0 |
+| Security | 77 | 4 | 0 |
 | Under load | 16 | 0 | 0 |
 | Checks that excused too much | 29 | 0 | 0 |
 
@@ -458,6 +458,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A freeze that a restore forgot is lost, if a thief then states it again](a-freeze-that-a-thief-restated-is-forgotten.md)
 - [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -53,4 +54,11 @@ func TestAStopThatWasDraftedBeforeAPeersRestoreIsRefused(t *testing.T) {
 	if refusal := a.region(home).AsTrustees(stale).Refusal; len(stale.Stops) == 0 || refusal != ledger.CorrectionOutdated {
 		t.Errorf("a draft of %d stops is answered %v", len(stale.Stops), refusal)
 	}
+}
+
+func TestAFreezeOutlastsARestoreThoughAThiefsCopyHadStatedItAgain(t *testing.T) {
+	if knownbug.StillFails(t, "a-freeze-that-a-thief-restated-is-forgotten", `rights: a freeze is forgotten`) {
+		return
+	}
+	endsWell(t, "allowance restart:1 freeze runbook reopened:1 backup runbook thief:1", nil)
 }
