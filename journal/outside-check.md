@@ -1130,3 +1130,8 @@ One run of `restore` broke promise 33: a purse sent 9 home with no order, and ke
 The judge knew that such money leaves again, but only on the very next line. At level 2 it leaves once the whole slice is taken in, and two stranded sales had come back in between.
 Our first rule let any homecoming that had come back explain it, and a review found that this would pass a cancelled one. Now only returns may lie between,
 and the amount must be that of the homecomings among them from an earlier generation. The kept run passes that.
+
+## A killed node on a nearly full disk
+
+One run of `region-budget`, seed 2806357994, broke promise 40 on a busy machine. With 21 MiB free, node 1 was killed. After 90 s it still waited for room, at entry 4,794 of 11,716, and the run was abandoned.
+The run before it had passed, with two nodes killed. Nothing was traced or tried.
