@@ -110,3 +110,8 @@ The last two gave up more than they needed to, and the last had another cause: s
 
 At b192fb3, 103,958 fresh seeds ran, with some three million faults. Six failed, all by one stall that has since been cured, and none by a
 wrong answer. The soaks before it found five bugs in the product: see [final-check.md](final-check.md).
+
+## Two gaps in the witness
+
+Seed 4433791831240378298 failed since a restored region remembered a date that only its lost machines' clocks had reached. The witness now keeps those clocks too.
+Seed 8318550870891814913 failed since an empty treasury lent 58 for two adjustments. The ledger books that as held twice, and the witness had counted only corrections. Both sums are still compared exactly.

@@ -62,13 +62,17 @@ func (w *witness) judgeDeadline(entry consensus.Entry, proposal []byte, answer n
 }
 
 // couldHaveReached reports whether three of the clocks were ever so far ahead as to have said that date by now.
+// A backup remembers what the clocks of lost machines said.
 func (r *region) couldHaveReached(date int64) bool {
 	reached := func(offset int64) bool { return epoch+r.now+offset+dateSlack >= date }
-	clocks := 0
-	for _, m := range r.members {
-		if slices.ContainsFunc(m.offsets, reached) {
-			clocks++
+	threeReached := func(members []*member) bool {
+		clocks := 0
+		for _, m := range members {
+			if slices.ContainsFunc(m.offsets, reached) {
+				clocks++
+			}
 		}
+		return clocks >= 3
 	}
-	return clocks >= 3
+	return threeReached(r.members) || slices.ContainsFunc(r.lostMembers, threeReached)
 }

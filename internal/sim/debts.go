@@ -36,9 +36,12 @@ func (r *region) judgeCorrections() {
 		}
 		d.notePursesPaid()
 		d.mergeForgottenPurses() // First, so that what the treasury kept for a number is not counted as given.
-		bookedByHand, destroyed, treasuryRanDry := d.subtractHere()
+		bookedByHand, destroyed, lentDry, treasuryRanDry := d.subtractHere()
 		d.mergeRetiredPurses()
-		var unpaid charter.Amount
+		if lentDry < 0 {
+			r.fail("P8: the treasury of r%d gave %d more than it lent", r.id, -lentDry)
+		}
+		unpaid := -lentDry
 		for _, account := range slices.Sorted(maps.Keys(d.owed)) {
 			if d.owed[account] > 0 || d.owed[account] < 0 && !treasuryRanDry {
 				r.fail("P3, P8: after the corrections in r%d, account %d is still out by %d", r.id, account, d.owed[account])
@@ -148,7 +151,7 @@ func (d debts) payer(destination charter.RegionID, e certificate.Export) charter
 }
 
 // subtractHere takes off what the region's own history has done about each debt.
-func (d debts) subtractHere() (bookedByHand, destroyed charter.Amount, treasuryRanDry bool) {
+func (d debts) subtractHere() (bookedByHand, destroyed, lentDry charter.Amount, treasuryRanDry bool) {
 	balances := map[charter.AccountID]charter.Amount{}
 	for event := range d.here.History() {
 		line := event.Posting
@@ -162,6 +165,8 @@ func (d debts) subtractHere() (bookedByHand, destroyed charter.Amount, treasuryR
 		switch {
 		case isHeldTwiceRepaid(line):
 			destroyed -= line.Amount
+		case line.Kind == ledger.Corrected && line.Memo == ledger.AdvanceMemo:
+			lentDry += line.Amount // What the treasury lends and does not have is held twice too.
 		case line.Kind == ledger.Corrected && !strings.HasPrefix(line.Memo, "export ") && line.Memo != ledger.ReclaimedMemo:
 		case line.Kind == ledger.Corrected && line.Counterparty.Account != charter.Treasury:
 			d.checkStandIn(line, balances[line.Counterparty.Account])
@@ -170,7 +175,7 @@ func (d debts) subtractHere() (bookedByHand, destroyed charter.Amount, treasuryR
 			d.owed[line.Account] -= line.Amount
 		}
 	}
-	return bookedByHand, destroyed, treasuryRanDry
+	return bookedByHand, destroyed, lentDry, treasuryRanDry
 }
 
 func isHeldTwiceRepaid(line ledger.Posting) bool {

@@ -55,6 +55,7 @@ func (r *region) restore() {
 	}
 	books := vfs.NewMem()
 	r.unpackFenced(r.kept, books, absent)
+	r.lostMembers = append(r.lostMembers, r.members)
 	r.members, r.witness = nil, newWitness(r, books)
 	for _, was := range lost {
 		m := r.hire(was.id, was.keys)

@@ -18,10 +18,11 @@ const opening = 1000
 
 type region struct {
 	*world
-	id      charter.RegionID
-	members []*member
-	cuts    map[[2]*member]bool // from, to
-	witness *witness
+	id          charter.RegionID
+	members     []*member
+	lostMembers [][]*member         // before each restore
+	cuts        map[[2]*member]bool // from, to
+	witness     *witness
 	// rehearsed is set once spares have been run for it.
 	rehearsed bool
 	// hold has cargo for other regions that a boat left here: all of it, while this is their only way.
