@@ -53,21 +53,23 @@ release:
 
 # make soak FOR=8h simulates fresh seeds on every core for that long. Then a region
 # with valid keys attacks running nodes over their links, and thieves of every kind of
-# key attack ledgers, each for ATTACK. Last comes the long search over losses.
+# key attack ledgers, each for ATTACK. Last come the long search over losses, and the console at the largest island's size.
 FOR ?= 10m
 ATTACK ?= 5m
 .PHONY: soak
 soak:
 	$(GO) run ./cmd/sim --for $(FOR)
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
-	$(GO) test ./internal/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
+	$(GO) test ./internal/lab/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
 	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 5000 -first $$(date +%s)00000
+	for job in MembersAreBroughtIn ALostPhoneIsFrozen EveryMemberIsPaid ALargePayroll TheDailyJobs; do \
+		$(GO) test ./internal/web -v -count=1 -timeout 0 -run $$job -members 300000 || exit; done
 
-# make mutants plants each bug in internal/mutants/testdata, and demands that tests fail.
+# make mutants plants each bug in internal/lab/mutants/testdata, and demands that tests fail.
 # Each hunt uses several cores, so only a few run at once.
 .PHONY: mutants
 mutants:
-	$(GO) test ./internal/mutants -v -count=1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
+	$(GO) test ./internal/lab/mutants -v -count=1 -timeout 2h -parallel $$(( ($$(nproc) + 3) / 4 )) -all
 
 # make check holds real nodes to each promise of check/PROMISES.md, from outside, in about 30 minutes on eight cores.
 # make check SCENARIOS="storm restore" plays only those.
@@ -92,7 +94,7 @@ bench-postgres: build
 OF ?= Payment|Certificate
 .PHONY: cost
 cost:
-	$(GO) test ./internal/drill -run '^$$' -bench '$(OF)' -benchtime 1x -count $(or $(RUNS),1) $(if $(FLAGS),-args $(FLAGS))
+	$(GO) test ./internal/lab/drill -run '^$$' -bench '$(OF)' -benchtime 1x -count $(or $(RUNS),1) $(if $(FLAGS),-args $(FLAGS))
 
 # make fuzz EACH=10m WORKERS=8 runs every fuzzer for that long. make test replays their kept corpora.
 EACH ?= 20s

@@ -6,8 +6,14 @@
 //	frame   "ISLC" | version 2 | kind | body length (4) | body's CRC-32C (4)
 //	        | CRC-32C of those 14 bytes (4) | body
 //
+// A frame is at most 4 MiB and 1 KiB. Its version and kind are one byte each.
+// The head is the same in every version, so a frame of another is skipped whole,
+// and counted as too new or too old.
+//
 // The checksums only tell damage from cargo. A reader that meets damage looks
-// for the next sound frame, so one flipped bit costs one frame.
+// for the next "ISLC" that begins a sound frame, so one flipped bit costs one
+// frame. It starts one byte on, since a frame that was cut short claims bytes
+// of those behind it.
 //
 // A frame of kind 2 holds a notice: an amendment or a statement,
 // which verifies alone and travels in the clear. A frame of kind 1 holds a
@@ -20,14 +26,24 @@
 //	sealed  wrap count (1) | wraps | ciphertext
 //	wrap    first 4 bytes of a node's cargo key | HPKE message (80)
 //
+// The stream kind, first index and count of records are the slice's, and a parcel
+// whose slice differs from its label is refused. The charter number is how many
+// amendments the source had applied, and so says which cargo keys it used.
+//
 // The digest is the SHA-256 of sealed. One node of the source signs
 // "islandline parcel v1\x00" | label | digest with its checkpoint key, so that
 // a relay knows whose quota to charge and when to let go. The signature vouches
 // for no money: the slice inside carries its own proof.
 //
-// Each wrap holds the same random 32-byte key, sealed by RFC 9180 in base mode
-// with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-256-GCM, and with
-// "islandline parcel v1\x00" | label as info. That key encrypts one message, by
-// AES-256-GCM with a nonce of zeros: either 0 and the slice, or 1 and the slice
-// in Zstandard.
+// There is a wrap for each of the destination's five nodes. Each holds the same
+// random 32-byte key, sealed by RFC 9180 in base mode with DHKEM(X25519,
+// HKDF-SHA256), HKDF-SHA256 and AES-256-GCM, with "islandline parcel v1\x00" | label
+// as info, and no associated data. The HPKE message is the encapsulated key
+// followed by the ciphertext.
+//
+// That key encrypts one message, by AES-256-GCM with a nonce of zeros and no
+// associated data: either the byte 0 and the slice, or 1 and the slice in
+// Zstandard. A reader stops expanding at 512 KiB, the size of the largest slice.
+//
+// testdata/vectors.json holds frames, the keys that verify and open them, and the slices within.
 package cargo

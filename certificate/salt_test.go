@@ -16,7 +16,7 @@ func secretOf(source *certificatetest.Source) certificate.Secret {
 	return secret
 }
 
-// referenceSalt encrypts one index, as docs/formats.md says.
+// referenceSalt encrypts one index, as the package comment says.
 func referenceSalt(source *certificatetest.Source, index uint64) []byte {
 	secret := secretOf(source)
 	keyed, _ := aes.NewCipher(secret[:])

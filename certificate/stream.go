@@ -1,37 +1,3 @@
-// Package certificate carries value between regions: it writes and verifies
-// the streams that one region keeps for another.
-//
-// A [Stream] is an append-only Merkle log, hashed as RFC 6962 hashes one. Each
-// direction has two: one of [Export] records, and one of [Control] records
-// that cancel and settle them. A record's canonical bytes are its leaf, which is
-// hashed behind a [Salt], so that no proof gives away another record.
-//
-// A [Checkpoint] names a stream, a size and a root. Three distinct nodes of
-// the source sign its text, which is a C2SP checkpoint:
-//
-//	islandline/NETWORK/SOURCE/DESTINATION/exports
-//	SIZE
-//	BASE64 ROOT
-//	epoch EPOCH
-//	outages BASE64 OUTAGES, if there have been any
-//
-// A [Slice] is a run of records with one proof and one signed checkpoint:
-//
-//	'S' version checkpoint first count salt proof records
-//
-// A certificate is a slice of one export, and its proof is the export's
-// RFC 6962 audit path. The newest checkpoint covers all that came before it,
-// so a backlog of any length costs three signature checks.
-//
-// The source appends through a [Frontier] and calls [CutSlice]. Anyone who
-// holds the charter calls [Verify], or uses a [Verifier]; a Slice has no
-// contents until it has been verified.
-//
-// A [Statement] of a region's books is signed like a checkpoint, and travels
-// alone as a notice.
-//
-// Every value has one encoding, and decoders refuse any other. docs/formats.md
-// gives the bytes, and testdata/ holds vectors.
 package certificate
 
 import (

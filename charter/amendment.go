@@ -226,7 +226,7 @@ func (c *Charter) setRegion(next Region) error {
 		return nil
 	}
 	if next.Name != held.Name {
-		return errors.New("a region keeps its name, which is part of every address")
+		return c.displace(held, next)
 	}
 	if next.Generation != held.Generation && next.Generation != held.Generation+1 {
 		return fmt.Errorf("its generation is %d, and can only stay or rise by one", held.Generation)

@@ -3,11 +3,9 @@ package charter
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 )
 
@@ -105,16 +103,6 @@ func (c *Charter) RivalsWith(other *Charter) (rivals []Hash) {
 		}
 	}
 	return rivals
-}
-
-// firstJoinerID leaves the ids below it to the founding regions, which are numbered from 1.
-const firstJoinerID = 256
-
-// JoinerID returns the id that a region of that name is to have, if an amendment adds it. An id is
-// for ever, so it must not depend on the charter: two branches would give their next to different regions.
-func (c *Charter) JoinerID(name string) RegionID {
-	sum := sha256.Sum256(append(c.Network[:], name...))
-	return RegionID(firstJoinerID + binary.BigEndian.Uint64(sum[:])%(math.MaxUint16+1-firstJoinerID))
 }
 
 // MadeBy returns the latest amendment, which is not to be changed. A founding charter's is empty.

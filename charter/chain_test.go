@@ -6,7 +6,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/knownbug"
 )
 
 // enact returns the next amendment, signed, and the charter that it makes.
@@ -119,9 +118,6 @@ func TestAQuorumIsAMajorityThatCanSignAnOrder(t *testing.T) {
 }
 
 func TestBranchesThatAddedDifferentRegionsUnderOneIDCanBeMended(t *testing.T) {
-	if knownbug.StillFails(t, "rival-regions-under-one-id-cannot-be-mended", `a region keeps its name`) {
-		return
-	}
 	network := chartertest.New("rivals", 2)
 	holm := network.NewRegion(3)
 	holm.Name = "holm"
@@ -130,15 +126,50 @@ func TestBranchesThatAddedDifferentRegionsUnderOneIDCanBeMended(t *testing.T) {
 	_, ours := enact(network, network.Charter, charter.Amendment{Region: &holm})
 	_, theirs := enact(network, network.Charter, charter.Amendment{Region: &voe})
 
-	// The trustees give up Voe's claim to the id, and even the count of amendments.
+	// The trustees give up Voe's claim to the id, in a new generation on both branches.
+	holm.Generation++
 	theirs, err := theirs.Amend(network.Sign(theirs.Next(charter.Amendment{Region: &holm}).Draft()))
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, ours = enact(network, ours, charter.Amendment{Reason: "changes nothing"})
+	_, ours = enact(network, ours, charter.Amendment{Region: &holm})
 	mend, _ := enact(network, ours, charter.Amendment{Mends: true})
 	if _, err := theirs.Amend(mend); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyARegionAddedAtLevel2IsDisplacedAndOnlyInANewGeneration(t *testing.T) {
+	network := chartertest.New("rivals", 2)
+	network.AtLevel1()
+	_, network.Charter = enact(network, network.Charter, charter.Amendment{Region: new(network.NewRegion(3))})
+	_, network.Charter = enact(network, network.Charter, network.SwitchAmendment())
+	_, network.Charter = enact(network, network.Charter, charter.Amendment{Region: new(network.NewRegion(4))})
+	for id := charter.RegionID(2); id <= 4; id++ {
+		for generation := range uint32(3) {
+			rival := chartertest.New("other keys", 2).NewRegion(id)
+			rival.Name, rival.Generation = "voe", generation
+			_, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &rival}))
+			if (err == nil) != (id == 4 && generation == 1) {
+				t.Errorf("displacing region %d in generation %d: %v", id, generation, err)
+			}
+		}
+	}
+}
+
+func TestExactlyOneOfTwoBranchesHasMostFoundingRegions(t *testing.T) {
+	for founders := 1; founders <= 4; founders++ {
+		network := chartertest.New("rivals", founders)
+		_, network.Charter = enact(network, network.Charter, charter.Amendment{Region: new(network.NewRegion(9))})
+		for split := range 1 << founders {
+			sides := [2][]charter.RegionID{{9}, {9}}
+			for i := range founders {
+				sides[split>>i&1] = append(sides[split>>i&1], charter.RegionID(i+1), charter.RegionID(i+1))
+			}
+			if network.Charter.IsFoundersMajority(sides[0]) == network.Charter.IsFoundersMajority(sides[1]) {
+				t.Errorf("both or neither of %v", sides)
+			}
+		}
 	}
 }
 

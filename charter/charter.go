@@ -1,14 +1,3 @@
-// Package charter defines a network's signed constitution, and the names that
-// every other format uses: regions, accounts, addresses, amounts and keys.
-//
-// A charter file is a signed note (c2sp.org/signed-note) whose text is the line
-// "islandline charter v2" and a JSON document. A quorum of the trustees that it
-// names must have signed it. It changes only by numbered amendments, which are
-// signed notes too, and each of which names the hash of the charter that it
-// amends. Nothing in it expires.
-//
-// Anyone can write a charter and sign it as its own trustees. So whoever relies
-// on one pins its [Charter.Fingerprint], and takes only amendments from others.
 package charter
 
 import (

@@ -22,6 +22,7 @@ type Account struct {
 	Limit         *Limit         `json:"limit,omitempty" doc:"Absent if it has none. A treasury's is the charter's, and bounds only what one officer signs alone"`
 	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
 	Anchor        charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
+	PayrollSalt   []byte         `json:"payroll_salt,omitempty" doc:"For a treasury at level 2, the secret from which its payrolls' ids are made"`
 	Purses        []Purse        `json:"purses"`
 	Standing      []Standing     `json:"standing"`
 }

@@ -93,6 +93,12 @@ func (c *Client) HeldNotices(ctx context.Context) (Notices, error) {
 	return fetchJSON[Notices](ctx, c, get("/v1/notices"))
 }
 
+// HeldCharter returns the charter that the region says it holds, which may be of another branch than the Config's.
+// That is the node's word, and no signature is checked.
+func (c *Client) HeldCharter(ctx context.Context) (CharterView, error) {
+	return fetchJSON[CharterView](ctx, c, get("/v1/charter"))
+}
+
 // Charter returns the Config's charter with the region's later amendments
 // applied. The trustees' signatures are checked, not the node's word.
 func (c *Client) Charter(ctx context.Context) (*charter.Charter, error) {

@@ -27,7 +27,11 @@ func (c *Client) watchedStream(ctx context.Context, r *request, body io.Reader, 
 		finding, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
-	n, err := c.findNode(finding)
+	find := c.findNode
+	if r.path == unloadPath {
+		find = c.findFollower
+	}
+	n, err := find(finding)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,9 @@ const NodeHeader = "Region-Node"
 // BriefHeader gives the Version of the node's BriefCharter, on every answer of a network that has switched to level 2.
 const BriefHeader = "Region-Brief"
 
+// MaxLevelHeader gives the highest level that the programs of all the region's nodes know. A program of level 1 sends none.
+const MaxLevelHeader = "Region-Max-Level"
+
 // GenerationHeader is on every answer too, and gives the generation that the node's books
 // are in. The old machines of a region that has been restored never reach the restore's. On
 // a request it is the least that will do: a node in an earlier one does nothing, and says so.

@@ -18,7 +18,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 const day = 24 * time.Hour

@@ -1,4 +1,4 @@
-# Prometheus rules. docs/runbook.md has a section under each alert's name.
+# Prometheus rules. docs/operate.md has a row for each alert, under "Alarms".
 # They expect the job "islandline", and a "region" label on each target.
 
 groups:

@@ -5,7 +5,7 @@ measured and which guesses were wrong. A design that lost has left the code, and
 An entry is left as it was written. If a later one overturns part of it, a note under its title says so.
 
 Most figures here were taken along the way, on a busy machine, to choose between options. The published ones are in
-[docs/performance.md](../docs/performance.md) and [docs/scale.md](../docs/scale.md).
+[docs/performance.md](../docs/performance.md).
 
 If you read three, read [Cancellation](cancellation.md), [Old and empty disks](disk-recovery.md) and
 [Making the flood fast](flood-speed.md).
@@ -72,8 +72,10 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |
 | [How history is laid out](history-layout.md) | A key for each posting, or a tape |
 | [History in sealed volumes](volumes.md) | Applying the log without reading history, so that history can be fetched later, or leave |
+| [The archive](archive.md) | Old volumes leave a node once it has read three copies back, and the deep audit carries on from a seal |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
 | [A cold start in old age](cold-start.md) | What a node reads after a power cut, and bounding it: summaries of old ids, and outlines of the log |
+| [An old region's flood](old-regions.md) | Waits for the disk that held a core: home screens, and the scrub |
 
 ## One party must not stop a region
 
@@ -92,6 +94,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Making the flood fast](flood-speed.md) | Hashing two at a time, verifying ahead, and a tail that was the scheduler |
 | [What a certificate costs](certificate-cost.md) | How applying an import had come to cost three times as much, and what was won back |
 | [A flood in fewer entries](fewer-entries.md) | Entries that were nearly empty, a pacer that missed a queue, a borrowed core for batches, and why a certificate was not halved |
+| [Small savings](small-savings.md) | A peak that the drill bounded, memtables that took the whole block cache, and commands on large inputs |
+| [Where a flood's load falls](import-load.md) | One node that did everything, requests screened in bursts, seals hashed in vain, and less garbage |
+| [What bounds the peaks](batch-limit.md) | All the processor time and no one stage, and signatures in eight lanes that were taken out again |
 | [The failure detector](failure-detector.md) | A quick fixed timeout against an adaptive one, and what needless elections cost |
 | [Slow leaders](slow-leaders.md) | Telling a slow machine from a hard office, and handing over without flapping |
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |
@@ -105,6 +110,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
 | [Sockets on a beat](poller.md) | Waking threads was the largest cost of a phone; quiet feeds; spare threads and lulls go |
+| [Where a member's wait goes](member-wait.md) | Collections nearly stopped a node, and the pacer answered too late; imports now pause |
+| [The tail of a member's wait](tail.md) | Lighter idle connections, more headroom and a quicker beat; eleven trials in one flood |
+| [The worst ten seconds of a whole flood](worst-window.md) | The backup's base, and background work during collections |
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
@@ -117,13 +125,17 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The API and its client](api.md) | HTTP/1.1 or HTTP/2, passes, and when to try another node |
 | [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
+| [Languages](languages.md) | English as the key, sums that cannot read wrongly from right to left, and USSD screens of 80 characters |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
 | [Each sum once](each-sum-once.md) | Balances that are each true, and wrong together |
 | [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
 | [The registrar's desk](desk.md) | Cards and a record as orders that no rule reads, and a search with no index |
+| [Bringing in the existing members](roll.md) | Keys that nobody holds, and ids that follow the accounts and not the file |
+| [A payroll asks, where it used to guess](similar-rows.md) | A row that is only like a paid one stops the run until a person answers |
 | [Two officers, long payrolls and mistaken payments](treasury.md) | A daily limit on one treasurer, proposals that no rule reads, and requests that are payments |
+| [Reports](reports.md) | Read from an audited backup, and not from a node |
 | [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
 | [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |
 | [Paying with no signal, and by a typed code](no-signal.md) | How a second way to pay was kept from being a second way to be wrong |
@@ -148,6 +160,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Hedging in the wallet](hedging.md) | A hung node, a slow link, a crowd, and an island out of reach |
 | [Dead nodes](dead-nodes.md) | Four ways round two silent nodes, tills with standbys, and the dials that a stall leaves behind |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
+| [Tests in shards](test-shards.md) | Why each shard has cores of its own, and why `make test` takes nine minutes |
+| [Races in the browser tests](browser-test-races.md) | Helpers that wait for the last action's screen, and what a slow page provoked |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
 | [The search over losses](loss-search.md) | A judge of recovery that shares no rule with it, and what it found |
@@ -161,6 +175,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [The bugs of the correctness round](bugs/README.md) | A file for each, by kind and state |
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
+| [Forty regions on separate machines](scale-runs.md) | Every run on up to 200 machines, with its result files |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
@@ -170,6 +185,9 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The work that CI refused](refused-work.md) | What stayed of a large session, what was taken out, and why |
 | [The final check](final-check.md) | The last full run of the storms, the simulation and the planted bugs |
 | [The backlog](backlog.md) | Two nodes down at the full rate, traced; keeping first dials, refusing hedges, and what a DNS with health checks would gain |
+| [Upgrades and failed leaders at the full rate](failing-at-full-rate.md) | New pages against old nodes; imports that did not pause for a failure; a timeout that a slow leader raised |
+| [More work than processor](saturation.md) | The sums for two nodes down, a stall, a crush and a market; dials in order for longer; a catching up that a full leader held back |
+| [The return of two nodes](return.md) | Why scans gave up while two nodes caught up, and what still makes members wait |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
 | [Testers](testers.md) | Who tried to break the real programs and each fix, what held, and the leads that are left |

@@ -13,7 +13,7 @@ sent hand-picked records one at a time, looked only for a panic and at the cap, 
 2. **A fuzzer over bytes.** Signatures and Merkle proofs stop it at the door, and it has no idea of "afterwards".
 3. **A small world of its own,** with real ledgers on books in memory.
 
-We chose the third. It is `internal/adversary`. It replaces that test of a captured region. The simulation keeps its forger, who tests something
+We chose the third. It is `internal/lab/adversary`. It replaces that test of a captured region. The simulation keeps its forger, who tests something
 else: that nodes will not sign for what was never committed, and that two signatures are not three.
 
 ## How it lies

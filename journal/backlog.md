@@ -76,9 +76,107 @@ The 60 were most likely the oldest, which newest-first kept until their wallets 
 `market --phones` took 2.47 s before, and 3.04 and 2.73 s in the second and third rounds. Scans' p99 fell from about 1.5 s to 1.05, but with a silent leader taps' p99 rose from 0.44 s to 1.3.
 The nodes were idle meanwhile. A wallet timed its tap's hedge by its scan's wait, and a first dial that is kept can wait for most of a second. A tap now goes by the median of the waits that the device remembers.
 
+The last three changes above have no sound measurement of their own: stale dials oldest first, their seventh of the cores, and taps timed by the median.
+In our one round with them the host withheld 736 to 975 core-seconds of each run, and the stall left 82,162 unanswered.
+
+## Two nodes down for a minute
+
+Eleven seconds had hidden a collapse. `flood --phones --scale 0.5 --rate 4000 --down 2` left **13,373 unanswered**. The host withheld 398 core-seconds of that run and two others.
+
+| While two were down, by three seconds | |
+|---|---|
+| Cores in use, of six | 4.9 to 5.8 |
+| Handshakes a second | 2,400 to 5,700 |
+| Hedges refused a second | 4,000 to 11,700 |
+| The collector, in cores | 0.1 |
+| Scans' median, and p99 | Mostly 50 to 90 ms, and never |
+
+1. **The loss fell on the same phones.** First dials were served. Those whose first node was dead had no place in any queue, and drew lots every three seconds until they gave up.
+2. **A refusal is not free.** In a profile it took about 50 µs, an eighth of a handshake. Each waiting phone kept causing them, so a deficit grew by itself.
+3. **Stale dials shut hedges out of idle cores.** When the two returned, one node had 7,000 stale dials, let them in at their pace, and refused every hedge meanwhile.
+   A node that is catching up sends its phones elsewhere, so those needed hedges too.
+4. **The wallet made each refusal worse.** It grew its backoff twice for one. A tap could fill all three of its places with two dead nodes, by meeting the front door's under its own name.
+   And after five seconds it hung up its oldest hedge, and never went back to that node, so a hedge that was served late was wasted.
+
+We had also suspected the heap's limit, phones evicted between scan and tap, and the load's own files. The trace showed no spiral of collections, and the collapse began 20 s before the first eviction.
+
+### What we tried
+
+`flood --phones --scale 0.2 --rate 4000 --down 2 --down-for 20s --give-up 30s`, with a busy loop taking a fifth of each node's cores. The host withheld 5 core-seconds in all. One run each.
+
+| | Unanswered | Worst window, s | Scans' median, ms | Handshakes a second |
+|---|---|---|---|---|
+| Before | 0 | 25.5 | 39 to 3,000 | 2,000 to 4,900 |
+| Keep every hedge, and go newest first once any dial has waited 100 ms | 158 | 29.1 | 22 to 48 | 3,000 to 5,000 |
+| Reads get an eighth of their share | 46 | 11.7 | 47 to 72 | 4,000 to 5,100 |
+| Both | 32 | 27.8 | 22 to 55 | 3,500 to 5,500 |
+
+Keeping every hedge filled each node with 6,000 to 10,000 dials, of which a phone has up to three. Reads took 0.4 cores with either share, so we put that row's gain down to chance. We kept neither.
+
+### A last resort
+
+Every node already hears from every other each second. While a minority is silent or catching up, the rest divide clients' addresses by a hash. A crowded node keeps the hedges of its share, and refuses the others as before.
+So a phone again has exactly one dial that will be served, and reaches it after two refusals at most. Those dials wait behind first dials, whose phones would otherwise hedge too, and go oldest first.
+They are not paced as a stall's are, since they are two fifths of the usual load. No message changed.
+
+The wallet now gives up no copy, grows its backoff once, and allows a fourth copy after a refusal. And while nodes are absent, a member's wait counts four times over in [the pacer](lulls.md).
+
+These runs had one core a node, shared with a busy loop, on a busy machine: `flood --phones --scale 0.04 --node-cores 1 --down 2 --down-for 30s --give-up 32s`. One run each. They had the pacer's change, and a wallet that keeps its copies. Kept hedges were still paced.
+
+| | Phones a second | Unanswered | Worst window, s | Refused a second |
+|---|---|---|---|---|
+| No last resort | 1,900 | 600 | never | 1,400 to 6,900 |
+| **A last resort** | 1,900 | 2 | 17.1 | 800 to 2,400 |
+| No last resort | 1,400 | 0 | 0.6 | 0 |
+| A last resort, and hedges refused behind 32 dials a core, not 128 | 1,400 | 0 | 3.8 | up to 1,000 |
+
+Refusing sooner turned a short queue into seconds of backoff, so 128 stays. The pacer's weight was compared once, at 1,400 a second: scans' p99 between the failure's first seconds and the return was 231 to 608 ms without it, and 230 to 476 with it.
+That is within the noise. What the wallet's changes gain alone was not measured.
+
+### At full size
+
+With all that, `flood --phones --down 2` kept up. From eight seconds after the failure the three nodes made 4,000 to 4,500 handshakes and 4,000 payments a second on 4.4 to 5.6 cores, and refused almost no hedge.
+We stopped that run before its end, so it has no verdict. Its imports had stood still, which was [a bug in eviction](bugs/finished-phones-evicted-the-operator.md).
+
+### Fewer refusals
+
+In two runs of that round the host withheld about half of the nodes' time. With all five up, they refused 15,000 to 85,000 hedges a second and made under 5,000 handshakes.
+`overload --phones --scale 0.5 --rate 6000 --for 27s`, before these changes, also reached 79,000 refusals a second. Its goodput was 5,516, `recovery_s` was 19.1, and 6 went unanswered, with a promise broken.
+That was most likely `reads`: a scan that begins after the crush gives up within 30 s, while payments are being decided. With `--scale 0.04 --node-cores 1 --rate 1200`, on four busy cores that starved the load,
+142 went unanswered, `reads` broke 142 times, and no other promise did. That run had all the changes here.
+
+With a last resort, a phone that five hedges have not let in most likely has its place already. So a read then asks every eight seconds, and not every three. By count that halves the refusals of a phone that waits 25 s.
+Our one comparison was a stall in which the load itself ran seconds late: 117,000 refusals and 3,822 unanswered, against 168,000 and 6,665.
+
+### The whole runs
+
+Three small changes came last, and none was measured alone. A connection is parked until its first request, since thousands that never brought one had filled the room for busy connections.
+A scan whose dial is evicted goes back to that door, and not round five that refuse it. And [a host's waiting dials are evicted oldest first](bugs/silent-sockets-evicted-their-hosts-newest-dial.md).
+
+One run each, with 67 core-seconds withheld in all. Both kept every promise. Neither had the later changes to the pacer's headroom and to collections.
+
+| `flood --phones --down 2` | Scans' p99, by three seconds |
+|---|---|
+| The failure's first twelve seconds | 2.5 to 8 s |
+| The rest of the minute | 0.23 to 2 s |
+| The 54 s of catching up | 0.9 to 16 s, and **661 unanswered** |
+
+The scans' median stayed under 75 ms throughout, and imports went on. `drain_s` was 224, and the largest node held 1,539 MiB. **The target of 300 ms is missed.**
+
+`steady --phones --scale 0.5 --rate 4000 --freeze 5 --stall 10s --for 36s` left **nobody unanswered**, and the stalled were answered within 21 s.
+From the second second after the thaw, new scans' p99 was under 50 ms, but for three seconds of 370 to 510 ms. Those had collections, on 9.1 busy cores. So `recovery_s` was still 12.2.
+
 ## Left
 
-- **The last three changes have no sound measurement:** stale dials oldest first, their seventh of the cores, and taps timed by the median. In our one round with them the host withheld 736 to 975 core-seconds of each run.
-  The market, `--down 2` and `--fail pause` did not end within 115 s. The stall left 82,162 unanswered, with nodes that got under half of their cores and spent three times as much on a payment.
-- A wallet that remembers a node by name looks like a hedge for five minutes, so a crowded node refuses it. It reaches the front door on its sixth try.
+- **Scans give up while the two catch up.** The 661 were mostly six to twelve seconds after the return, and we did not trace them. A scan ends after six quick failures.
+  A node sends phones away when it is half a second behind, but the others count it present within 2.5 s, so its share of hosts may then have no last resort.
+  A node that is catching up also still makes a handshake for each phone that it sends away, which slows its catching up.
+- **The return is as hard as the failure.** While a dead node boots it refuses connections, so its phones all go to the next address, and most likely so do the dials of phones that left long ago.
+  At full size that made 6,000 to 9,000 handshakes a second for 20 s, with 4,000 dials waiting at one node.
+- A node knows that another is silent only after two seconds. Until then no host has a last resort.
+  A read has used up its five resets by 1.1 to 1.6 s, so it then waits with no place in any queue. In Chromium, with a silent front door and pretended nodes that reset for two seconds,
+  three scans took 8.7 to 9.5 s, and one of three other reads gave up. Counting resets only after the first 2.5 s was not tried.
+- A last resort goes by address. So the phones behind one carrier's NAT all have the same one, and all but one of their hedges get only what other hosts leave. That was not measured.
+- With a node down and all others crowded, a phone whose first dial waits also gets a hedge kept, and costs two handshakes.
+- With all five up, a wallet that remembers a node by name looks like a hedge for five minutes, so a crowded node refuses it. It reaches the front door on its sixth try.
 - Tills come back by name, and so wait until a stall's backlog is short.

@@ -21,3 +21,9 @@ None of the other options was built, so there are no figures for them.
 A log with a gap stops a restore, since going on would forget payments without anyone having chosen to. `--until-damage` is that choice.
 
 [An independent trial](reviews/backup-follower.md) found three bugs.
+
+## Bases and checks
+
+The follower keeps two bases, and the log since the older. It takes a new base each day, after 256 MiB of log, when it has been away for longer than the nodes' logs reach,
+and when the region gets back volumes that the last base lacked. It checks every byte as it comes, its log again when it starts, and each volume and id file at every seventh base.
+What is corrupt is fetched again. Its key can fetch the encrypted copy and report a contradiction, and nothing else. `islandline_backup_lag_seconds` says how far behind it is.

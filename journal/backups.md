@@ -1,7 +1,7 @@
 # Backups that add only what is new
 
 **The problem.** At 130 million payments a backup was one file of 20 GiB, took 218 s, and was in the clear. Each of five nodes had to
-read all of it before a lost region could answer anyone. Since history went into [volumes](../docs/architecture.md#history), nearly all of
+read all of it before a lost region could answer anyone. Since history went into [volumes](../docs/design.md#storage), nearly all of
 those bytes are files that never change and are named by their hashes.
 
 ## What was chosen

@@ -37,7 +37,7 @@ checker tells "refused" from "not now".
 
 **The README's tests.** Each planted bug named whichever test caught it, usually the simulation, so nothing tied a promise to the test that the README
 gave as its evidence. The test of P1 never cut the power, that of P4 never let time pass, and that of P5 never asked a node that was behind. Each passed with
-its bug. Those of P2 and P3 caught the plainest bug, but never restarted a node or misdelivered a slice. All five were extended, and `internal/mutants` now has the table that ties them.
+its bug. Those of P2 and P3 caught the plainest bug, but never restarted a node or misdelivered a slice. All five were extended, and `internal/lab/mutants` now has the table that ties them.
 
 **The second kill.** `flood --failover` polled the drive's progress, and a small drive was in before the poll saw 55%. The kills are now made in the path of the drive's own requests.
 Our first try put both before the first export, since the test's drive was three requests long. It is now four times as large.

@@ -26,7 +26,7 @@ with large orders, and none had an officer as the attacker. The link's tests que
 | **Counted by every replica as it applies, enforced at admission** | One budget, with nothing written. Apply knows whether an order was accepted, refused or a replay, and what it wrote. Refill goes by the log's elapsed time | A restart or a snapshot forgets a node's count |
 
 We took the third. A member cannot restart a node, so forgetting costs about one share for each restart. Only the raise, which must last, is in the
-ledger. The simulation runs the counting, as part of the replica, but not the turning away. `internal/budget` knows nothing of queues.
+ledger. The simulation runs the counting, as part of the replica, but not the turning away. `internal/limit/budget` knows nothing of queues.
 
 ## The numbers
 
@@ -73,3 +73,30 @@ export at every turn, because short gaps in what has been sent are bridged. The 
 
 The budget is per account, so a hundred accounts can write a hundred times as much; near a full disk all budgets shrink to a sixty-fourth. Exports are sent in order,
 so one member's own exports still delay later ones, by as much as a budget holds. A relay cannot read cancels, and keeps control first within each pair.
+
+## The rules in full
+
+These are the rules of version 0.2.0. [The manual](../docs/operate.md#budgets) has the sizes, and what an operator does about the alarm.
+
+**Accounts.** Each key has two *shares*, one for accepted orders and one for refused ones, so refusals hold up no payment that would be accepted.
+A frozen account's payments are refused, which uses up its second share. In a treasury each officer has a budget apart. `islandline_over_budget_total` counts the orders that are turned away.
+
+**Purses.** A purse's order that sends anything to another region counts once for every region but its home, so all of a member's purses together can send one budget's worth.
+Among 40 regions that is still over 10,000 such payments at once. The budget that all of one region's purses share holds over twelve million payments.
+A reserve of the same size takes single payments from purses that have lately written under 64 KiB, so a few heavy writers do not stop the other travellers.
+Local members and other regions' travellers never wait for that budget. The cure for stolen keys begins a new one.
+
+**Budgets follow the free room.**
+
+| While | Then |
+|---|---|
+| Three disks have less than 1.5 floors free | Every account's budget is a sixty-fourth of its size. Each other region's is 16 MiB, refilled at 1 KiB a second |
+| Accounts together have written more in about 30 days than three disks have left above the floor | Every account's budget is a sixty-fourth of its size, and as little as a 512th if the room goes on falling. An account's first megabyte in 90 minutes is not counted |
+| Another region has written more than that room in about 30 days | Its budget is 16 MiB, refilled at 1 KiB a second |
+| From level 2, all that accounts have lately written is more than that room | They also share the rate at which it would last a week, or 16 MiB in 90 minutes if that is more |
+
+Under the last rule, whoever writes less than an equal part never waits, nor does an officer. A raised budget counts as so many parts.
+
+**Every node says the same.** What has been used is kept in the store, so it outlasts a restart and comes with a copy of the ledger. Only an account's first megabyte is not written down until it has used more.
+Being behind lets nothing through. A node catches up before it judges an account that is within 128 MiB of its limit, as all are while budgets are shrunk.
+It catches up before it judges any account, if it was last known to be up to date over a second ago.

@@ -10,9 +10,9 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | After a failed manifest write Pebble ran on with its levels out of step, free to append to a manifest that it no longer matched. Manifest errors now go to the store alone, and nothing is written after one | Failing each disk call in turn, under `-race`, which turns on Pebble's invariants | `store.TestFailingDiskGivesNoWrongAnswerAndLosesNothingDurable` |
 | A failed directory sync made `store.Open` panic | Failing each disk call in turn | the same |
 | The nodes of a region added by amendment panicked at their first start, their ledger's charter not naming the region | Following the runbook on real processes | `cli.TestScripts/runbook` |
-| A leader queued every repeat of a batch that it already held, so a slow log grew slower until nothing was answered in time | simulation, seeds 2, 46 and 23 others | `sore` seeds in `internal/sim` |
-| A swamped leader went on working for senders who had given up | simulation, seeds 37, 253, 436, 3535 | `sore` seeds in `internal/sim` |
-| A node that needed vouching for said only "waiting for an election", since it counted by an old membership | simulation, seed 322 | `sore` seeds in `internal/sim` |
+| A leader queued every repeat of a batch that it already held, so a slow log grew slower until nothing was answered in time | simulation, seeds 2, 46 and 23 others | `sore` seeds in `internal/lab/sim` |
+| A swamped leader went on working for senders who had given up | simulation, seeds 37, 253, 436, 3535 | `sore` seeds in `internal/lab/sim` |
+| A node that needed vouching for said only "waiting for an election", since it counted by an old membership | simulation, seed 322 | `sore` seeds in `internal/lab/sim` |
 | A leader and a follower that had lost acknowledged entries passed one append and its refusal back and forth without end | Consensus's random faults, seeds 31 and 161 | `consensus.TestAgreementSurvivesRandomFaults` |
 | The same, when the old disk had a stale tail longer than what it had lost: the leader never noticed, and the node never rejoined | The same test, hanging under a planted bug | `consensus.TestAnOldDiskWithAStaleTailDropsIt` |
 | A region of one node, just restarted, confirmed a read before it had replayed its log | The first run of the test | `consensus.TestARegionOfOneResumesFromItsLog` |
@@ -32,7 +32,7 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | An empty purse whose top-up was declined never asked again, since only a spend asked | Review | `ledger.TestAnEmptyPurseThatWasDeclinedAsksAgainWhenItCannotPay` |
 | An officer moved to another office was told "not entitled" on retrying a payment that had been made | Review | `ledger.TestAnOfficerWhoHasChangedOfficeStillGetsAnOldAnswer` |
 | The deep audit took a member's key from the account's row, whenever it had been added or revoked | Review | `audit.TestTheDeepAuditAsksWhoHeldAKeyWhenItSigned` |
-| When time ran out, a batch's answers that had already come were called unknown, at random | Review | `node.TestAnAnswerThatHasComeIsGivenThoughTimeIsUp` |
+| When time ran out, a batch's answers that had already come were called unknown, at random | Review | `broadcast.TestAnAnswerThatHasComeIsGivenThoughTimeIsUp` |
 | After a whole region was restored, a node that joined it empty replayed the new log on empty books, and answered from them, unfenced. The new log now begins far past the old, so a snapshot must be sent | Following the runbook's cure for `replicas_differ` on real processes | `node.TestANodeThatJoinsARestoredRegionGetsItsBooks` |
 | A backup older than two node replacements founded a region of nodes that no longer existed | Reading the runbook as an operator | `cli.TestScripts/oldbackup` |
 | A node that missed the amendment changing its own TLS key was shut out for good, still showing the old key | A test that rotates a whole region, on a busy machine | `node.TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins` |
@@ -63,14 +63,14 @@ One line each: what was wrong, what found it, and the test that keeps it fixed.
 | A request to send a purse home locked its money into a halted stream | The simulation, seed 2484373689000017 | `ledger.TestARecalledPurseStaysSpendableWhileItsWayHomeIsHalted` |
 | When a slow node had been overtaken, the Go client called "fenced" or "not entitled" unknown, without waiting for the slower attempt to say the same | `disaster.txtar`, 2 runs in 10 on an overloaded machine | `client.TestNotNowStandsOnceASlowerAttemptIsToldTheSame` |
 | A leader that became clean during a write never counted that write. With only two followers and nothing else to write, it stalled for good | The same, seeds 1018332 and 1021712 | `consensus.TestALeaderThatBecomesCleanDuringAWriteCountsThatWrite` |
-| A node proposed every copy of a notice until the first was applied, in the payments' lane, so repeated amendments could swamp a slow log | Simulation, seeds 2054 and 2694631246001167 | `node.TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay` |
+| A node proposed every copy of a notice until the first was applied, in the payments' lane, so repeated amendments could swamp a slow log | Simulation, seeds 2054 and 2694631246001167 | `replica.TestANoticeIsProposedOnlyWhileItIsNeitherHeldNorOnItsWay` |
 | A node went on agreeing in the name of a dismissed one that had only been cut off, and was now heard again | Reading, at the final check | `consensus.TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain` |
 | For up to 200 ms after a pause was acknowledged, a link still carried new exports | `harbour.txtar`, once, on a busy machine | `courier.TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing` |
 | With no node ready, `status` gave an emptied node's totals as the region's: no money, and one account | `dismissal.txtar`, as it was written | That script |
 | Rationed arrears were released only by a commit that was overdue. Imports stopped until the next payment if the bulk window waited for a follower in arrears, and a whole region stopped if its leader had to hand over to one | A second reader | `consensus.TestBulkThatWaitsForAFollowerDoesNotKeepItsArrearsFromIt`, `TestALeaderThatMustHandOverToAFollowerSendsItsArrears` |
 | A borrowed connection gave net/http the new line with which some clients end a body, and their next payment was answered 400. It also took a malformed `Host` | Sending the same bytes to a borrowed connection and an ordinary one | `api.TestARequestIsAnsweredAlikeWhateverItsConnectionBroughtBefore` |
 | A follower without which there was no quorum still got its arrears one piece to a round trip. In the fake region, with 30 MB missed and 10 ms disks, payments waited 3.9 s and an election, against 0.25 s unrationed. A new leader that needed one lost up to 0.5 s more | A second reader | `consensus.TestAFollowerThatTheQuorumNeedsGetsItsArrearsInWholeBatches`, `TestANewLeaderDoesNotRationTheFollowerThatItNeeds` |
-| A node that was behind took a batch of exports into the bulk lane, where it would wait until it was unknown, instead of saying busy | The same | `node.TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane` |
+| A node that was behind took a batch of exports into the bulk lane, where it would wait until it was unknown, instead of saying busy | The same | `ingress.TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane` |
 | A store whose opening failed at the last step, on a full or failing disk or over a damaged table, could panic in place of reporting why or being set aside. Pebble had begun a compaction, and freed its caches under it | One crash of the soak; it depends on timing | `store.TestAnOpeningThatFailsLeavesNoCompactionRunning` |
 | A drill's proxy stopped for good when its process ran short of descriptors: a cut that no healing undid | `drill network`, [once](unsettled.md) | `localnet.TestAProxyOutlastsAShortageOfDescriptors` |
 | Each checkpoint hung up on its two slowest signers, and so needed two new connections | The same | `node.TestSigningDoesNotCostHandshakes` |

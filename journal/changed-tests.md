@@ -814,3 +814,131 @@ A bug was planted by which a refunded sale still counts as paid. With seed 38776
 Without it, seeds 2575696082 and 681559281 broke nothing under the new judge. All three were at 794bc48e.
 
 A last reader found the change for two thefts as strict as what it replaced, and so the split of `voidAPursesRefund`, and that dc58af63 only narrows two excuses.
+
+## A relay that was full
+
+`courier.TestCargoForADarkRegionMakesRoomForOneWithinReach` waited for each of seven exports to be held, in a quota of seven blocks. If that took over 600 ms, a sibling's copy rightly took a block first.
+It now makes the same seven, and demands that all seven blocks are taken before it pays the region within reach. Its settings and its last demand are unchanged.
+
+Two tests were added. One forces the copy to come first, and demands that the export which is turned away arrives in the end. The other pins the rule in the spool alone, where no sibling's copy can stand in for it.
+
+## The changes before 0.2.0, read by someone else
+
+| Change | Verdict, and what was done |
+|---|---|
+| The relay that was full (2e6286a1) | As strict, taken with the spool's new test. Only that one catches the bug now planted, `dark-region-fills-a-relay`. The old test was not tried against it |
+| The simulation's clocks and loans (ce4a1a39) | Stricter. The one demand that it dropped follows from the new one for each order |
+| A retired purse may withhold its balance (5674f460) | **Softer.** It excused any receipt after the switch, even from before the purse retired. Since d6c9be2e its owner may read it, so the excuse is gone. `upgrade` passes without it on seeds 345801211, 3166916694, 3716261948 and 3570319366. The first has 140 replayed receipts of such purses |
+| A retired purse may go home unasked (5674f460) | Needed, and it must keep nothing. It took a revocation that was ordered at the purse for a retirement, and no longer does. Nothing checks that a retirement had a cause |
+| A relayed refusal is dated from its first copy (2e57c4f2) | As strict as for any retry: the copies are one order, with one answer |
+| Errands (5674f460, a57edf4c) | **Softer in two ways.** Their lines were always excused, but counted only if every region's books had been read. And a frozen account could pay one. Both are mended. The judge still cannot tell which key signed one |
+| A payroll's row "in a file of its own" (2ab949d8) | A change of rule, which the changelog states. Both sides of it are tested |
+| The oracle counts a credited homecoming (ffb862ca) | **Softer than needed.** One that was imported, charged back and credited again counted as two. It counts once |
+| The treasurer pays a purse's debt (e23e3eb3) | **Softer than needed.** Once home had collected anything, he handed over every unclaimed sum. Where nobody else paid the purse, each is now held to what home sent |
+| More homecomings than recalls excuse a missing load (6cb069bf) | **Softer, and it hid a planted bug:** `sweep-does-not-wait` sends a purse home twice, and so excused itself. The story that called for the excuse was a rollback, and only a rollback now has it |
+
+`killed.txtar` had failed since 2ab949d8, as it paid the same two sums under new memos at each step. Each step now has sums of its own. Its kills, commands and demands are unchanged.
+
+## The last changes before 0.2.0, read by someone else
+
+| Change | Verdict |
+|---|---|
+| Rival regions in `charter` (d75ed7c0) | As strict in its demand, that one mend fits both branches. Its story had to change: the old one gave the id away in the same generation, which would credit strangers, and a new test forbids that. It shows less than its name says, since two rivals that have both run still cannot be mended |
+| `mint:listed` in the `theft` family (6ab21b7c) | Stricter. Every short story that was played still is. A seed now draws other long stories, from the same moves |
+| The simulation reads only the repaired volume (8041d21f) | As strict. It checks the same file, and excuses an absent one as before |
+| Rolls, reports and scans in the outside check (b5a7c721) | Stricter. The old scenarios take the same steps. One old judge now skips a ledger that was sent only retries, where it would have panicked. `rival-rolls` keeps only the findings on rolls and reports, so it shows nothing about any other promise |
+| Each killed payroll has its own sums (ef84155a) | As strict. A step still repeats one file, and each memo must appear just once |
+| The drill follows a retired purse (f0130ddf) | Stricter. Any refused read passed for a retirement, and is now a wrong step. An anchored successor is still demanded |
+| The simulation's judge of dates (275562dc) | A change of rule, and exact in a region founded at level 2. **Softer** in the quarter of stories that upgrade: any cut between the old rule's and the new passes, even for a jump after the activation. It also takes from the store the set-backs that left no line. Not tightened. `store.TestDatesFindEveryPostingThoughTheClockJumps` compares those with a model |
+
+## The wallet's way round absent nodes
+
+These follow [changes of behaviour](return.md).
+
+| Test | Change |
+|---|---|
+| `TestAPhoneLeavesAnUnavailableNodeAtOnce`, and the drill's twin | They demanded one move with no pause, and then a pause. Their successors demand two, and then a pause |
+| `TestAPhoneThatLosesItsPlaceGoesBackToTheDoorThatHadKeptIt` | The same story now demands a node by name |
+| `TestNoMoreThanThreeNodesAreAskedByNameWhenEveryNodeIsSilent` | Stricter: exactly three in the whole read, where five were allowed |
+| `TestABusyLeaderRationsArrears` | Not a line changed. Its slow disk is twice a quick round, and so went from 10 ms to 40 |
+
+## Hedges, dates and feeds, read by someone else
+
+| Change | Verdict |
+|---|---|
+| `TestAPhoneLeavesTwoUnavailableNodesAtOnceButNotAThird` | A change of rule, and stricter. It counts the pauses of a whole scan, where the old one asked a lone back-off |
+| The drill's twin of it | **Softer.** Its successor shows the two moves, but lost the demands for a pause afterwards and after a busy answer. `TestAnAttemptThatEndsBusyOrUnavailableIsFollowedByAPause` restores both |
+| `TestAPhoneThatLosesItsPlaceComesBackByName` | The opposite rule, in the same story and with the same count of copies. As strict |
+| `TestNoMoreThanThreeNodesAreAskedByNameWhenEveryNodeIsSilent` | Stricter: four copies in all imply the dropped demand of four at 4.5 s. Its read ends at 8 s, so only the drill's twin tests that a fifth copy waits ten |
+| `TestThePagesKeepTheScriptsTimes` | As strict for the constants that remain. What replaced `resetsBorne` is not compared, but each side has its own tests |
+| `TestABusyLeaderRationsArrears` | As strict about the new bound. Nothing is now promised of a disk of 10 ms |
+| `TestDatesFindEveryPostingThoughTheClockJumps` | A change of rule, and stricter. The same 300 periods must be exact, by a model's dates, and the timelines must match too |
+| The dates in `TestTheLogIsAppliedWithNoClosedVolumeAndReadsSayWhichIsMissing` | Looser alone: any one of many periods may name the missing volume. With `TestAPeriodNeedsNoVolumeFromBeforeIt`, where each answer must be right or name one, it is stricter |
+| The simulation's judge of dates (318c3aed) | Exact again in every story: one answer passes. It is **less independent** than before 275562dc, when it used only the lines' own times. A story that upgrades asks the store which set-backs it noted, so one that goes unnoted there is excused. Not tightened. Stories founded at level 2 and the store's test do not excuse that |
+| The watch's `take`, and the feeds in `httpd`'s tests (16685df5) | As strict. Only the form of the calls changed |
+| Admission's tests (942e655e) | As strict. The kept hedge is looked for in its new line |
+| The exposed headers, and the API's test region | As strict. The list is still exact, and a stop now also waits for its listener |
+
+## A joiner needs most founders
+
+The outside check's `joining` gave the amendment to Skerry while Holm was cut off. Since [rival regions](bugs/rival-regions-under-one-id-cannot-be-mended.md) were fixed, `init found` refuses that on purpose, and the scenario was abandoned.
+A version with three founders passed, but a second reader found it less strict, since the third could pass on news of the restore. As that reader proposed, the two founders have swapped roles instead. Holm breaks their tie.
+
+## A reminder was pressed in place of "Refund"
+
+`web.TestATillCountsRefundsAgainstASale` failed once in CI. It had left a refund's screen before the till had saved that it was seen, so the till reminded of it, and the test pressed that link.
+"Refund" no longer matches the reminder. No assertion, limit or step changed.
+
+## A payroll's similar rows
+
+[A similar row now stops the run](similar-rows.md), so tests that demanded a guess had to change. Second readers have checked each.
+
+| Test | Change |
+|---|---|
+| The outside check's `payrolls` | The same files, faults and times. The clerk adds `--similar pay` only to a file that repeats a payee's sum, by the check's own record. The file with corrected memos must raise the question. The reader found that any failure passed for that, and that it was never answered. Now `--similar skip` must finish it, with nothing to pay |
+| The tables in `payroll` | They give each row's state, and try all three answers. Edited files that were paid in part now pay nothing until the answer. So do undated wages with new amounts after six days, and invoices for the sums of earlier wages |
+| `payrolls.txtar`, and the console's typed payment | `--resume` alone no longer passes over a similar row. Both answers are tried |
+| `again.txtar`, `killed.txtar` | New files that repeat an earlier sum get `--similar pay`. No assertion changed |
+
+The check, the scripts and the console's test are stricter than they were. No case that had to pay nothing now pays without an answer. Three cases had been dropped from the tables, and are back.
+Two cases that had to be paid now ask, beside those above: a changed sum and memo next to a paid row, and a memo that ends in brackets of its own.
+
+`TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile` later got books of level 2, since [ids of level 1 have their own mark](bugs/a-payroll-in-doubt-at-activation-was-paid-twice.md) and nothing is proposed at that level. No assertion changed. Nobody else has read that change.
+
+## An import whose answer was lost
+
+Three tests of `courier/drive` [once failed on a starved machine](final-check.md). `nodetest.PatientNode` repeats an import whose outcome is unknown, and the repeat rightly finds only duplicates, so the tests saw nothing credited.
+After an unknown outcome, and only then, the helper now reads from the books what became of the slice's records. No test's assertion, limit or step changed. **A second reader has yet to check this.**
+
+With every import's first answer thrown away, the four tests of `drive` that we tried failed before the change, and pass after it.
+The recount leaves out exports that a slice of cancels refuses, so `node.TestCargoThatWaitsInAClosedVolumeIsCancelledAndReleased` still assumes that this one answer arrives.
+
+We also tried to provoke other rare failures, on eight crowded cores. Neither way found one. Most packages ran once each way, which says little of a test that fails once in a thousand runs.
+
+| Provocation | Packages |
+|---|---|
+| Both of those below | `client`, `api`, `node`, `ingress`, `courier`, `drive`, `cli`, `httpd`, `poller`, `transport`, `localnet`, `backup`, `ussd`, `webhook` |
+| The test's process group stops for 50 to 400 ms, about once a second or oftener | `limit`, `flow`, `server`, `phone`, `disputetest` |
+| One running thread of the test or of a child stops for 10 to 400 ms, several times a second | `store`, `archive`, `migrate`, `shipped`, and the runner in `consensus` |
+
+## The payroll's ids of level 1, and the audit that carries on
+
+Read by someone who wrote neither change.
+
+| Test | Verdict |
+|---|---|
+| `payroll.TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile` | Its assertions stood, but it had moved to level 2, so nothing held two treasurers to one id at level 1. It now runs at both, with its old books. A draft is checked at level 2 alone, since level 1 has no proposals |
+| `audit.TestADeepAuditCarriesOnOnlyFromASealThatItHasChecked`, `audit.TestADeepAuditNeedsNoVolumeFromBeforeItsLastSeal` | Stricter: each report must equal one from the beginning. The forged order moved to `audit.TestADeepAuditThatFindsSomethingKeepsItsLastCheckpoint` |
+| The two tests of `api` with the archive out of reach, and `archive.txtar` | Stricter: known bugs became demands, and steps were only added |
+| The ledger of `webhook`'s tests | As strict. It now heeds a page's limit |
+
+That reader then changed two tests, and **nobody else has checked these.** The checkpoint's cases now change what lies under its encryption, and four more are about the encryption itself.
+One step of `webhook.TestALineThatIsOutOfReachIsKnownByTheBalanceThatItLeft` demanded that a balance be trusted after a restore, which [dropped a webhook](bugs/a-webhook-was-dropped-for-another-of-the-same-sum.md). It makes the same demand after a rollback, and two new tests cover the restore.
+
+## The last changes for speed
+
+A second reader checked each of these.
+
+| Change | Verdict |
+|---|---|
+| `TestAScrubReadsTheDeviceThoughTheFileIsCached` | Stricter. With the old `Evict` it fails at all three sizes. It still demands only that some of the file comes from the device |

@@ -18,6 +18,7 @@ The price is that a phone number can never be erased, and that a search needs le
 Before this, no office could read a member's account. A statement needs that, so the member is told by a line in her history. Only plain reads are opened, and no feed.
 
 A recovery's first signature waits in a note, as a treasurer's does in a proposal. A link that carried it would have needed no storage, but two desktops have no good way to pass one.
+That no rule read a note [proved a mistake](bugs/a-replaced-first-signature-still-counts.md) here, and one now does.
 The second registrar must scan the phone herself. If she were only shown the first's key, her signature would add nothing.
 
 An inheritance is no new rule: a freeze, a recovery, a closing and a thaw. An order that moved the balance to the heir would have been the first by which an officer takes a member's money.
@@ -33,15 +34,27 @@ It reads every name, which the ledger has in memory, and every card, in turns of
 | Cards decoded into strings, and names through `norm.String` | 135 to 158 ms | 65 to 98 MB |
 | Cards borrowed, and accents taken off one letter at a time | 110 to 137 ms | 15 to 17 MB |
 
+The command is `go test ./internal/api -run NONE -bench Search`: five nodes in one process, on an AMD EPYC, with the search's record included.
 The garbage mattered more than the time, since payments are slow while it is collected. Payments were not timed during a search.
 
 In Chromium, against five processes cut off from the other islands, she was found in 0.21 s and frozen 1.3 s after the search began. One second of that is the consent box's wait:
 `go test ./internal/web -run ALostPhoneIsFrozenAnd -v -members 300000`.
 
-## Left for later
+The other daily jobs were run once in the same way, on four overloaded cores: `go test ./internal/web -v -run TheDailyJobs -members 300000`.
+The times include a second for each consent box. Memory is read as a step ends, so it is no peak. No node's peak passed 241 MB.
 
-Bringing members in from a spreadsheet was not begun. It needs no new rule either: open each account under a hash of its member number, which is nobody's key, fund it by a payroll
-whose treasurer checks that key, and let two registrars hand it over. A letter is then no secret. The price is two registrars' time for every member.
+| Job, among 300,000 members | Time | The page's heap | Its elements |
+|---|---|---|---|
+| A search that every member matches | 0.24 s | 2 MB | 4 MB |
+| Listing 75,000 invitations | 1.7 s | 45 MB | 10 MB |
+| Finding one and withdrawing it | 0.26 s | 27 MB | 9 MB |
+| Handing an account to an heir | 3.5 s | 3 MB | 5 MB |
+| A statement of 49,900 lines | 16 s | 53 MB | 826 MB |
+| Asking a payment back | 1.3 s | 2 MB | 3 MB |
+| Returning it from behind 49,900 lines | 3.8 s | 19 MB | 5 MB |
+| The health of 40 regions, of which two run | 1.2 s | 3 MB | 16 MB |
+
+The statement is dear because every line is drawn, to be printed. One of 833 lines, among 5,000 members, took 0.22 s and 33 MB of elements.
 
 ## A wrong guess
 

@@ -33,7 +33,7 @@ free. Then all five died, and could not start, because opening the store writes 
 ever inside Pebble's opening, deaf to SIGTERM. Writing the test for that found a second fault: a failed sync of the store's directory was a panic.
 
 Each node now has a floor, and puts its disk's level in the envelope of every message. A region has the room of its best quorum, by the
-same rule that counts votes. The [runbook](../docs/runbook.md) lists what stops at each level. What we chose between:
+same rule that counts votes. The [manual](../docs/operate.md#full-disks) lists what stops at each level. What we chose between:
 
 - **Where to decide.** In the ledger, "full" would be one fact for all, but it would take a write to say so and another to take it back.
   At admission it is only ever "busy", which promises nothing, so nodes may disagree for a moment. A payment pays one atomic load for it.

@@ -10,7 +10,7 @@ with true power cuts.** Each is from one run unless several are shown, and every
 
 Followers ask one thing: how long has the leader left me unanswered? Every message echoes the last timestamp heard from its receiver, as in TCP, so under
 load the answers cost nothing. A frozen, mute, deaf or distant leader all look alike to that question. A follower counts in 10 ms pulses of its own, so its
-own stall blames nobody. When it runs out of patience it only says so, and once a majority have said so they depose the leader together (`consensus/detector.go`).
+own stall blames nobody. When it runs out of patience it only says so, and once a majority have said so they depose the leader together (`consensus/flow/detector.go`).
 
 A leader whose disk or processor is slow still answers. It finds that out by comparing its delay with the others' (`gauge.go`), and hands over after 300 ms
 if it is three times and 10 ms slower than a majority. The five-second rule for a mildly slow one stays. A follower that is as plainly slow answers `unavailable`.
@@ -54,7 +54,7 @@ follows a stall is noticed later, until the stall is forgotten: it halves every 
 
 A needless election on sound machines costs members little. In three runs of `flood --phones`, with the nodes at 1.6 of their two cores for 45 to 60 s, there were one, none and none.
 The one took 4 ms from the majority's doubt to a leader, and cannot be found in the latency of that second. It costs the links more, since only the leader keeps them: by
-[calculation](../docs/scale.md), a second of greetings on a satellite link. That is why a term is earned back in 30 s, and not in the 10 that we first chose.
+[calculation](scale-runs.md), a second of greetings on a satellite link. That is why a term is earned back in 30 s, and not in the 10 that we first chose.
 
 ## What members see
 

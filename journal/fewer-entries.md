@@ -79,7 +79,7 @@ A borrowed core holds no room, so a payment's turn begins at once, and a spare t
 | Any read borrows too, which would give strangers both cores | 99,517 | 170 ms |
 
 What was kept lies between the last two: a read may borrow only when a batch has its core. On a later commit and another such machine, it paid 93,728 a second of 100,000 offered and 87,622 of 120,000, with some unanswered.
-Lone payments there made 39,620 a second of 60,000 offered, with the nodes at 1.35 cores, and were not worked on. At 98,000 a second the nodes were at 1.7 cores, or 88 µs a payment: 27 for its signature, 22 to apply it five times, and about 15 for its tenth of a read.
+Lone payments there made 39,620 a second of 60,000 offered, with the nodes at 1.35 cores. [The drill had too few connections](small-savings.md). At 98,000 a second the nodes were at 1.7 cores, or 88 µs a payment: 27 for its signature, 22 to apply it five times, and about 15 for its tenth of a read.
 170,000 a second would leave 55 in all. Half of a signature is decompressing two points, which the library does one at a time.
 
 ## What failed

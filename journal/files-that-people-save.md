@@ -22,7 +22,7 @@ What is hard is week 2's wages, with one allowance whose memo never changes. Eac
 | As many memos have a new month or number as are unchanged | Paid a row twice when an invoice's number, or one of two months, was corrected |
 | **As many name a new period as are unchanged, and no unchanged one names a period** | Chosen. A period is a month, a numbered week or quarter, or a date |
 
-The cost that remains: correct the period in every dated row of a paid file, and it is next period's file to the letter. Its undated rows are listed, and paid again with the rest.
+This was [later replaced by a question](similar-rows.md). The cost that remains: correct the period in every dated row of a paid file, and it is next period's file to the letter. Its undated rows are listed, and paid again with the rest.
 `--period` goes into the memo, so next month's wages are other rows, and the payee sees which month. It is in brackets, since as plain words it hid the rows from a second run that left the flag out.
 
 ## A deadline by default

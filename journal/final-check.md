@@ -1,5 +1,33 @@
 # The final check
 
+## Before 0.2.0
+
+**The soak and the fuzzers found nothing. The planted bugs found tests that had gone soft.** The machine was crowded, so each run did little for its time.
+
+| Run | Commit | Result |
+|---|---|---|
+| `make fuzz EACH=10s` | 7958721a | All 26 passed. Four tried fewer than 1,000 inputs, and the others 7,000 to 432,000 |
+| `sim --for 4m`, at idle priority | 7958721a | 167 seeds from 2636665336000000 passed, and none failed |
+| `sim --for 18m`, since that was so few | 95be0273 | 2,226 from 1585555456000000 passed, and none failed |
+| `sim --for 6m` | f10724d5 | 1,186 from 3619337397000000 passed, and none failed |
+| A region that signs anything, for 2 minutes | 7958721a | 10 seeds from 1799428598 passed |
+| Thieves with valid keys, for 2 minutes | 7958721a | 71 stories passed |
+| `make mutants`, six at a time | 7958721a | Of 551 hunts, 532 caught their bug at once and two when repeated. Five survived, and eleven were stopped unfinished |
+| `make check`, on eight cores | 7958721a | It broke 13, 14, 26, 43, 47 and 62, as the known bugs and limits do. **It also broke 15:** p99 was 1.2 s in the flood (seed 751687286), while other tests had the same cores |
+| `make test`, beside the hunt | ef84155a | Three of 2,624 tests failed, all in `courier/drive`, which took 205 s and not its usual 45. They assume that no outcome is unknown and no parcel is sent twice. They pass on quiet cores, and were not changed |
+
+| Survivor | Why | Then |
+|---|---|---|
+| `sweep-does-not-wait` | The audit's test caught it, but the oracle of losses had [learnt to excuse it](changed-tests.md#the-changes-before-020-read-by-someone-else) | The excuse is narrower, and it is caught. 800 fresh stories of each family still pass, and 4,000 more of four |
+| `refund-signed-afresh` | The till had not yet heard of the restore. So it signed for the old generation, and then called that order off, with or without the bug | A second story waits until it has heard, and catches it |
+| `purse-keeps-every-key` | The adversary no longer makes a row dear. By reading, at level 2 a purse takes no key that its deed lacks | It was the same change as `purse-keys-without-end`, which the store's test catches at level 1. The duplicate is removed |
+| `kept-freeze-passes-for-known` | With the bug the freeze is no longer forgotten, but only doubted, and the story still ended well | A new test demands that it is not doubted, and catches it |
+| `follower-prunes-needed-log` | Its few simulated stories no longer show it. We did not trace why | A direct test of pruning catches it |
+
+The hunt also showed that [`killed.txtar` failed with no bug planted](changed-tests.md#the-changes-before-020-read-by-someone-else). Two hunts failed to link because we were trimming Go's cache beside them, and passed when repeated.
+
+No patch had drifted. Only four match more than one place, and each takes the right one.
+
 ## With volumes, the id index and pulled copies
 
 **Eleven runs, from 844ebb8 to 3f89d6f, gave no wrong answer:** 967,000 orders and 296 faults. The client, which is not kept here, is by someone who wrote
@@ -233,12 +261,12 @@ The sieve already holds the key. Two such faults were planted: forgetting that a
 The simulation caught them in 3 and 7 of 16 seeds, and the ledger's tests caught the first. The store's own tests caught neither.
 An outcome's new weight decides only which slices share a proposal.
 
-[The list of promises](../docs/promises.md) still matches the README and what has changed in the other documents, and every test that it names exists.
+[The list of promises](../internal/lab/house/promises.md) still matches the README and what has changed in the other documents, and every test that it names exists.
 One change to `make fuzz` proved a relaxation, and is mended: see [changed-tests.md](changed-tests.md#the-checkers-own-changes-checked).
 
 ## The full check at e9d7705
 
-Made by someone who wrote none of the product but one line, from [the list of promises](../docs/promises.md), which was drawn up afresh
+Made by someone who wrote none of the product but one line, from [the list of promises](../internal/lab/house/promises.md), which was drawn up afresh
 for it. The commit is e9d7705. The planted bugs ran at 84a149b, which has the same Go code. All else ran on virtual machines of 8 cores,
 one storm to a machine.
 

@@ -48,7 +48,7 @@ At b3fa14a a node spent half of its time in apply, where a payment waits for all
 
 | Bottleneck | Change |
 |---|---|
-| Every replica hashed each slice on the goroutine that applies: three tenths of apply | A slice is verified as soon as it is in the log, beside its sync and the slices before it (`consensus/foresight.go`). One rejected then is tried again in its turn, so the verdict cannot depend on when a replica looked |
+| Every replica hashed each slice on the goroutine that applies: three tenths of apply | A slice is verified as soon as it is in the log, beside its sync and the slices before it (`consensus/prepare.go`). One rejected then is tried again in its turn, so the verdict cannot depend on when a replica looked |
 | Pebble rewrote all 14 MB of accounts five times in a flood, at 0.4 s each. Its log of compactions showed why: each flush had one file that ran from the summary to the streams, across them | Tables that change for different reasons get files of their own |
 | Each slice opened four of Pebble's iterators, at some 70 µs each | What is new comes from the intervals in memory, and early cancels are read once |
 | A posting was copied three times, and each copy waited on the writes before it | An import's is filled in where it lies |

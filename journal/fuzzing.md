@@ -12,7 +12,7 @@ runs every fuzzer in turn. `go test` replays the corpora kept in each package's 
 | | Paths and queries; passes; addresses | `api.FuzzNoReadFails`, `client.FuzzOnlyTheSignedPassOpens`, `charter.FuzzDocuments` |
 | An operator | Cargo, and requests for it | `api.FuzzNoCargoOrRequestForItFails` |
 | A node of the region | Frames; messages and entries | `transport.FuzzFramesAreAPrefixOfTheStream`, `consensus.FuzzAMessageDecodesToWhatEncodesIt` |
-| | Proposals, through a real ledger and store | `node.FuzzNoProposalBreaksTheLedgerOrIssuesSupply` |
+| | Proposals, through a real ledger and store | `replica.FuzzNoProposalBreaksTheLedgerOrIssuesSupply` |
 | | Appeals for signatures, and checkpoints | `node.FuzzAnAppealGetsOnlyWhatIsTrueSigned` |
 | | Snapshots, and so backups | `store.FuzzSnapshot` |
 | Another region | Hellos, answers and receipts | `courier.FuzzMessages` |

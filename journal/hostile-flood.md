@@ -2,7 +2,7 @@
 
 A review showed that one member, one stranger or one captured region could stop a region. Each defect was mended with a test of its own,
 but those tests count bytes or rows, one attack at a time, and mostly without a running node. `drill flood --hostile` runs
-[eighteen attacks](../docs/drills.md#attacks) at once, against real nodes, beside the main job.
+[eighteen attacks](../internal/lab/drill/README.md#attacks) at once, against real nodes, beside the main job.
 
 ## Why the earlier checks missed this class
 
@@ -20,7 +20,7 @@ Attackers who hoard connect from loopback addresses of their own, since nodes sh
 
 ## Each attack, with and without its defence
 
-The nodes without were built with the named bugs from `internal/mutants/testdata`, and every node was limited to 4 GiB. The command was
+The nodes without were built with the named bugs from `internal/lab/mutants/testdata`, and every node was limited to 4 GiB. The command was
 
     drill flood --attacks NAME --scale 0.01 --rate 500 --force 1 --for 8s --no-pin --binary NODE
 

@@ -107,7 +107,7 @@ the oldest 100,000 were retried and got their first receipts, and 100,000 more, 
 That was only part of it. Once the rows outgrow Pebble's cache, its blocks are freed and allocated on different threads, and glibc keeps an arena
 for each. The last stage was run again on a copy, with one arena: 694 MiB in place of 1,205, at the same cost. The store now asks for that.
 
-Later it ran to [700 million](../docs/scale.md#seven-hundred-million-through-one-store) on a real disk, and five machines were filled to [100 million](../docs/scale.md#a-hundred-million-payments),
+Later it ran to [700 million](scale-runs.md#seven-hundred-million-through-one-store) on a real disk, and five machines were filled to [100 million](scale-runs.md#a-hundred-million-payments),
 which missed several aims.
 
 Five nodes have not been filled that far on one machine. In place of that, `aged --payments 5000000 --for 24s` was run once on nodes built

@@ -63,6 +63,11 @@ Three families now open after a loss. In one of them it is two moves long.
 The oracle was wrong too. It forgot that home may have paid for what a purse spent, and that level 1 returns home's duplicate to the purse. And its treasurer gave all unclaimed money to the buyer,
 where the runbook has him ask the payers: a trader's refund of a forged payment is then the trader's.
 
+**One limit fails the oracle.** In `legacy load settle splurge:2 spend:2 thief:1 runbook` she spends 6 of a forged load, and e1dfa224's correction books that as held twice, with no debt.
+Its runbook promised so, and booked corrections stand. To collect it at the switch would charge members for what their trustees had forgiven. A test pins those sums.
+The search misses the story because that family spends only at home, whose copy is undone, and its sale is smaller than her true load. In the other families of level 1 it takes several more payments, and no homecoming.
+With the oracle told of that limit, 3,040 stories that begin so found nothing else wrong. That allowance was not kept, since it would hide the bugs of forged money that went home.
+
 It does not judge consensus, disks, couriers or the command line. It has one buyer, one purse and one sale.
 
 ## Making a story cheap
@@ -113,8 +118,15 @@ Two more needed a longer search: a second refund that the payer keeps (five move
 | 100,000 random | With that bug fixed | 1: [a false finding](bugs/the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md) of the deep audit's |
 | 110,000 random, from seed 179941699000000 | "audit: let a purse spend by the word that it may have followed" | None |
 | 110,000 random | "cli: let a paused link end before the payment that must wait" | [A freeze is forgotten](bugs/a-freeze-that-a-thief-restated-is-forgotten.md), which was so before too |
+| 110,000 random, from seed 179942578500000 | With that bug fixed | 2: [a round that ended too soon](bugs/a-round-was-final-while-a-duplicates-refund-was-at-sea.md), and [money left in a recalled purse](bugs/what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md) |
+| 110,000 random, from seed 179942633500000 | "api: let a member read her retired purse" | 1: [a gap in the manual](bugs/the-manual-handed-back-what-home-had-paid-for-a-debt.md) |
+| 110,000 random, from seed 179942686900000 | With those three fixed | 3: [a forgotten purse's keys](bugs/a-forgotten-purse-outlived-a-successor-whose-load-was-refused.md), [a void refund](bugs/a-void-refund-stayed-void-when-its-payment-stood-again.md), and a mistake of the oracle's. A purse had gone home in two histories, and the oracle did not count the homecoming that a correction credited |
+| All 491,929 of up to five moves, and 110,000 random from seed 179942733800000 | With those fixed, in 273 CPU-minutes | None. Yet that code sent a void part refund to and fro for ever, which a story told by hand showed |
+| 85,000 random, from seed 179942891900000. It was stopped after 17 of the 22 families | With that fixed too | 1: [a phone that cannot spend the purse](bugs/a-phone-added-by-a-revived-key-cannot-spend-the-purse.md), which was so before too |
+| 15,000 random of the three families that begin at level 1, from seed 179942970000000 | The same | None |
+| All 541,362 of up to five moves, and 115,000 random from seed 179944150500000 | d3c82c33 | None |
 
-The runbook never took more than three rounds. **Only one of seven such runs was clean.** Each of the others found something new, so more is likely to be there.
+The runbook never took more than three rounds. **Only three of thirteen such runs were clean.** Each of the others found something new, so more is likely to be there.
 The four bugs have their own files, which say whether they are still open:
 [a recall](bugs/a-recall-after-a-rollback-past-the-switch-misses-the-purse.md), [a freeze](bugs/a-freeze-misses-a-purse-whose-only-load-was-waived.md),
 [a thief's debt](bugs/home-pays-a-thiefs-purse-whose-load-it-booked.md) and [a forged load](bugs/a-forged-load-that-level-1-corrected-is-kept.md).

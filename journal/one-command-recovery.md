@@ -58,4 +58,11 @@ The scripts do the same kind of damage as the bugs' own tests, but more bluntly,
 
 The lag is far longer than what was lost. It is timed at any node, and four of the five hear of the follower's progress only every 100 ms.
 
-**It has not been run at 100 million payments,** where the target for `reopened_s` is 300. Reopening reads the accounts and the files of used ids, and no closed volume, so only the ids grow with age.
+### At 100 million payments
+
+One run of `drill fire --payments 100000000 --no-pin` at 06ddda5e, on a busy machine. Five ledgers of 17 GB did not fit on its disk, so they were in memory, and only the follower's copy was on disk.
+**A member paid 30 s after the fire,** against a target of 300. Reopening reads the accounts and the files of used ids, and no closed volume. Sending the nodes their history took four more minutes.
+
+**The run does not count.** Drafting the corrections unpacks the whole backup in `TMPDIR`. That nearly filled the disk, so we stopped it, and there is no audit, no verdict and no figure for the lag.
+
+A first try saved room by replacing the nodes' identical volumes with hard links. Four nodes stopped at once, rightly, since a file had been replaced under them.

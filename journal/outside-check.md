@@ -1,6 +1,6 @@
 # The outside check
 
-[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of 64 promises. It is kept by someone who has written
+[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of promises: 64 at first, and 98 since 0.2.0. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
 All ran on four to twenty cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
@@ -991,7 +991,7 @@ It looks like the wait of 14 s that was once seen beside a flood, but there was 
 | Change | Why it is as strict |
 |---|---|
 | A cap and a thaw name the digest of the order that they replace, and not its id | The order's format changed. With the id, `storm` could not lift its cap. Every thaw was refused too, so in the other runs at c5d6ef8 a frozen account stayed frozen |
-| It is part of the main module, and `ISLANDLINE` chooses only the program | It still imports only the public packages, which `internal/house` tests |
+| It is part of the main module, and `ISLANDLINE` chooses only the program | It still imports only the public packages, which `internal/lab/house` tests |
 | Seven scenarios were added, from `clerks` to `hostile` above | The older ones are as they were |
 | In `disks`, four nodes without marks no longer have to restart unaided | Promise 41 pays this cost for 13 and 14. The four must each ask for the fifth and not for a `vouch`, and must give no receipt meanwhile. They must then go on after `excuse`, and in a second blackout when the fifth starts. Four or three with marks still get no help |
 | `restore` and `old-backup` found their network with a term of 20 s, and wait it out before they lift the fence | The trustees never state that the machines are destroyed, and the verdicts are the same. But the lost machines are now off for longer than the term, so they are held and trade with nobody. `early-return` therefore starts them within it, and keeps the old fault |
@@ -1080,7 +1080,7 @@ Someone who wrote none of them read the changes from a61b33c8 to a40b8910. Nothi
 
 ### Planted bugs
 
-Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a patch in `internal/mutants/testdata`.
+Each was planted in 0dbd236, or where it says so in 474f078. A name is that of a patch in `internal/lab/mutants/testdata`.
 
 | Scenario | Seed | Bug | Broke |
 |---|---|---|---|
@@ -1134,4 +1134,80 @@ and the amount must be that of the homecomings among them from an earlier genera
 ## A killed node on a nearly full disk
 
 One run of `region-budget`, seed 2806357994, broke promise 40 on a busy machine. With 21 MiB free, node 1 was killed. After 90 s it still waited for room, at entry 4,794 of 11,716, and the run was abandoned.
-The run before it had passed, with two nodes killed. Nothing was traced or tried.
+The run before it had passed, with two nodes killed. Its peers had [trimmed their logs at once](bugs/a-node-killed-for-a-moment-needed-a-whole-copy.md), which is fixed.
+
+## The promises of 0.2.0
+
+A keeper who wrote none of the product added rows 65 to 96, and nine scenarios. Nobody else has read them, or the changes below.
+
+### A fifth review
+
+| What was read | Verdict, and what was done |
+|---|---|
+| The rule for stranded homecomings (e893a96d) | Stricter than the one before it. Like every earlier form, it also excused a homecoming that bore an order and left money behind. It no longer does. It would still pass one that was cancelled before a restore, but the crowd cancels none |
+| The simulation keeps lost machines' clocks (2ac44962) | **Softer than it needed to be.** It excused dates that they reached only after the backup, which no restore can remember. A plain restore now keeps the clocks as of its backup. The stories of recovery, which choose among backups, keep them as of the loss |
+| The simulation counts what an empty treasury lends (2ac44962) | **Softer.** It took that sum from the ledger's own lines, and never asked whether the treasury was empty. Each order's loans must now be paid for, unless the treasury held nothing during it. **That rule has not been seen to fail:** a treasury that never pays for its loans passed 175 seeds, so the simulation seldom if ever lends from a full one |
+| Rows 1 to 64, against e1dfa224 | None was dropped. **Row 25 had been reworded** to let a registrar read. It has its words back, with a cost, so its verdict is now `COST` |
+
+### First runs
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `upgrade` | 3166916694, 3716261948, 3570319366 | 1, 2, 11 and eleven more | The check could not read the purses that the switch had retired, and **neither could their owners.** Read by a registrar, every sum agreed. That bug is fixed, and the check reads them with her key. The judge lets such a purse go home unasked if it keeps nothing, and withhold its balance |
+| `odd-node` | 1513571975 | | It took 22 restarts to make the chosen node lead. The others are now slowed for a moment, and the leader hands over |
+| `desk` | 2996037038 | Abandoned | The scenario added a revoked key again, which is rightly refused |
+| `payrolls` | 2124747387 | 81 | `--resume` asked for `resend` first, and the clerk did not do as he was told. Nothing was paid twice |
+| `shops` | 581763028 | 7, 12, 21 | A payer was replayed the refusal that the till's copy had got earlier. The judge looked for that balance only since her own attempt. It now begins at the first copy's, and the kept run passes |
+
+### Bugs planted for the new rows
+
+Several were planted in one checkout, and each catch was told by its evidence.
+
+| Row | Scenario | Seed | Bug |
+|---|---|---|---|
+| 65 | `odd-node` | 3964806464 | `refusal-needs-no-second-node`. **Missed at first:** the first payment stopped the node before it could refuse the second, so they now go in one batch |
+| 65 | `odd-node` | 1090259884 | `dispute-is-forgotten-at-a-restart`, with `majority-of-another-build-is-believed` |
+| 66 | `upgrade` | 1799832028 | `ungated-refusal`, among other changes of rule |
+| 67 | `upgrade` | 1160067768 | A region that has activated refuses imports until the switch |
+| 68 | `debts` | 3164149392 | `debt-never-repaid` |
+| 69 | `sales-paid-again` | 1644771514 | `duplicate-stays-with-the-trader` |
+| 70 | `stolen-purse` | 1615913759 | `purse-takes-any-listed-key` |
+| 71 | `debts` | 1249220157 | `recall-is-said-once`. **Missed at first:** that patch had drifted to another line, and dropped the first telling. It is mended, and the links now stay cut until the fence is lifted |
+| 72 | `contradiction`, `sites` | 2264295271, 3421423462 | A follower that is behind is said to have copied. A restore replays only the start of its log |
+| 73 | `contradiction` | 967684377 | `follower-contradicted-and-certifying` |
+| 74 | `debts` | 1249220157 | With no follower, a freeze is not kept |
+| 75, 77 | `sites` | 3421423462 | An old machine answers whoever names the next generation. A rehearsal always fails |
+| 76 | `sites` | 3036086647 | Payments need four nodes |
+| 78 | `daily-limits` | 1446716305 | Small payments pass the limit |
+| 79, 85 | `shops` | 2160802839 | `till-told-balance`. A yes still pays after she has dialled again |
+| 80 | `treasury` | 3136032124 | `treasury-spending-uncounted` |
+| 81 | `payrolls` | 4031149634 | `resumed-payroll-takes-new-ids` |
+| 81 | `payrolls` | 2916236978 | None: the code before its fix paid a file again once every memo was corrected |
+| 82, 83 | `desk` | 2165748399 | A registrar reads with no note. A return is a payment, and not a refund |
+| 84 | `shops` | 2734249518 | A restart skips the event that was not taken. **Missed at first,** so the shop is now often down when the forwarder dies |
+| 86 | `archipelago` | 564930576 | No link is opened but the standing ones |
+| 86 | `archipelago` | 203231697 | Cargo is no reason to call. **Missed:** all pairs settled, in 11 s where they had taken 4, and the check sets no bound on that below 90 s |
+
+## Rolls, reports, scans and the charter's cap
+
+`rolls`, `rival-rolls` and `stalls` are the first to try rows 88, 89, 90, 93, 94, 97 and 98. They found no new bug. Rows 87, 91, 92, 95 and 96 are still untried.
+Nobody but their author has read these changes.
+
+No run lasts a day, and reports are by days. Moving three clocks would try another promise, so the bookkeeper's computer is given a time zone whose midnight is 15 s away.
+A report gives its backup's time only to the second. The judge tries each instant of that second, and demands that one of them fits every account's history.
+
+| Scenario | Seed | Broke | |
+|---|---|---|---|
+| `rival-rolls` | 3867904862 | 97 | At 8f670363, 561 members were opened twice, and nobody was funded twice: [the known bug](bugs/two-registrars-different-rolls-open-members-twice.md). A draft whose runs were cut short had missed it |
+| `rolls`, `rival-rolls` | 511048335, 1527326264 | 90, 97, 98 | The check took the crowd's invited newcomers for members of the roll, and did not read them all |
+| `stalls` | 715784117 | 94 | The check looked for two dead nodes under `node_down`. They are rightly named under `region_at_risk` |
+| `rolls` | 3444219043 | 2, 29 | The scenario closed accounts by a command, off the record. It now signs that order itself |
+| `rival-rolls` | 3444219043 | | The judge crashed on a restored ledger that was sent only retries. With no new payment asked for, it has no stall to find |
+
+| Row | Scenario | Seed | Planted bug, each caught |
+|---|---|---|---|
+| 97, 98, 93 | `rolls` | 3850252863 | A corrected balance is funded again. A report's day ends 300 ms late. camt.053 gives debits as credits |
+| 90, 98, 93 | `rolls` | 455165490 | A name loses an accent. A name is written as a formula. A statement's day ends 2 s early |
+| 89, 93, 94 | `stalls` | 216975319 | `cap-lets-all-through`. A gateway pays a till's code under its session's id. Two dead nodes are not urgent |
+| 88, 89 | `stalls` | 3606144909 | A scan denies an account without catching up. A renewal does not begin the count afresh |
+| 88 | `stalls` | 216975319 | A scan may be a minute old. **Missed at first,** since that run cut no node off. Every run now does |

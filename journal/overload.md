@@ -59,3 +59,21 @@ A ration of accepted orders for each account was considered and not built. Any t
 thousands a second, lets through gigabytes a day; and refusing payments to oneself only makes it take two accounts. So the nodes name the
 heaviest writers, from one order in each 4 KiB, and a person decides. A freeze used not to be enough: a frozen account could still repeat a
 cancel, or send for its purse, without end. The first is now refused, and the second was rationed like a refusal.
+
+## The rules in full
+
+[The design](../docs/design.md#overload) has the main rules of version 0.2.0. These are the rest.
+
+**Connections.** A host's further connections go after other hosts' first, but for one turn in sixteen. A full node evicts finished connections, and then the oldest that wait. A wallet whose hedge is reset asks again after a pause.
+
+**Sockets** are polled every 3 ms while more than 100 clients a second are connecting, and otherwise at once (`httpd/poller`). What has come is then dealt with together,
+on one thread for each core. At other times a node runs two spare threads, so that the kernel can cut into long work.
+
+**Cores.** The signatures of a batch may borrow an idle core beyond the lower classes' half, unless phones crowd the node or it has lately met forgeries. A borrowed core holds up no payment's turn.
+A connection pays in advance for its reading and its cheap answers: first with its handshake, and then with its turns as a reader. Both kinds of turn last until all else that can run has done so.
+An order that the ledger decides counts toward no such turn, and officers are exempt.
+
+**The log.** Until their signatures are checked, batches and slices wait by caller. A large request is let in a little at a time. A node that falls behind the bulk lane says busy until it has caught up.
+
+**The rate of imports.** A node keeps 4% of its cores idle, or 15% among phones, and more as its members wait for turns. It spares nothing once the mean wait of payments, sales or handshakes is 25 ms.
+One or two of five nodes, if they are followers, cannot hold a flood below 50 entries a second, and nothing can hold it below 4.

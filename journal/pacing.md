@@ -8,7 +8,7 @@ slices be unapplied. Two things had to be chosen: whom it waits for, and how wid
 Unless a line says otherwise, a figure is a flood's **drain in seconds / worst window's p99 in milliseconds**, at an eighth of
 full size beside 4,000 payments a second (`drill flood --scale 0.125 --rate 4000`), on five virtual machines of two cores. Four
 such regions ran side by side. Their hosts were noisy, and the same build could take twice as long a minute later, so compare
-only along a row. Every run with a figure passed the checker. [docs/scale.md](../docs/scale.md#one-region-on-five-machines)
+only along a row. Every run with a figure passed the checker. [scale-runs.md](scale-runs.md#one-region-on-five-machines)
 has the result at full size.
 
 ## The flood that crawled
@@ -38,7 +38,7 @@ All the candidates are in 5388d8a, and the losers left in 6f0d830. One run each:
 
 **A majority alone buys drain with p99**, since the slow nodes' clients wait behind all that those have yet to apply.
 
-**So a laggard says busy at once** (`consensus/lag.go`). The test needs no clock: it holds more unapplied slices than the
+**So a laggard says busy at once** (`consensus/flow/lag.go`). The test needs no clock: it holds more unapplied slices than the
 window can. That cannot be true of a majority while one leader lasts, so the quickest three go on answering. The client leaves such a node until
 it is ready again, cargo goes elsewhere too, and with nothing else to do the node catches up.
 
@@ -120,7 +120,7 @@ machine whose host was busy in the first round and quiet in the last:
 
 Neither number may be bought with the other, so it is now 1 ms (d4dc010), which alone on a quiet machine gave 25 / 21, 23 / 21 and 25 / 20. The
 window then opens only where a round is much slower than apply, as on a slow disk. The runs above on slow disks and slow networks, and those on
-five machines in docs/scale.md, all had an allowance of 6 and **were not repeated with 1**; the gain with 3 ms of delay may have shrunk.
+five machines in scale-runs.md, all had an allowance of 6 and **were not repeated with 1**; the gain with 3 ms of delay may have shrunk.
 
 ## What is left
 

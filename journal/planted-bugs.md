@@ -3,7 +3,7 @@
 > **Since this was written:** each of the README's promises is [tied to a bug that its own test must catch](blind-checks.md).
 
 **The problem.** A test that has only ever passed may be unable to fail. So small faults are kept as patches in
-`internal/mutants/testdata`, each naming the tests that must catch it.
+`internal/lab/mutants/testdata`, each naming the tests that must catch it.
 
     make mutants
 

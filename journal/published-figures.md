@@ -3,9 +3,158 @@
 [docs/performance.md](../docs/performance.md) has one commit's figures. This entry has the runs behind those, and the figures that they replaced.
 Each section was measured on machines of its own, so compare only within one.
 
+## The runs of 4ed9dd52
+
+One machine had 24 GiB of its memory touched, and a minute of `flood --phones --days 7` that was stopped without a figure. Then 4ed9dd52 ran with seed 810648192924, and e1dfa224 with 118925214194.
+
+**The 81 to 100 ms of [short floods](tail.md) did not hold at full length,** though the host withheld only one core-second. We did not trace the run, so we do not know why.
+Beside the flood a payment cost the nodes 1.90 ms, against 2.02 at e1dfa224.
+
+A second machine then ran these, in this order. All have `--lines 100000`.
+
+| Version | Drill | Seed | Unanswered | Worst window, ms | Import, s | Withheld |
+|---|---|---|---|---|---|---|
+| 4ed9dd52 | `flood` | 204842189934 | 0 | 41 | 25.9 | 0 |
+| e1dfa224 | `flood` | 762625816239 | 0 | 161 | 52.2 | 11 |
+| 4ed9dd52 | `overload --phones --scale 0.5 --rate 6000 --for 27s`, which recovered in 9.8 s | 944431796565 | 0 | 15,435 | | 5 |
+| 4ed9dd52 | `flood --phones --down 2` | 355541589009 | 0, and 3 reads | 5,673 | 206 | 221 |
+| 4ed9dd52 | `flood --phones`, stopped at 280 s with no verdict | Not kept | | | | 1,102 |
+| e1dfa224 | `flood --phones`, which broke `reads` | 505594408320 | 5,773 | Never | 251 | 3 |
+| 4ed9dd52 | `flood --phones` | 753464305333 | 0 | 181 | 119 | 19 |
+| e1dfa224 | `flood --phones`, stopped at 310 s with no verdict | 920239248068 | | | | 182 |
+
+## The runs of 3f841d93
+
+All had one machine, in this order, after 24 GiB of its memory had been touched.
+
+| Run | Commit | Seed |
+|---|---|---|
+| `flood --phones` | e1dfa224 | 843714299263 |
+| | 3f841d93 | 511625947510 |
+| | e1dfa224 | 352745549393 |
+| | 3f841d93 | 949131508912 |
+| With `--down 2` | 3f841d93 | 52329654727 |
+| `flood --phones` | 3f841d93 | Not recorded. Our time limit stopped it while it read everything back |
+
+The flood with the worst window held an election, and dropped one till's feed. The host disturbed it, but we did not trace it, so that may not be the cause.
+**These runs do not show that [the pauses](member-wait.md) shorten the worst window.** 733e4b54 had none and did as well or better, but on another machine. The two were not run in turn.
+Beside the flood a payment cost the nodes 2.02 and 2.06 ms, against 2.11 and 2.12 at e1dfa224. With two down, 2,868 feeds were dropped, and as many reads as payments went unanswered.
+
+### The flood, with phones
+
+    go run ./cmd/drill flood --phones --lines 100000
+
+Each payment comes from a phone on a new connection, and 5,000 tills watch. All four runs in the table kept every promise, and left nobody unanswered.
+
+| | Target | Measured | Previous release |
+|---|---|---|---|
+| Scan to receipt, p99 in the worst ten seconds, ms | 100, and always under 300 | **223**, **614** | 264, 475 |
+| The same over the whole flood, ms | | 145, 204 | 174, 223 |
+| Its median, ms | | 48, 53 | 37, 37 |
+| Tap to the till's "Paid", p99 in the worst ten seconds, ms | 100 | 94, **169** | Not reported |
+| Time to import, s | 90 | 86, **104** | 197, 193 |
+| A node's memory, MiB | 2,048 | 1,468, 1,487 | 1,373, 1,388 |
+| Elections | | 0, 1 | 1, 2 |
+| Withheld | | 10, 55 | 19, 31 |
+
+A third run took **105 s** to import, with 113 withheld. We ran out of time and stopped it before its check, so it has no verdict and no waits.
+
+The import takes about half as long as in the previous release, and the median member waits 11 to 16 ms longer meanwhile. The worst ten seconds are no better.
+
+### With two nodes down
+
+    go run ./cmd/drill flood --phones --lines 100000 --down 2
+
+The leader and a follower lose power early in the flood, and return after a minute. The one run kept every promise.
+
+| | Target | Measured |
+|---|---|---|
+| Payments unanswered | 0 | **945** |
+| Sales that never reached their till | 0 | **460** |
+| Scan to receipt, p99 in the worst ten seconds | 300 ms | **Never answered** |
+| The same over the whole flood, and its median, ms | | 5,305 and 62 |
+| Time to import, s | 300 | 203 |
+| Time for the two to catch up, s | | 65 |
+| A node's memory, MiB | 2,048 | 1,492 |
+| Withheld | | 9 |
+
+[Five separate, slower machines](scale.md#two-down-with-a-last-resort) left far more unanswered.
+
+### What was last known at 3f841d93
+
+The last known figures are of earlier code, and most are from one short or scaled-down run. None shows its target met.
+
+| Drill | Target | Last known |
+|---|---|---|
+| `flood`, with the Go client and no memos | 20 s; 25 ms in the worst ten seconds | [**25.8 s; 39 ms**](small-savings.md#all-together) |
+| `steady --phones` | 1.0 ms of the nodes' processor time for a payment | [**1.39 to 1.49 ms**](#phones-alone-and-the-flood-with-the-go-client), in disturbed runs |
+| `flood --phones --fail KIND` | Under 300 ms; 150 s | **513 ms** with `pause` |
+| `steady --phones --freeze 5 --stall 10s` | Recovery in 3 s; the stalled answered in 15 s | [**12.2 s; 21 s**](backlog.md#the-whole-runs), with nobody unanswered |
+| `overload --phones` | Recovery in 3 s | [**19.1 s**](backlog.md#fewer-refusals), with 6 unanswered and a promise broken |
+| `market --phones` | 1.5 s for each burst | [**2.7 s**](backlog.md#the-market) |
+| `peak --phones` | 8,000 a second | [**Not held**](poller.md) |
+| `peak` | 60,000 a second | [**48,700** paid](small-savings.md#the-drill-had-too-few-connections) of 60,000 offered |
+| `peak --batch 256` | 170,000 a second | [**91,000** paid](small-savings.md#all-together) of 100,000 offered, in a disturbed run with some unanswered |
+| `aged --payments 100000000`, on capped disks | A blackout of 10 s | [6 to 7 s](scale.md#the-cold-start-again), in a run that does not count: each start met half of its true backlog |
+
 ## The runs of 733e4b54
 
-Seeds, in the order of the manual's figures:
+The method is [the manual's](../docs/performance.md#method), and the previous release is e1dfa224. Every run of 733e4b54 kept every promise, and left nobody unanswered.
+
+### The flood, with phones
+
+    go run ./cmd/drill flood --phones --lines 100000
+
+Each payment comes from a phone on a new connection, and 5,000 tills watch. The previous release ran twice.
+
+| | Target | Measured | Previous release |
+|---|---|---|---|
+| Scan to receipt, p99 in the worst ten seconds, ms | 100, and always under 300 | **232**, **202**, **197** | 291, 242 |
+| The same over the whole flood, ms | | 186, 158, 165 | 158, 138 |
+| Its median, ms | | 52, 44, 46 | 31, 30 |
+| Tap to the till's "Paid", p99 in the worst ten seconds, ms | 100 | **123**, **103**, **116** | Not reported |
+| Time to import, s | 90 | **108**, 85, **92** | 188, 181 |
+| A node's memory, MiB | 2,048 | 1,470, 1,491, 1,465 | 1,382, 1,389 |
+| Withheld | | 66, 1, 1 | 5, 3 |
+
+The import takes about half as long as in the previous release, and the median member waits half as long again meanwhile.
+
+### Phones alone, and the flood with the Go client
+
+    go run ./cmd/drill flood --lines 0
+    go run ./cmd/drill steady --phones --for 20s --lines 0
+
+**All of these runs were disturbed, and the previous release's more,** so they overstate any gain. The Go client keeps a few connections open, and its flood has no memos.
+Each `steady` was set up while the flood before it was being checked, and the last row is of both together.
+
+| | | Target | Measured | Previous release |
+|---|---|---|---|---|
+| `flood` | Time to import, s | 20 | **46**, **40**, **37** | 65, 49, 57 |
+| | p99 in the worst ten seconds, ms | 25 | **76**, **54**, **46** | 333, 35, 36 |
+| `steady --phones` | The nodes' processor time for a payment, ms | 1.0 | **1.49**, **1.39**, **1.45** | Failed, 1.98, 2.02 |
+| | p99 in the worst ten seconds, ms | | 146, 84, 85 | Failed, 152, 386 |
+| | Withheld | | 337, 39, 15 | 563, 85, 74 |
+
+The failed run left 4,533 payments unanswered, and broke the promise about reads.
+
+### What was last known of the rest
+
+The last known figures are of earlier code, and most are from one short or scaled-down run. None shows its target met.
+
+| Drill | Target | Last known |
+|---|---|---|
+| `flood --phones --down 2` | Under 300 ms in every window; 300 s | [**348 ms**](backlog.md#two-nodes-down), and 6 to 15 s in disturbed runs. No drain was timed |
+| `flood --phones --fail KIND` | Under 300 ms; 150 s | **513 ms** with `pause` |
+| `steady --phones --freeze 5 --stall 10s` | Recovery in 3 s | [**13.5 s**, with 60 unanswered](backlog.md#a-stall) |
+| `market --phones` | 1.5 s for each burst | [**2.7 s**](backlog.md#the-market) |
+| `peak --phones` | 8,000 a second | [**Not held**](poller.md) |
+| `peak` | 60,000 a second | [**40,000 to 50,000** paid](pooled-rate.md), when more were offered |
+| `peak --batch 256` | 170,000 a second | [**94,000** paid](fewer-entries.md#a-core-for-batches) of 100,000 offered, with some unanswered |
+| `aged --payments 100000000`, on capped disks | A blackout of 10 s | [**39 s**](scale-runs.md#a-hundred-million-payments), before starts were made cheaper |
+
+### Seeds and machines
+
+Seeds, in the order of the figures:
 
 | | 733e4b54 | e1dfa224 |
 |---|---|---|
@@ -28,7 +177,7 @@ The pooled flood's median wait was 16 to 22 ms, against 10 to 14 at e1dfa224, an
 | Time to take in the flood | Over 150 s, when the drill stopped paying | 90 s |
 
 Nobody went unpaid, and no till lost its feed. At e2621953 the worst ten seconds were [197, 198 and 261 ms](under-load.md), and the flood took 179 to 190 s. [The journal](lulls.md) says what holds it back. On five separate and slower machines
-[it missed the 300 ms too](../docs/scale.md#the-flood-with-phones): 361 to 448 ms with four cores each, and with two, most phones went unpaid.
+[it missed the 300 ms too](scale-runs.md#the-flood-with-phones): 361 to 448 ms with four cores each, and with two, most phones went unpaid.
 
 ## Misses, as they were last measured before that
 
@@ -37,7 +186,7 @@ Nobody went unpaid, and no till lost its feed. At e2621953 the worst ten seconds
 - **Phones leave a region little to spare.** They take over half of five two-core nodes at 4,000 a second. With two nodes down all are paid, but [the worst ten seconds](backlog.md#two-nodes-down)
   were 348 ms on a quiet machine, and 6 to 15 s while its host withheld time. On five slower machines the flood's worst ten seconds were 361 to 448 ms with four cores each,
   and with two, 80% went unpaid (18346c3). With a silent leader, a market of phones took 2.7 s.
-- **An old region starts slowly.** At 100 million payments [a blackout cost 39 s](../docs/scale.md#a-hundred-million-payments) on disks of 4,000 operations a second,
+- **An old region starts slowly.** At 100 million payments [a blackout cost 39 s](scale-runs.md#a-hundred-million-payments) on disks of 4,000 operations a second,
   and 10 to 13 s on fast ones (18346c3). A start now makes far fewer reads, but has not been timed on such disks.
 - **A besieged node can be slow.** With 15,000 hostile connections on one node during the flood, and all five nodes and their load on eight cores, one payment took 14 s
   and the flood's p99 was 2.3 s (5c8b46a). [A cause was found](door.md#the-siege), and with no flood the longest wait is now about a second. The siege has not been run beside a flood since.
@@ -153,7 +302,7 @@ it took 35 to 36 s and 1.1 GiB of memory in three runs of an older version, c5b3
 
 The figures of 46e767c flattered it:
 
-- **They are for a young ledger.** At 100 million payments the batched rate is down to [about three quarters](../docs/scale.md#a-hundred-million-payments).
+- **They are for a young ledger.** At 100 million payments the batched rate is down to [about three quarters](scale-runs.md#a-hundred-million-payments).
 - **This flood has no memos,** though every till sale has one. With one on each, a certificate took 24 bytes and not 11, and a
   smaller flood took half as long again.
 - **They are without marks on a second device,** which are now the ordinary set-up, and [cost some 1.5 ms](bugs/three-nodes-paid-nothing-after-a-blackout.md).

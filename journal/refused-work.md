@@ -26,7 +26,7 @@ correctness was wanted: every feature is more code that can give a wrong answer.
 | Arabic, and the machinery for languages | A feature, which no native speaker had read |
 | Signing through a library in old browsers | It kept the key as bytes that a script could read |
 | The audit's bookmarks, and `--from-start` | Speed. A second copy of all that the audit knows had to follow every change of its rules, and an audit that trusted it checked less |
-| `cmd/age` | A measuring tool. Its figures stay in [scale.md](../docs/scale.md) |
+| `cmd/age` | A measuring tool. Its figures stay in [scale-runs.md](scale-runs.md) |
 
 The PIN, the wallet's other features and [paying by code](no-signal.md) have since been built again, in part from that commit.
 

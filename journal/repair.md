@@ -71,3 +71,33 @@ Phones at that rate need more than three nodes, and the bad window is the one in
 - A node that has been away, and returns while two others are down, must fetch the volumes that it missed before the region can go on.
 - Rot in the rows or the open volume still costs a restart, and a copy of the rows.
 - A node that is refilling turns away members who want old history. It does not fetch a page for them.
+
+## The rules in full
+
+These are the rarer rules of version 0.2.0. [The design](../docs/design.md#repair) has the usual course, and [Recovering](../docs/recover.md#damaged-disks) has what an operator does.
+
+**Volumes with few copies.** A node that was restored without some volumes needs no copy of the ledger, but it too fetches those that fewer than three others have before it votes.
+A node does not wait for a volume that nobody has. For that, every other member must say that it has no sound copy, even one that is itself taking a copy of the ledger.
+A member that has the volume in a store that it has set aside is waited for, except by one that has too.
+Only a node that an operator has excused, or left out of a restore, need not answer. While that stands, nor need a successor that has no vote yet.
+The disk of such a node is not touched, and the others fetch from it if it comes back.
+
+**Hot state.** A node patches the bad part as it runs, and needs room only for that part. If that keeps failing, it stops, to be restarted and repaired.
+It does so only once the other four are ready, one's hot state has just been read through without fault, and its disk has room for a second copy.
+It sets the store aside at once if it needed the damaged part in order to start, or to apply an entry.
+A read that merely failed is tried again first: the next start reads the hot state through, and keeps the store if it is sound. While the whole disk fails, the node exits and sets nothing aside.
+
+**Logs.** A node that sets its store aside keeps its log. So does one that finds a bad record in the middle of its log, or at the end if it has its mark.
+`status` calls it `lost`, but it still votes, for any node whose log is as long as its own was.
+If nobody is elected within two seconds, it applies what it has before the gap, copies the ledger of any peer that has got further, and stands with its whole log.
+It also hands whatever entries it can still read to any node whose log they continue, committed or not, so that that node can stand instead.
+No change of membership is taken in that way, since only a leader's append shows that the one before it was committed.
+If such a change is among the last entries, or those are corrupt in all three logs that had them, they may have been acknowledged, and nobody is elected.
+
+**Headers and sectors.** One bad byte in the header of a log's file is put right as the node reads it. Worse damage to the newest file's header hides what the node last promised, so it counts as a lost disk until a leader has repaired it.
+A sector that the device cannot read counts as corruption. Only if it may hold the log's newest write does the node refuse to start, since the device may just have come loose.
+A node also exits if a sector of its log fails and can then be read, and its next start goes on.
+
+**Several replacements at once.** As soon as a successor has caught up, it takes the vote of the node that its amendment removed.
+But if that node is at work, and another that is being replaced is silent, it takes the silent one's vote, and the last successor takes what is left.
+If both have just fallen silent, it may wait ten seconds to see which is so. It is not ready until it has a vote.

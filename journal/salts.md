@@ -60,4 +60,4 @@ The salts do not show beside the difference between runs.
 ## What is still shown
 
 The audit needs totals and digests in the clear, so a quiet stream still shows its amounts. Salting the digests would
-not help much, since the sums alone give away a lone payment. [The threat model](../docs/threat-model.md#what-others-can-learn-of-a-payment) has the list.
+not help much, since the sums alone give away a lone payment. [The threat model](../docs/security.md#what-others-can-learn-of-a-payment) has the list.

@@ -1,6 +1,6 @@
 # What broke on separate machines
 
-The figures and the set-up are in [docs/scale.md](../docs/scale.md). Several faults of the product showed only here, and
+The figures and the set-up are in [scale-runs.md](scale-runs.md). Several faults of the product showed only here, and
 it took five runs to bring the largest region's p99 under 300 ms. The test had faults of its own.
 
 ## A returning node unseated its leader
@@ -136,6 +136,23 @@ the run's own `restart_s` means nothing. Another node, killed and started with a
 
 Two cures were not built. Ids that are in the log being replayed could carry the verdict of their first lookup. Or the store could flush more often once lookups cost a read.
 
+## The cold start again
+
+The question, written before the run: a start now makes [far fewer reads](cold-start.md), but those were only counted. How long does a blackout cost at 100 million payments,
+when each node has a disk of its own that gives 100 MiB/s and 4,000 operations a second? One machine has neither five such disks nor room for five ledgers of 16 GB.
+
+Five machines of four cores took the 100 million in 699 s, and held 17 GB each. The last ten million went at 0.81 of the first's rate. Each node was then held to two cores, and the disks were capped.
+Under 4,000 payments a second, all five were killed three times, lost their page caches, and were started four seconds later.
+
+| Seconds from the start | First | Second | Third |
+|---|---|---|---|
+| Until three nodes were ready | 4.7 | 5.9 | 5.9 |
+| Until all five were | 5.1 | 6.7 | 6.9 |
+| Until each second's p99 was under 300 ms | 6 | 7 | 7 |
+
+Every promise held, and the supply was exact. But **by the drills' rules this run does not count.** The load stops sending when some 20,000 payments wait, so 56,941 that fell due in the blackouts
+were never sent, and each start met about half of its true backlog. The nodes also refused the place that we gave for their marks, and so kept none. They kept their unsynced writes, and no backup followed.
+
 ## Leaders hand over among equals
 
 No silent leader kept its region waiting for more than 87 ms, and in the six runs of `market` and the plain `flood` no sound one was deposed for silence. Under phones that happened
@@ -157,7 +174,7 @@ just after trade stopped, while the last statements were still going round. `--r
 The question, written before the run: on one machine the nodes share a memory bus and a loopback. Does `flood --phones` hold on five separate machines that leave each node two cores, now that a phone costs
 about a quarter less, and does it hold when two of them fall silent? Earlier, 4,000 phones a second collapsed on two-core machines, whose tunnels took 0.8 of a core. So each node here has two cores of a four-core machine, and the load has an eight-core one.
 
-It held with five nodes, and not with three: [the figures](../docs/scale.md#the-flood-with-phones). The first try repeated an old mistake, and made all the load on one machine. That starved, 85 s late at p99, and left 15,242 unanswered.
+It held with five nodes, and not with three: [the figures](scale-runs.md#the-flood-with-phones). The first try repeated an old mistake, and made all the load on one machine. That starved, 85 s late at p99, and left 15,242 unanswered.
 The load was then shared among five.
 
 With two nodes cut off, the three that were left kept up for 25 s with a long tail, and then fell behind for good. Their hosts were about three quarters busy in all, tunnels included. We did not profile them.
@@ -181,3 +198,48 @@ Times are in milliseconds. Cores are those that the node's process used, and the
 
 The first two broke the promise about reads, 55,372 and 104 times, as scans were turned away. The rest kept every promise. Without a flood,
 `steady --phones` on four cores had a p50 of 56 ms, a p99 of 134 and a worst window of 243. [Two more runs](scale.md#phones-on-slow-machines) left phones unpaid, with faults in the load itself.
+
+## Two down, with a last resort
+
+The question, written before the run: three nodes now [keep up on one machine](backlog.md#two-nodes-down-for-a-minute). They collapsed on separate, slower machines with real round trips,
+where a dead node's packets vanish. Do they still? The set-up is that of the run above.
+
+They no longer collapse, but **they still leave one phone in eleven unanswered.** Both runs are of b4cfb6a7, with no marks and no backup. The leader and a follower were cut off for a minute.
+
+| The phones came from | Unanswered | Median, ms | The load's own lag at p99 | Drain, s |
+|---|---|---|---|---|
+| Four machines, as above | **453,901** of 661,573 | Never answered | **47 s** | 161 |
+| Sixteen | **71,103** of 802,500 | 163 | 9 ms | 216 |
+
+Both broke the promise about reads, and none about money. The supply was exact.
+
+**In the first run the load itself gave way.** The machine that made 400 phones a second had a p99 of 0.9 s, and the three that made 1,200 got a quarter of theirs through. Dials to silent nodes probably used up
+their 20,000 files. So the collapse above may have been partly the load's too, and these runs do not show what the last resort gains.
+
+In the second, most seconds' median stayed under 400 ms. But each of the three nodes refused about 2,000 hedges a second, and had up to 7,700 dials waiting. Their processes got only 1.3 to 1.5 cores.
+The tunnels may have had the rest, which we did not measure. Over 1% of phones went unanswered until 95 s after the two had returned, and most of the flood came in only after the load had ended.
+Our first check of that run lacked the flood's record, since the unload had not finished, and so reported money from nowhere. With every record it did not.
+
+## Old regions, long splits and two down
+
+The questions, written before the runs. Do a member's wait, the drain and a node's memory stay as they are after a split of ninety days, and in a region of 100 million payments?
+One machine has no room on disk for five such ledgers and a backup. And nobody now goes unanswered on one machine with two nodes down. Is that so on separate, slower machines, where one phone in eleven did?
+
+**Memory stays the same. Nothing else does.** Each node had two cores of a four-core machine, with synced marks, and a backup followed. Sixteen machines made 4,000 phones a second. Each row is one run.
+In every one the phones stopped before the flood was in, so the drains are too good. With phones paying, these machines imported only some 115,000 certificates a second.
+
+| | Commit | Phones for, s | Unanswered | Median, ms | Worst window | Drain, s | Memory, MiB |
+|---|---|---|---|---|---|---|---|
+| A new region | 4fb11968 | 150 | 0 | 66 | 354 ms | 154 | 1,488 |
+| Ninety days | 4fb11968 | 690 | 0 | 75 | **1.8 s** | 755 | 1,584 |
+| 100 million payments | 4fb11968 | 150 | **15** | 91 | **5.3 s** | 168 | 1,560 |
+| Two cut off for a minute | 4186a9cc | 170 | **41,111** of 650,023 | 147 | Never answered | 200 | |
+
+The last two broke the promise about reads. The supply was exact in all four. We did not trace why ninety days and an old region are slower.
+With two down, the load itself fell 19 s behind at p99, the tills' feeds were dropped 93,599 times, and the region was still slow a minute after the return.
+
+Three mistakes were ours:
+
+- A first run of the new region gave all 5,000 tills to a load machine of two cores. It fell 108 s behind, and 15,446 went unanswered. The tills then had eight.
+- The first check of the last run lacked one machine's record, and so reported payments with no cause.
+- With that record, one breach of P5 was left: a feed had a line 102 ms before its order was sent. We had allowed 100 ms between the load's clocks, and two feeds of the same lines put those two machines 109 ms apart. We did not check again with a wider allowance.

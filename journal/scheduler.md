@@ -9,7 +9,7 @@ spent its cores greeting phones whose payments it then turned away, and about 40
 
 ## The design
 
-`internal/schedule` hands out turns at the cores, and charges each by the time that it took. [The architecture](../docs/architecture.md#who-goes-first) has the classes.
+`internal/limit/schedule` hands out turns at the cores, and charges each by the time that it took. [The architecture](../docs/design.md#overload) has the classes.
 
 | Choice | Why |
 |---|---|

@@ -11,7 +11,7 @@ never twice.
 
 ## What was built
 
-`internal/sim` runs two to four regions on one goroutine. The ledger, the store on Pebble, `consensus.Core`
+`internal/lab/sim` runs two to four regions on one goroutine. The ledger, the store on Pebble, `consensus.Core`
 with its real log, `node.Replica`, and the sealing, sorting and screening of cargo are the production code.
 The goroutines around them (`consensus.Runner`, `node.Node`, the link's sessions, HTTP) are not in it; the
 drills cover those.

@@ -27,7 +27,7 @@ Most of what is left needs two disasters at once, and a refund or a purse in fli
 ## Seen, and not judged a bug
 
 - After a blackout with three nodes back and one slow clock, the region's time stands still, and an order past its deadline by the wall is taken. That cannot be told from two fast clocks.
-  The [threat model](../docs/threat-model.md) now says so.
+  The [threat model](../docs/security.md) now says so.
 - After a key rotation, `corrections` may draft a refund's charge and leave out its payment's credit as unproved. It says so and exits 1, and the audit shows the gap until `--unproved` is given.
 - A stranded `purse home` under an id of all zeros is sent again, as its holder had asked.
 

@@ -52,6 +52,13 @@ One run of each step, on the demo's ten nodes and four busy cores, with 45,000 l
 The command used at most 142 MB. It makes a request for each payee and each id, which a route for many at once would save. A run that was killed after 45,212 rows paid just the other 4,788 when resumed.
 In the console, a file of that size with two payees took 2.6 s to preview, 8 s to propose and 40 s to approve in nine parts, with 60 MB of heap. It sends each order by itself.
 
+With 300,000 local payees and no approval, the console took 8 s to preview, and 26 s to resume after one order, and then had 308 MB of heap. A node peaked at 842 MB.
+The treasury's report then took 13 s, and a backup with its reports 12 s. That is one run, on four overloaded cores: `go test ./internal/web -v -run EveryMemberIsPaid -members 300000`.
+
+With 10,000 more payees abroad and a second officer, during a split, previewing and proposing took 35 s, and left 243 MB of heap. Reading each row's state at the end took 11 s.
+Approving took 96 s and left 25 MB. That was 32 proposals, and the officer must open, tick and approve each. A node peaked at 941 MB.
+That too is one run on four overloaded cores: `go test ./internal/web -v -run ALargePayroll -members 300000`.
+
 The console has a node do the reading and the judging. A second reader of spreadsheets and a second comparison in JavaScript would have had to agree with the first in every case.
 
 ## Asking a payment back

@@ -17,7 +17,7 @@ Marks were not on a second device. Times are p99 in the worst ten seconds, unles
 | `steady --phones --freeze 5 --stall 10s` | 087ff063: 9887849365 | **13.4 s to recover,** and 51,714 payments unanswered | Ten seconds |
 
 For `aged`, the index's `baseLevel` was 1 and not 6, so that 20 million payments merge into its base as often as 640 million would. The base itself and the history are still those of 20 million, on a fast
-disk. So this does not overturn the [slow cold start](../docs/scale.md#a-hundred-million-payments) at 100 million on capped disks.
+disk. So this does not overturn the [slow cold start](scale-runs.md#a-hundred-million-payments) at 100 million on capped disks.
 
 **A stall of the whole region still outlasts itself,** if the clients are phones. Payments that fell due in the five seconds after the nodes went on also went unanswered, and p99 was last over 300 ms after 13.4 s.
 The cause is [below](#a-stall-of-the-whole-region).

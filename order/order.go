@@ -1,26 +1,3 @@
-// Package order defines what members, officers and trustees sign.
-//
-// The signed bytes, an order's content, are:
-//
-//	"islandline order v1\n"
-//	network    16 bytes
-//	region      2 bytes, big-endian, as are all fixed-width integers
-//	account     4 bytes
-//	id         16 bytes
-//	era         2 bytes, or zero
-//	not after   6 bytes: milliseconds since 1970, or zero
-//	kind        1 byte; a relayed payment has 11 in place of 1
-//	body       as its type describes
-//	generation  4 bytes, left out if zero
-//
-// A signed order is the content's length as a varint, the content, one byte
-// that counts the signatures, and for each a public key and an Ed25519
-// signature of the content. Every order has exactly one encoding.
-//
-// The id belongs to the account. Two signed orders are the same order if their
-// content is the same, whoever signed, in whatever generation or era, and whether
-// relayed or not. So any of a member's devices may retry, and so may a till. In the treasury
-// each officer has ids of their own.
 package order
 
 import (

@@ -4,6 +4,7 @@ package crowd
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,10 +37,13 @@ type Town struct {
 	Travellers, Wards, Suspects []Member
 	Closed                      Member
 	Treasury                    Member
+	// Officers sign the treasury's last gifts.
+	Officers []*charter.Secret
 
 	all       []Member
 	loners    []Member // travellers whom only a scenario moves
 	allowance sync.Map // the wards that have been given theirs
+	visitors  sync.Map // every purse that has been found here
 	clients   sync.Map // by charter
 	freezing  sync.Mutex
 }
@@ -69,14 +73,14 @@ func New(network *rig.Network, seed uint64) *Crowd {
 
 // Populate issues one region's supply, and opens and funds its accounts. Nobody may trade meanwhile.
 func (c *Crowd) Populate(r *rig.Region) {
-	t := &Town{Treasury: Member{charter.Address{Region: r.ID}, r.Treasurer}}
+	t := &Town{Treasury: Member{charter.Address{Region: r.ID}, r.Treasurer}, Officers: []*charter.Secret{r.Treasurer}}
 	c.Towns[r.ID] = t
 	v := c.Visit(r)
 	v.Must(v.SignAs(t.Treasury.Address, order.NewID(), 0, order.Issue{Number: 1, Amount: Supply}, c.network.Trustees[:2]...))
 	t.Rich, t.Poor = v.Open(120, richStart), v.Open(12, poorStart)
 	t.Travellers, t.Wards, t.Suspects = v.Open(8, richStart), v.Open(8, richStart), v.Open(4, richStart)
 	t.Closed = v.Open(1, 0)[0]
-	v.Must(v.Sign(v.registrar(), order.Close{Account: t.Closed.Address.Account}))
+	v.Close(t.Closed.Address)
 }
 
 // OpenTraveller opens an account that the crowd leaves alone, and whose purses are read with the books.
@@ -85,6 +89,14 @@ func (v *Visit) OpenTraveller(funds charter.Amount) Member {
 	v.Town.loners = append(v.Town.loners, member)
 	return member
 }
+
+// HandOver notes that an account is now read with another key. No account may be opened meanwhile.
+func (t *Town) HandOver(holder Member) {
+	t.all[slices.IndexFunc(t.all, func(m Member) bool { return m.Address == holder.Address })] = holder
+}
+
+// Adopt has an account that a command opened read with the books. No account may be opened meanwhile.
+func (t *Town) Adopt(member Member) { t.all = append(t.all, member) }
 
 // A Visit is one errand to one region's machines, with random choices of its own.
 // It is for one goroutine.
@@ -126,6 +138,11 @@ func (v *Visit) Open(count int, funds charter.Amount) (opened []Member) {
 	}
 	v.Town.all = append(v.Town.all, opened...)
 	return opened
+}
+
+// Close has the registrar close an account.
+func (v *Visit) Close(account charter.Address) {
+	v.Must(v.Sign(v.registrar(), order.Close{Account: account.Account}))
 }
 
 // mostAtOnce bounds the stories that wait on one region.

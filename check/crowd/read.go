@@ -166,7 +166,7 @@ func (c *Crowd) RetryTheDecided(r *rig.Region) {
 	for _, member := range v.Town.Poor {
 		gifts.Shares = append(gifts.Shares, order.Share{To: member.Address.Account, Amount: richStart})
 	}
-	v.Must(v.Sign(v.Town.Treasury, gifts))
+	v.Must(v.SignAs(v.Town.Treasury.Address, order.NewID(), 0, gifts, v.Town.Officers...))
 	c.mu.Lock()
 	again := slices.DeleteFunc(slices.Clone(c.decided), func(s *Sent) bool { return s.Region != r.ID || s.Size() > 1000 || !v.onlyKey(s) })
 	c.mu.Unlock()
@@ -196,6 +196,7 @@ func (c *Crowd) ReadBooks(r *rig.Region, machines []*rig.Machine) {
 			}
 		}
 	}
+	members = append(members, v.retiredPurses(members)...)
 	var mu sync.Mutex
 	var accounts []*record.Account
 	rig.Each(slices.Collect(slices.Chunk(members, len(members)/8+1)), func(some []Member) {
@@ -218,6 +219,16 @@ func (c *Crowd) ReadBooks(r *rig.Region, machines []*rig.Machine) {
 		ledger.Status, ok = machines[0].Status()
 		return ok
 	})
+}
+
+// retiredPurses returns those that members have found here, and that are not among some others. Only the switch to level 2 leaves any.
+func (v *Visit) retiredPurses(current []Member) (purses []Member) {
+	for purse := range v.Town.visitors.Range {
+		if v.record.Switched != 0 && !slices.Contains(current, purse.(Member)) {
+			purses = append(purses, purse.(Member))
+		}
+	}
+	return purses
 }
 
 // readAccount returns nil for an account that the ledger does not have.

@@ -145,10 +145,13 @@ func (v *Visit) goClient() *client.Client {
 	return shared.(*client.Client)
 }
 
+// Newcomer is the name of each account that the crowd opens by an invitation.
+const Newcomer = "a newcomer"
+
 // enrolTwice races two newcomers for one invitation, and has a lone registrar try to take an account.
 func (v *Visit) enrolTwice() {
 	invitation := charter.NewSecret()
-	if v.Send(v.Sign(v.registrar(), order.Invite{Invitation: invitation.Key(), Name: "a newcomer"})).Answer != record.Applied {
+	if v.Send(v.Sign(v.registrar(), order.Invite{Invitation: invitation.Key(), Name: Newcomer})).Answer != record.Applied {
 		return
 	}
 	var opened atomic.Int64
@@ -389,7 +392,21 @@ func (v *Visit) purse(owner Member, m *rig.Machine) (purse Member, found, answer
 		return Member{}, false, reply.Problem == nil || client.Declined(reply.Problem)
 	}
 	address, err := c.ParseAddress(accounts.Addresses[0])
+	v.Town.visitors.Store(Member{address, owner.Secret}, true)
 	return Member{address, owner.Secret}, err == nil, true
+}
+
+// SendTravellers gives each of a town's travellers a purse in another region.
+func (v *Visit) SendTravellers(to *rig.Region) {
+	for _, owner := range v.Town.Travellers {
+		v.Must(v.Sign(owner, order.LoadPurse{Region: to.ID, Amount: 200}))
+	}
+	away := v.Visit(to)
+	for _, owner := range v.Town.Travellers {
+		if !rig.Within(time.Minute, func() bool { _, found, _ := away.purse(owner, away.AnyMachine()); return found }) {
+			rig.Fail("a purse never arrived")
+		}
+	}
 }
 
 // travel loads a purse, spends it, or sends it home from either end while it is being spent.

@@ -186,6 +186,11 @@ func (j *judge) refusals(b *books) {
 		}
 		a := s.Attempts[i]
 		asked := record.Span{Start: j.firstChance(b, s), End: a.End}
+		for _, twin := range j.byID[s.key()] { // A till's copy and its payer's are one order, and either may have been the first.
+			if (s.Relayed || twin.Relayed) && twin.Flaw == record.Sound && twin.Same(s.Signed) {
+				asked.Start = min(asked.Start, j.firstChance(b, twin))
+			}
+		}
 		justified, also := true, of()
 		switch a.Code {
 		case client.CodeInsufficientFunds:

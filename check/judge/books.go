@@ -135,6 +135,9 @@ func (j *judge) histories(b *books) {
 // cause demands that the lines under one id are exactly those of one order.
 func (j *judge) cause(b *books, key orderKey, lines []*line) {
 	j.tried(promise.Once, promise.History)
+	if len(j.byID[key]) == 0 && j.areErrands(lines) {
+		return // Whether there are too many is for [judge.errands].
+	}
 	var cause *sent
 	for _, s := range j.byID[key] {
 		// Of several that fit, as when two keys sign one order, any honest one that got through will do.
@@ -283,6 +286,8 @@ func (j *judge) rights(a *account) {
 		case "key_revoked":
 			delete(maySpend, l.Memo)
 			j.tried(promise.Revocation)
+		case "recovered":
+			maySpend = map[string]bool{l.Memo: true}
 		case "frozen", "thawed":
 			frozen = l.Kind == "frozen"
 		case "closed":
@@ -294,6 +299,8 @@ func (j *judge) rights(a *account) {
 		case client.KindPaid, client.KindExported, client.KindRefundSent:
 			if l.cause != nil && (frozen || !maySpend[l.cause.Signers[0].Key.String()]) {
 				j.broke(of(promise.Revocation), "%s spent at line %d, when its key had no right or the account was frozen", j.describe(l.cause), l.Seq)
+			} else if frozen && j.errandOf(l) != nil {
+				j.broke(of(promise.Revocation), "a program spent from %s at line %d, when it was frozen", j.name(a.Address), l.Seq)
 			}
 		}
 	}

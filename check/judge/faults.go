@@ -40,7 +40,7 @@ func (j *judge) cells() {
 func (j *judge) progress() {
 	for id, ledger := range j.Ledgers {
 		asked, taken := j.localPayments(record.LedgerID(id))
-		if len(taken) == 0 {
+		if len(asked) == 0 || len(taken) == 0 {
 			continue
 		}
 		for _, split := range j.Splits {
@@ -69,12 +69,18 @@ func (j *judge) progress() {
 				for _, fault := range j.Faults {
 					if int(fault.Ledger) == id && fault.Meets(stall) {
 						during = append(during, fault.What)
+						blamed = append(blamed, slices.DeleteFunc(slices.Clone(fault.Tries), allowsAStall)...)
 					}
 				}
 				j.broke(blamed, "%s had a connected majority and took no payment in %v, during %q", ledger.Name, stall, during)
 			}
 		}
 	}
+}
+
+// allowsAStall is false of the promises which say that members go on paying through their fault.
+func allowsAStall(number int) bool {
+	return !slices.Contains(of(promise.OddNode, promise.Upgrades, promise.Switch, promise.Sites), number)
 }
 
 // muteNodes looks for a node that kept saying that it was ready, and gave no balance, while its region had a majority.

@@ -35,6 +35,8 @@ type judge struct {
 	books  []*books // by ledger
 	orders []*sent
 	byID   map[orderKey][]*sent
+	// errandsOf has the errands under what they pay.
+	errandsOf map[transfer][]*record.Errand
 
 	reconciliations map[order.ID]*order.Signed
 }
@@ -70,6 +72,9 @@ func Judge(r *record.Record) (*Findings, error) {
 			j.oneOrder(b)
 			j.refusals(b)
 			j.feeds(b)
+			j.relayed(b)
+			j.dailyLimits(b)
+			j.treasuryLimit(b)
 		}
 	}
 	j.finality()
@@ -82,6 +87,12 @@ func Judge(r *record.Record) (*Findings, error) {
 	j.muteNodes()
 	j.flood()
 	j.bills()
+	j.errands()
+	j.webhooks()
+	j.rolls()
+	j.reports()
+	j.statements()
+	j.scans()
 	j.faults()
 	for _, note := range r.Notes {
 		j.demand(note.Promise, note.Kept, "at %.1fs: %s", note.Time.Seconds(), note.What)
@@ -121,6 +132,7 @@ func (j *judge) parse() (err error) {
 		}
 		j.reconciliations[signed.ID] = signed
 	}
+	j.indexErrands()
 	j.books = make([]*books, len(j.Ledgers))
 	for id, ledger := range j.Ledgers {
 		if ledger.Accounts != nil {

@@ -22,11 +22,11 @@ func (j *judge) homecomings(purse *account) {
 			continue
 		}
 		// What a new generation has stranded is sent again by itself, and alone.
-		again := purse.strandedBefore(i) == -l.Amount && j.wasRestored()
+		again := l.Order == (order.ID{}) && purse.strandedBefore(i) == -l.Amount && j.wasRestored()
 		explained.fits[l] = j.requestsThatFit(l, requests)
 		var right bool
 		switch {
-		case l.Order != (order.ID{}):
+		case l.Order != (order.ID{}), j.wasRetiredBy(purse, i):
 			right = l.Balance == 0
 		case j.wasRestored(): // A new generation asks again, with no order, and repeats older requests.
 			right = l.Balance == 0 || len(explained.fits[l]) > 0
@@ -43,6 +43,14 @@ func (j *judge) homecomings(purse *account) {
 			j.demand(promise.Purses, j.wasHonoured(request, purse), "purse %s was asked for in %v, and never came down to its later loads", j.name(purse.Address), request)
 		}
 	}
+}
+
+// wasRetiredBy reports whether a purse of level 1 had lost its owner's key within so many lines, in a run with a switch.
+// Her own revocation at the purse is no retirement.
+func (j *judge) wasRetiredBy(purse *account, lines int) bool {
+	return j.Switched != 0 && purse.isPurse && purse.Summary.Anchor.IsZero() && slices.ContainsFunc(purse.lines[:lines], func(l *line) bool {
+		return l.Kind == "key_revoked" && l.Order == (order.ID{}) && l.Memo == j.FirstKeys[purse.home].String() && l.event.before > j.Switched
+	})
 }
 
 // strandedBefore sums the homecomings of earlier generations among the returns that come just before a line.

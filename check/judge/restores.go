@@ -96,6 +96,9 @@ func (j *judge) restores() {
 				switch {
 				case a.Ledger == b.Restore.From && applied && a.End < b.Restore.Backup && posts(s, a.Receipt):
 					j.demand(promise.Restore, len(lines) > 0, "%s was acknowledged before the backup (%s), which lacks it", j.describe(s), j.where(a.Call))
+					if b.Restore.Followed {
+						j.demand(promise.Follower, len(lines) > 0, "%s was said to be copied (%s), and was not restored", j.describe(s), j.where(a.Call))
+					}
 				case a.Ledger == b.Restore.From && a.Start > givenUp && a.Answer != record.Unsent:
 					j.demand(promise.OneHistory, !applied || a.Receipt.Replayed,
 						"%s was acknowledged by a machine that had been given up (%s), and the living books do not hold it", j.describe(s), j.where(a.Call))

@@ -2,6 +2,8 @@ package rig
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,10 +17,12 @@ import (
 
 // A Desk is one member's computer, with the charter and a single key.
 type Desk struct {
-	Key charter.Key
+	Key    charter.Key
+	Secret *charter.Secret
 
 	network *Network
 	dir     string
+	env     []string
 }
 
 // NewDesk sets up a computer, and makes a key on it.
@@ -29,8 +33,32 @@ func (n *Network) NewDesk() *Desk {
 	n.Do("key", "new", "--no-passphrase", "clerk", "--dir", d.dir)
 	var file struct{ Secret *charter.Secret }
 	readJSON(filepath.Join(d.dir, "keys/clerk.key"), &file)
-	d.Key = file.Secret.Key()
+	d.Key, d.Secret = file.Secret.Key(), file.Secret
 	return d
+}
+
+// Office returns the computer that has the officers' and the trustees' keys.
+func (n *Network) Office() *Desk { return &Desk{network: n, dir: n.Path("office")} }
+
+// InZone returns the same computer, set to a time zone that is so many seconds east of UTC.
+func (d Desk) InZone(offset int) *Desk {
+	// By RFC 8536: no transitions, one type of local time, and a name of four bytes.
+	zone := append([]byte("TZif"), make([]byte, 32)...)
+	for _, number := range []int{1, 4, offset} {
+		zone = binary.BigEndian.AppendUint32(zone, uint32(number))
+	}
+	file := d.network.NewFile("zone")
+	Must(os.WriteFile(file, append(zone, "\x00\x00ISL\x00"...), 0o600))
+	d.env = []string{"TZ=" + file}
+	return &d
+}
+
+// Path returns the path of a file on the computer.
+func (d *Desk) Path(name string) string { return filepath.Join(d.dir, name) }
+
+// SpareAddress returns, for each number, one at which nothing of this network or another listens.
+func (n *Network) SpareAddress(number int) string {
+	return fmt.Sprintf("127.3.0.%d:%d", 1+number, n.firstPort)
 }
 
 // Saved returns the files of the orders that await an answer.
@@ -66,6 +94,7 @@ func (d *Desk) start(stdout *os.File, args []string) *Job {
 	job := &Job{network: d.network, cancel: cancel, began: d.network.Record.Now(), args: args}
 	job.cmd = d.network.Command(ctx, args...)
 	job.cmd.Env = append(job.cmd.Env, "ISLANDLINE_DIR="+d.dir)
+	job.cmd.Env = append(job.cmd.Env, d.env...)
 	job.cmd.Stdout = &job.stdout
 	job.cmd.Stderr = &job.stderr
 	if stdout != nil {
@@ -82,6 +111,7 @@ func (j *Job) Signal(signal syscall.Signal) { _ = j.cmd.Process.Signal(signal) }
 func (j *Job) Wait() record.Command {
 	defer j.cancel()
 	_ = j.cmd.Wait() // The exit status says it all.
+	j.network.log(j.began, j.args, Result{j.cmd.ProcessState.ExitCode(), j.stdout.String() + j.stderr.String()})
 	return record.Command{
 		Span:   record.Span{Start: j.began, End: j.network.Record.Now()},
 		Args:   j.args,

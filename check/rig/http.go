@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -27,6 +28,8 @@ type Request struct {
 	// As, unless it is nil, signs a pass.
 	As    *charter.Secret
 	HTTP1 bool
+	// Generation, unless it is zero, is the one that the sender knows the region to have begun.
+	Generation uint32
 }
 
 // A Reply is what came of a Request.
@@ -86,6 +89,9 @@ func (m *Machine) Open(ctx context.Context, request Request) (*http.Response, er
 		r.Header.Set("Content-Type", "application/json")
 	} else if request.Body != nil {
 		r.Header.Set("Content-Type", "application/octet-stream")
+	}
+	if request.Generation != 0 {
+		r.Header.Set("Region-Generation", fmt.Sprint(request.Generation))
 	}
 	if request.As != nil {
 		r.Header.Set("Authorization", "Bearer "+m.Region.Pass(request.As))

@@ -24,6 +24,8 @@ type Machine struct {
 	Region *Region
 	Node   charter.NodeID
 	Name   string
+	// Build is what its next start runs.
+	Build Build
 
 	number int            // among all the network's machines
 	disks  []volatileDisk // in the order of mounting
@@ -128,7 +130,7 @@ func (m *Machine) start(mayEnd bool) {
 	Must(err)
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %.3fs\n", n.Record.Now().Seconds())
-	cmd := n.Command(context.Background(), "node", "--home", m.Path())
+	cmd := n.commandOf(context.Background(), m.Build, "node", "--home", m.Path())
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
 	Must(cmd.Start())

@@ -1,9 +1,10 @@
-// Package rig founds a network as the runbook says, runs each node as a process
+// Package rig founds a network as the manual says, runs each node as a process
 // of its own, and gives the means to harm it. It uses only the islandline program.
 package rig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"encoding/pem"
@@ -33,9 +34,28 @@ type Plan struct {
 	Marks []string
 	// MaxOutage is the charter's longest outage that needs no operator, or zero for the default.
 	MaxOutage time.Duration
+	// TreasuryLimit is the charter's, as typed, or empty for the default.
+	TreasuryLimit string
+	// InflowCap is the charter's, as typed, or empty for one that holds nothing up.
+	InflowCap string
+	// Build founds the network, and is the first that its nodes run.
+	Build Build
 	// Settings go into every node's config.json.
 	Settings map[string]any
 }
+
+// A Build is one of the programs that ../run makes, as the end of its file's name.
+type Build string
+
+// The builds.
+const (
+	Current  Build = ""
+	Previous Build = "-previous" // the release before
+	Odd      Build = "-odd"      // takes ids that begin with OddMark for those of sales
+)
+
+// OddMark is to the odd build what "sale" is to the others.
+const OddMark = "odd!"
 
 // A Network is some regions, their office and the wires between them.
 type Network struct {
@@ -45,6 +65,7 @@ type Network struct {
 	Trustees []*charter.Secret
 
 	program    string
+	build      Build // the office's
 	plan       Plan
 	firstPort  int
 	charter    atomic.Pointer[charter.Charter]
@@ -114,9 +135,13 @@ func New(program, dir string, plan Plan, r *record.Record) *Network {
 	return &Network{Record: r, Dir: dir, program: program, plan: plan, firstPort: nextPorts()}
 }
 
-// Found follows "Founding a network" in the runbook, and starts every node.
+// InflowCap is more than any scenario sends.
+const InflowCap = "10000000000000"
+
+// Found follows "Without an inventory" in docs/install.md, and starts every node.
 func (n *Network) Found() {
 	n.Board = newBoard(n)
+	n.build = n.plan.Build
 	Must(os.MkdirAll(n.Path("logs"), 0o700))
 	for i, name := range n.plan.Regions {
 		n.living = append(n.living, n.enrol(name, i+1))
@@ -124,10 +149,15 @@ func (n *Network) Found() {
 	for i := range 3 {
 		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
 	}
-	n.Do("backup", "key", "office/backup.key")
 	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
-	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "--inflow-cap", "10000000000000", "-o", "office/charter"}
+	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
+	if n.build != Previous {
+		draft = append(draft, "--inflow-cap", cmp.Or(n.plan.InflowCap, InflowCap))
+	}
+	if n.plan.TreasuryLimit != "" {
+		draft = append(draft, "--treasury-limit", n.plan.TreasuryLimit)
+	}
 	if n.plan.MaxOutage != 0 {
 		draft = append(draft, "--max-outage", n.plan.MaxOutage.String())
 	}
@@ -138,6 +168,8 @@ func (n *Network) Found() {
 		r.takeID()
 	}
 	Each(n.machines, (*Machine).Found)
+	n.build = Current
+	n.Do("backup", "key", "office/backup.key")
 	Each(n.machines, (*Machine).Start)
 }
 
@@ -220,7 +252,11 @@ func (r Result) String() string {
 
 // Command prepares a command of the program, in the office.
 func (n *Network) Command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, n.program, args...)
+	return n.commandOf(ctx, n.build, args...)
+}
+
+func (n *Network) commandOf(ctx context.Context, build Build, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, n.program+string(build), args...)
 	cmd.Dir = n.Dir
 	cmd.Env = []string{"ISLANDLINE_DIR=" + n.Path("office"), "HOME=" + n.Dir, "TMPDIR=" + n.Dir, "ISLANDLINE_ALLOW_OWN_DISK=true"}
 	return cmd
@@ -234,11 +270,15 @@ func (n *Network) Run(args ...string) Result {
 	cmd := n.Command(ctx, args...)
 	output, _ := cmd.CombinedOutput()
 	result := Result{cmd.ProcessState.ExitCode(), string(output)}
+	n.log(began, args, result)
+	return result
+}
+
+func (n *Network) log(began record.Time, args []string, result Result) {
 	if log, err := os.OpenFile(n.Path("logs/commands.log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600); err == nil {
-		fmt.Fprintf(log, "%v: islandline %s: exit %d\n%.4000s\n", record.Span{Start: began, End: n.Record.Now()}, strings.Join(args, " "), result.Exit, output)
+		fmt.Fprintf(log, "%v: islandline %s: exit %d\n%.4000s\n", record.Span{Start: began, End: n.Record.Now()}, strings.Join(args, " "), result.Exit, result.Output)
 		log.Close()
 	}
-	return result
 }
 
 // Do runs a command that must succeed, again while it is told busy or unknown.
@@ -311,7 +351,11 @@ func (n *Network) ReadCharter() {
 
 // newKey makes a person's key, and puts its public half in the roll.
 func (n *Network) newKey(name, roll string) *charter.Secret {
-	n.Do("key", "new", "--no-passphrase", name)
+	if n.build == Previous {
+		n.Do("key", "new", name)
+	} else {
+		n.Do("key", "new", "--no-passphrase", name)
+	}
 	Copy(n.Path("office/keys", name+".pub"), roll)
 	var file struct{ Secret *charter.Secret }
 	readJSON(n.Path("office/keys", name+".key"), &file)

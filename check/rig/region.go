@@ -88,7 +88,7 @@ func (r *Region) newMachine(node charter.NodeID, name string) *Machine {
 	n := r.Network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	m := &Machine{Region: r, Node: node, Name: name, number: len(n.machines) + 1, host: publicHost(r.place, node)}
+	m := &Machine{Region: r, Node: node, Name: name, Build: n.build, number: len(n.machines) + 1, host: publicHost(r.place, node)}
 	n.machines = append(n.machines, m)
 	return m
 }

@@ -11,13 +11,14 @@ import (
 
 // joining adds a region while one of the other two is cut off. It is paid before it has started, and pays
 // the one that has not heard of it. Then, since its id is unlike a founder's, it is lost and restored.
+// Holm has the amendment, since the first by name breaks a tie among founders.
 func joining(t *trial) {
 	skerry, holm := t.Regions()[0], t.Regions()[1]
 	t.trade(160)
-	heal := t.cutLinks(holm)
-	joiner := t.AddJoiner(skerry)
+	heal := t.cutLinks(skerry)
+	joiner := t.AddJoiner(holm)
 	t.say("%s: is region %d", joiner.Name, joiner.ID)
-	here := t.crowd.Visit(skerry)
+	here := t.crowd.Visit(holm)
 	treasury := here.Town.Treasury.Address
 	treasury.Region = joiner.ID
 	here.Must(here.Sign(here.Town.Rich[0], order.Pay{To: treasury, Amount: 500}))
@@ -30,17 +31,17 @@ func joining(t *trial) {
 	t.crowd.Populate(joiner)
 	there := t.crowd.Visit(joiner)
 	payer := there.Town.Rich[0]
-	id := *there.Must(there.Sign(payer, there.Payment(payer, t.crowd.Towns[holm.ID]))).Export
-	imported, _ := t.crowd.Visit(holm).HandIn(t.certificateOf(there, payer, id).Bytes())
-	t.Record.Expect(promise.Verified, imported == 0, "%s credited a certificate of a region that is not in its charter", holm.Name)
+	id := *there.Must(there.Sign(payer, there.Payment(payer, t.crowd.Towns[skerry.ID]))).Export
+	imported, _ := t.crowd.Visit(skerry).HandIn(t.certificateOf(there, payer, id).Bytes())
+	t.Record.Expect(promise.Verified, imported == 0, "%s credited a certificate of a region that is not in its charter", skerry.Name)
 	heal()
 	t.settle(promise.AnyCourier)
 
-	t.restoreAmong(joiner, skerry, holm, t.tradeOn, stayOff)
+	t.restoreAmong(joiner, holm, skerry, t.tradeOn, stayOff)
 }
 
 // charterFork has trustees who sign on two machines approve two amendments of one number, in a split. Each
-// rotates one region's keys, so neither region can verify the other's cargo until "CharterForked" is followed.
+// rotates one region's keys, so neither region can verify the other's cargo until "A forked charter" is followed.
 func charterFork(t *trial) {
 	skerry, holm := t.Regions()[0], t.Regions()[1]
 	t.trade(200)

@@ -167,7 +167,7 @@ func (t *trial) askAsAStranger(r *rig.Region) {
 	}
 }
 
-// altered flips a bit in a frame's body, and mends its two checksums, as docs/formats.md lays them out.
+// altered flips a bit in a frame's body, and mends its two checksums, as cargo/doc.go lays them out.
 func (t *trial) altered(frame []byte) []byte {
 	const bodySum, headSum, body = 10, 14, 18
 	castagnoli := crc32.MakeTable(crc32.Castagnoli)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -220,4 +221,24 @@ func (t *trial) torment(r *rig.Region, until record.Time) {
 			t.wait(0, 1)
 		}
 	}
+}
+
+// repeatUnderFaults torments a region for a time, and meanwhile repeats each of some steps, with a pause of up to so many seconds.
+func (t *trial) repeatUnderFaults(r *rig.Region, lasting time.Duration, pause float64, steps ...func(*trial)) {
+	var over atomic.Bool
+	lines := []func(*trial){func(t *trial) {
+		defer over.Store(true)
+		until := t.Record.Now() + lasting
+		t.killSome(r) // or one long cut might take all the time
+		t.torment(r, until)
+	}}
+	for _, step := range steps {
+		lines = append(lines, func(t *trial) {
+			for !over.Load() {
+				step(t)
+				t.wait(0, pause)
+			}
+		})
+	}
+	t.together(lines...)
 }

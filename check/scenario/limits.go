@@ -50,15 +50,25 @@ func dailyLimits(t *trial) {
 	v.Must(v.Sign(victim, order.Standing{Region: away.ID, Cap: float, Low: float, High: float}))
 	t.settle()
 
+	t.emptySome(home)
+	t.killAll(home)
+	for _, m := range home.Machines() { // Each must remember the day's count.
+		v.Once(v.Sign(second, order.Pay{To: fence.Address, Amount: 1}), m, crowd.Patience)
+	}
+
+	limited := []int{promise.Revocation, promise.DailyLimits}
 	left := t.summaryOf(home, victim).Balance
-	t.Record.Expect(promise.Revocation, left == float-4*daily, "%d has left an account whose daily limit is %d", float-3*daily-left, daily)
+	t.expect(limited, left == float-4*daily, "%d has left an account whose daily limit is %d", float-3*daily-left, daily)
 	taken := t.summaryOf(away, purse).Limit
-	t.Record.Expect(promise.Revocation, taken != nil && taken.Daily == daily && taken.Left == 0, "its purse's limit is %+v", taken)
+	t.expect(limited, taken != nil && taken.Daily == daily && taken.Left == 0, "its purse's limit is %+v", taken)
 	total := left + t.summaryOf(away, purse).Balance
-	t.Record.Expect(promise.Revocation, total >= float-2*daily, "she has %d of %d left, at home and in one purse", total, float)
+	t.expect(limited, total >= float-2*daily, "she has %d of %d left, at home and in one purse", total, float)
 
 	v.Must(v.Sign(crowd.Member{Address: v.Town.Treasury.Address, Secret: home.Registrar}, order.GrantLimit{Account: victim.Address.Account, Daily: 2 * daily}))
 	answer := v.Insist(v.Sign(victim, order.Pay{To: fence.Address, Amount: daily}))
-	t.Record.Expect(promise.Heals, answer.Answer == record.Applied, "under a limit that a registrar raised, a payment was told %s", answer.Code)
+	t.expect([]int{promise.Heals, promise.DailyLimits}, answer.Answer == record.Applied, "under a limit that a registrar raised, a payment was told %s", answer.Code)
+	v.Must(v.Sign(fence, order.SetLimit{Daily: daily}))
+	v.Must(v.Sign(fence, order.SetLimit{Daily: daily / 2})) // This holds at once.
+	v.Insist(v.Sign(fence, order.Pay{To: victim.Address, Amount: daily}))
 	t.finish()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // spentLoad restores a region that has forgotten a visitor's load, her payment out of it, a revocation,
-// a cap and a local payment. The trustees take every step of the runbook, and some of them twice.
+// a cap and a local payment. The trustees take every step of the manual, and some of them twice.
 func spentLoad(t *trial) {
 	const funds, load, spent, local, limit charter.Amount = 10_000, 4000, 3000, 2300, 1e9
 	home, lost := t.Regions()[0], t.Regions()[1]

@@ -110,6 +110,9 @@ func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
 	rig.Must(err)
 	b.Open(fmt.Sprintf("%s/wallet#enrol?invitation=%s.%s", b.Origin, v.Region.Name, text))
 	consent(b)
+	if b.Await(`document.querySelector(".pin, .sea .code").className`) == "pin" {
+		b.Read(typePIN + `, document.querySelector("form button").click()`)
+	}
 	address, err := t.Charter().ParseAddress(b.Await(`document.querySelector(".sea .code").innerText`))
 	rig.Must(err)
 	v.Must(v.Sign(v.Town.Treasury, order.Pay{To: address, Amount: 100_00}))
@@ -123,10 +126,12 @@ func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
 	b.Await(`window.unguarded`)
 }
 
+const typePIN = `document.querySelectorAll(".pin").forEach((input) => (input.value = "2580"))`
+
 // consent gives the order on the screen as a member does who means to: she looks, types her PIN, ticks and presses.
 func consent(b *rig.Browser) {
 	b.Await(fmt.Sprintf(`document.querySelector(%q)`, consentBox))
-	b.Read(`document.querySelectorAll(".pin").forEach((input) => (input.value = "2580"))`)
+	b.Read(typePIN)
 	b.Read(`document.querySelector("form button").scrollIntoView({ block: "nearest" })`)
 	box := fmt.Sprintf(`document.querySelector(%q)`, consentBox)
 	rig.Within(time.Minute, func() bool { // A first tap may only bring the window to the front.

@@ -73,10 +73,10 @@ func (t *trial) shutsOut(r *rig.Region, thief crowd.Member, pay order.Pay, when 
 	for _, m := range r.Machines() {
 		for _, route := range []string{"", "/history"} {
 			reply := m.Ask(crowd.Patience, rig.Request{Path: path + route, As: thief.Secret})
-			t.Record.Expect(promise.Cure, reply.Problem != nil, "%s, %s let the thief read a purse%s", when, m.Name, route)
+			t.expect([]int{promise.Cure, promise.TruePurses}, reply.Problem != nil, "%s, %s let the thief read a purse%s", when, m.Name, route)
 		}
 		answer := v.Once(v.Sign(thief, pay), m, crowd.Patience)
-		t.Record.Expect(promise.Cure, answer.Answer != record.Applied, "%s, %s let the thief spend a purse", when, m.Name)
+		t.expect([]int{promise.Cure, promise.TruePurses}, answer.Answer != record.Applied, "%s, %s let the thief spend a purse", when, m.Name)
 		told := answer.Receipt != nil && answer.Receipt.Balance != 0
 		t.Record.Expect(promise.Cure, !told, "%s, %s told the thief a purse's balance in a refusal", when, m.Name)
 	}

@@ -10,9 +10,9 @@ import (
 	"kestrelsound.coop/islandline/check/rig"
 )
 
-// These are the trustees of the runbook's "The recovery loop".
+// These are the trustees of "The recovery loop" in docs/recover.md.
 
-// mostRounds is as many as the runbook says that a recovery takes, with one to spare.
+// mostRounds is as many as the manual says that a recovery takes, with one to spare.
 const mostRounds = 5
 
 var (
@@ -55,7 +55,7 @@ func (t *trial) correctToTheEnd(promised int, afflicted *rig.Region) {
 	}
 	for i, result := range results {
 		done := result.Exit == 0 && strings.Contains(result.Output, "nothing to correct")
-		t.Record.Expect(promised, done, "corrections of %s, in the last round: %v", t.Regions()[i].Name, result)
+		t.expect([]int{promised, promise.Adjustments}, done, "corrections of %s, in the last round: %v", t.Regions()[i].Name, result)
 	}
 }
 

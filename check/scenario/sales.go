@@ -147,6 +147,7 @@ func forgottenSales(t *trial) {
 	t.paySale(late, late.purse)
 	for s, want := range map[*sale]charter.Amount{whole: price, part: price - 10, late: price, known: price} {
 		t.stallKeeps(promise.Once, s, want, "after the corrections")
+		t.stallKeeps(promise.Adjustments, s, want, "after the corrections")
 	}
 	t.stallKeeps(promise.PayrollsAndRefunds, refunded, 0, "after the corrections")
 	for _, s := range []*sale{whole, part, known} {
@@ -181,17 +182,30 @@ func salesPaidAgain(t *trial) {
 	t.isWholeAgain(promise.Corrections)
 	for _, s := range []*sale{again, part} {
 		t.stallKeeps(promise.Once, s, price, "after the corrections")
+		t.stallKeeps(promise.Adjustments, s, price, "after the corrections")
 	}
 }
 
 // forgetSales restores a region to before one step, and takes another between the lifting of its fence and its corrections.
 func (t *trial) forgetSales(lost *rig.Region, forgotten, reopened func()) {
 	t.settle()
+	restored := t.forget(lost, func() {
+		forgotten()
+		t.settle()
+	})
+	t.settle()
+	t.say("%s: reopened, before its corrections", lost.Name)
+	reopened()
+	t.correctToTheEnd(promise.Corrections, restored)
+	t.settle(promise.Corrections)
+}
+
+// forget restores a region to before a step, and lifts its fence.
+func (t *trial) forget(lost *rig.Region, forgotten func()) *rig.Region {
 	origin := &record.Restore{From: lost.Ledger, Backup: t.Record.Now(), Lifted: record.Never}
 	backup := t.NewFile("backup")
 	t.Do("backup", "make", backup, "--region", lost.Name)
 	forgotten()
-	t.settle()
 	t.begin(lost, record.Fault{What: "all five machines are destroyed, and spares are restored", Outage: true})
 	each(lost.Machines(), powerCut)
 	restored := lost.Spares(origin)
@@ -203,9 +217,5 @@ func (t *trial) forgetSales(lost *rig.Region, forgotten, reopened func()) {
 	lift := t.signLift(restored, fence)
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
-	t.settle()
-	t.say("%s: reopened, before its corrections", lost.Name)
-	reopened()
-	t.correctToTheEnd(promise.Corrections, restored)
-	t.settle(promise.Corrections)
+	return restored
 }

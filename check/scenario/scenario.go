@@ -30,6 +30,8 @@ var (
 	one   = []string{"skerry"}
 	two   = []string{"skerry", "holm"}
 	three = []string{"skerry", "holm", "voe"}
+	// twelve are more than a region keeps links to.
+	twelve = []string{"skerry", "holm", "voe", "ayre", "brae", "clett", "firth", "geo", "hamar", "ness", "taing", "wick"}
 	// shortLog makes a node that has been away need a snapshot.
 	shortLog = map[string]any{"log_kib": 512}
 	// smallFiles also has volumes of history closed, and new ones begun, within a scenario.
@@ -64,6 +66,15 @@ var All = []Scenario{
 	{Name: "sites", plan: rig.Plan{Regions: two, Marks: one, MaxOutage: shortTerm, Settings: smallFiles}, play: sites},
 	{Name: "sales", plan: rig.Plan{Regions: three}, play: sales},
 	{Name: "daily-limits", plan: rig.Plan{Regions: two}, play: dailyLimits},
+	{Name: "upgrade", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog, Build: rig.Previous}, play: upgrade},
+	{Name: "odd-node", plan: rig.Plan{Regions: two}, play: oddNode},
+	{Name: "treasury", plan: rig.Plan{Regions: two, TreasuryLimit: decimal(treasuryLimit)}, play: treasury},
+	{Name: "payrolls", plan: rig.Plan{Regions: two}, play: payrolls},
+	{Name: "desk", plan: rig.Plan{Regions: two, TwoRegistrars: true}, play: desk},
+	{Name: "shops", plan: rig.Plan{Regions: two}, play: shops},
+	{Name: "rolls", plan: rig.Plan{Regions: two, TwoRegistrars: true, Settings: smallFiles}, play: rolls},
+	{Name: "stalls", plan: rig.Plan{Regions: two, InflowCap: decimal(inflowCap), TreasuryLimit: decimal(crowd.Supply)}, play: stalls},
+	{Name: "archipelago", Heavy: true, plan: rig.Plan{Regions: twelve}, play: archipelago},
 	{Name: "joining", plan: rig.Plan{Regions: two, Joiner: "voe", MaxOutage: shortTerm}, play: joining},
 	{Name: "charter-fork", plan: rig.Plan{Regions: two}, play: charterFork},
 	{Name: "lost-mark", plan: rig.Plan{Regions: one, Marks: one}, play: lostMark},
@@ -86,12 +97,15 @@ var All = []Scenario{
 	{Name: "region-budget", Heavy: true, plan: rig.Plan{Regions: two, Settings: smallFloor}, play: regionBudget},
 	{Name: "flood", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.Flood}, play: flood},
 	{Name: "theft", plan: rig.Plan{Regions: two}, only: []int{promise.RetiredKeys, promise.Cure}, play: theft},
-	{Name: "stolen-purse", plan: rig.Plan{Regions: two}, only: []int{promise.Cure, promise.Revocation}, play: stolenPurse},
+	{Name: "stolen-purse", plan: rig.Plan{Regions: two}, only: []int{promise.Cure, promise.Revocation, promise.TruePurses}, play: stolenPurse},
 	{Name: "revoked-keys", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, only: []int{promise.Revocation, promise.Restore}, play: revokedKeys},
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "backup-after-rollback", plan: rig.Plan{Regions: one}, only: []int{promise.Restore, promise.Audits}, play: backupAfterRollback},
-	{Name: "forgotten-sales", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.PayrollsAndRefunds, promise.Corrections}, play: forgottenSales},
-	{Name: "sales-paid-again", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.Corrections}, play: salesPaidAgain},
+	{Name: "forgotten-sales", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.PayrollsAndRefunds, promise.Corrections, promise.Adjustments}, play: forgottenSales},
+	{Name: "sales-paid-again", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.Corrections, promise.Adjustments}, play: salesPaidAgain},
+	{Name: "debts", plan: rig.Plan{Regions: two}, only: []int{promise.Debts, promise.Adjustments, promise.Recalls, promise.KeptStops, promise.Corrections}, play: debts},
+	{Name: "contradiction", plan: rig.Plan{Regions: two}, only: []int{promise.Follower, promise.Contradiction}, play: contradiction},
+	{Name: "rival-rolls", plan: rig.Plan{Regions: one, TwoRegistrars: true}, only: []int{promise.Rolls, promise.Reports}, play: rivalRolls},
 	{Name: "two-old-disks", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: twoOldDisks},
 	{Name: "snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: snapshot},
 	{Name: "older-snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: olderSnapshot},
@@ -155,6 +169,14 @@ type trial struct {
 
 func (t *trial) say(format string, args ...any) {
 	t.tell(fmt.Sprintf("%6.1fs  %s", t.Record.Now().Seconds(), fmt.Sprintf(format, args...)))
+}
+
+// expect notes a step that several promises speak of.
+func (t *trial) expect(promises []int, kept bool, format string, args ...any) bool {
+	for _, number := range promises {
+		t.Record.Expect(number, kept, format, args...)
+	}
+	return kept
 }
 
 // together runs storylines side by side.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// memoryLimit is what the runbook tells an operator to plan on.
+	// memoryLimit is what the manual tells an operator to plan on.
 	memoryLimit = 2 << 30
 	// besiegers is how many connections an attack keeps open. At a megabyte each they would pass the limit.
 	besiegers = 3000

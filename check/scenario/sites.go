@@ -1,53 +1,55 @@
 package scenario
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
+	"kestrelsound.coop/islandline/check/crowd"
 	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/record"
 	"kestrelsound.coop/islandline/check/rig"
-	"kestrelsound.coop/islandline/client"
 )
 
 // sites burns each of a region's three buildings in turn, and then all of them, while everyone trades.
 func sites(t *trial) {
 	r := t.Regions()[0]
 	buildings := t.placeInSites(r)
-	copied, stopFollower := t.follow(r)
-	defer stopFollower()
+	follower := t.follow(r)
+	defer follower.stop()
 	t.trade(200)
 	for _, building := range buildings {
-		t.harm(r, diskFault("the building of %v burns", ids(building)), func() {
+		fire := diskFault("the building of %v burns", ids(building))
+		fire.Tries = append(fire.Tries, promise.Sites)
+		t.harm(r, fire, func() {
 			defer t.cutOff(building...)() // Nobody is told that they have gone.
 			each(building, burn)
 			t.wait(14, 16) // longer than the judge lets a majority go without paying
 			each(building, start)
+			follower.restart()
 		})
 		whole := t.Run("status", "--region", r.Name, "--wait", "--timeout", patience.String())
-		t.Record.Expect(promise.Heals, whole.Exit == 0, "status, once %v were replaced: %v", ids(building), whole)
+		t.expect([]int{promise.Heals, promise.Sites}, whole.Exit == 0, "status, once %v were replaced: %v", ids(building), whole)
 	}
 
-	since := t.Record.Now()
-	kept := rig.Within(patience, func() bool { return record.Time(copied.Load()) > since })
-	t.Record.Expect(promise.Restore, kept, "the follower had not caught up %v after the last fire", patience)
+	t.awaitCopy(follower)
 	t.wait(1, 2)
 	t.begin(r, record.Fault{What: "all three buildings burn", Outage: true})
 	each(r.Machines(), powerCut)
 	t.cutLinks(r)
-	stopFollower()
-	restored := t.recoverByOneCommand(r, &record.Restore{From: r.Ledger, Backup: record.Time(copied.Load()), Lifted: record.Never})
+	follower.stop()
+	rehearsal := t.Run("recover", "copy", "--rehearse", "--region", r.Name)
+	t.Record.Expect(promise.Recover, rehearsal.Exit == 0, "recover --rehearse: %v", rehearsal)
+	restored := t.recoverByOneCommand(r, &record.Restore{From: r.Ledger, Backup: record.Time(follower.copied.Load()), Lifted: record.Never, Followed: true})
 	t.wait(2, 4)
 
 	each(r.Machines(), start) // Cut off from all, only so that the judge can have their books.
 	serves(time.Minute, r.Machines())
 	t.crowd.ReadBooks(r, r.Machines())
+	t.askOldMachines(r)
 	each(r.Machines(), kill)
 	t.correctToTheEnd(promise.Corrections, restored)
 	drafts, _ := filepath.Glob(t.Path("papers/corrections-*"))
@@ -55,9 +57,23 @@ func sites(t *trial) {
 		rig.Must(os.Remove(unsigned))
 	}
 	last := t.Run("recover", "copy", "papers", "--region", r.Name)
-	t.Record.Expect(promise.Corrections, last.Exit == 0, "recover, once every correction is in: %v", last)
+	t.expect([]int{promise.Corrections, promise.Recover}, last.Exit == 0, "recover, once every correction is in: %v", last)
 	t.Do("backup", "allow", "--none", "--region", r.Name)
 	t.finish(promise.Corrections)
+}
+
+// askOldMachines demands that machines which still give balances give none to a member who knows of the restore.
+func (t *trial) askOldMachines(lost *rig.Region) {
+	member := t.crowd.Towns[lost.ID].Rich[0]
+	for _, m := range lost.Machines() {
+		if t.askFor(member, m).Problem != nil {
+			continue
+		}
+		reply := m.Ask(crowd.Patience, rig.Request{
+			Path: "/v1/accounts/" + t.written(member), As: member.Secret, Generation: t.Charter().Region(lost.ID).Generation,
+		})
+		t.Record.Expect(promise.OldMachines, reply.Problem != nil, "%s gave a balance to a member who named a later generation", m.Name)
+	}
 }
 
 func burn(m *rig.Machine) {
@@ -82,29 +98,6 @@ func (t *trial) placeInSites(r *rig.Region) [][]*rig.Machine {
 	return buildings
 }
 
-// follow starts a backup follower. All that the region acknowledged before the record.Time in copied is said to be in its copy.
-func (t *trial) follow(r *rig.Region) (copied *atomic.Int64, stop func()) {
-	t.Do("key", "new", "follower", "--no-passphrase")
-	t.Do("backup", "allow", "follower", "--region", r.Name)
-	ctx, cancel := context.WithCancel(context.Background())
-	follower := t.Command(ctx, "backup", "follow", "copy", "--as", "follower", "--region", r.Name)
-	rig.Must(follower.Start())
-	copied, ended := new(atomic.Int64), make(chan struct{})
-	go func() {
-		defer close(ended)
-		for machines, turn := r.Machines(), 0; ctx.Err() == nil; turn++ {
-			var answer client.Copied
-			asked := t.Record.Now()
-			if machines[turn%len(machines)].Ask(3*time.Second, rig.Request{Path: "/v1/copied"}).Into(&answer) && answer.Copied {
-				copied.Store(int64(asked))
-			}
-			time.Sleep(10 * time.Millisecond)
-		}
-		_ = follower.Wait() // It was killed.
-	}()
-	return copied, func() { cancel(); <-ended }
-}
-
 var draftToSign = regexp.MustCompile(`islandline sign (papers/reopen\S+)`)
 
 // recoverByOneCommand follows "Losing a whole region" until members can pay. The trustees sign once, and the term is waited out.
@@ -117,7 +110,7 @@ func (t *trial) recoverByOneCommand(lost *rig.Region, origin *record.Restore) *r
 			result = t.Run(append([]string{"recover", "copy", "papers", "--region", lost.Name}, flags...)...)
 			return strings.Contains(result.Output, until)
 		})
-		if !t.Record.Expect(promise.Restore, said, "recover never said %q: %v", until, result) {
+		if !t.expect([]int{promise.Restore, promise.Recover}, said, "recover never said %q: %v", until, result) {
 			rig.Fail("the recovery is stuck")
 		}
 		return result

@@ -16,9 +16,9 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
-	"kestrelsound.coop/islandline/internal/drill"
-	"kestrelsound.coop/islandline/internal/drill/load"
-	"kestrelsound.coop/islandline/internal/drill/sky"
+	"kestrelsound.coop/islandline/internal/lab/drill"
+	"kestrelsound.coop/islandline/internal/lab/drill/load"
+	"kestrelsound.coop/islandline/internal/lab/drill/sky"
 )
 
 var errBroken = errors.New("a promise was broken")

@@ -5,9 +5,9 @@ import (
 	"os"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/drill"
-	"kestrelsound.coop/islandline/internal/drill/measure"
-	"kestrelsound.coop/islandline/internal/drill/record"
+	"kestrelsound.coop/islandline/internal/lab/drill"
+	"kestrelsound.coop/islandline/internal/lab/drill/measure"
+	"kestrelsound.coop/islandline/internal/lab/drill/record"
 )
 
 // part holds what every part needs to reach a network that runs elsewhere.

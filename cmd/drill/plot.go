@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/drill/plot"
+	"kestrelsound.coop/islandline/internal/lab/drill/plot"
 )
 
 type plotCommand struct {

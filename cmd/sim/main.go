@@ -21,7 +21,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrelsound.coop/islandline/internal/sim"
+	"kestrelsound.coop/islandline/internal/lab/sim"
 )
 
 var options struct {

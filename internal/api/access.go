@@ -8,8 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/lobby"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/fair"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/order"
 )
 
 // An access says who may use a route.
@@ -117,7 +118,7 @@ func (s *Server) openInTurn(ctx context.Context, pass *shownPass) error {
 
 // A caller is whoever made a request. Only that request's goroutine may use it.
 type caller struct {
-	host lobby.Host
+	host fair.Host
 	pass client.Pass // zero until a good one is found
 	// office is what the region must confirm that the pass's key holds, or anyone.
 	office access
@@ -126,6 +127,9 @@ type caller struct {
 	class     schedule.Class
 	core      *schedule.Turn
 	keepsCore bool
+
+	// single holds a lone order, so that submitting it allocates no slice.
+	single [1]*order.Signed
 }
 
 type callerKey struct{}

@@ -24,11 +24,11 @@ const maxHeld = 4 << 20
 func (s *Server) addBackupRoutes() {
 	s.addFollowerRoutes()
 	s.handle(route{pattern: "GET /v1/backup", name: "backup", summary: "Stream the region's state at one instant",
-		access: operator, gate: s.streams, streams: true, gives: binaryType}, s.backUp)
+		access: operator, limiter: s.streams, streams: true, gives: binaryType}, s.backUp)
 	s.handle(route{pattern: "POST /v1/backup", name: "backupIncrement", summary: "Stream that, without the files whose hashes are sent",
-		access: operator, gate: s.streams, streams: true, takes: binaryType, gives: binaryType}, s.backUpIncrement)
+		access: operator, limiter: s.streams, streams: true, takes: binaryType, gives: binaryType}, s.backUpIncrement)
 	s.handle(route{pattern: "POST /v1/node/volumes/{number}", name: "giveVolume", summary: "Give this node a closed volume of its history",
-		access: operator, gate: s.streams, streams: true, local: true, takes: binaryType, gives: done{}}, s.takeVolume,
+		access: operator, limiter: s.streams, streams: true, local: true, takes: binaryType, gives: done{}}, s.takeVolume,
 		&huma.Param{Name: "number", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeInteger}})
 }
 
@@ -56,10 +56,10 @@ func (s *Server) backUpIncrement(ctx context.Context, w http.ResponseWriter, r *
 
 func (s *Server) takeVolume(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	number, err := strconv.ParseUint(r.PathValue("number"), 10, 64)
-	if err != nil || number == 0 || number > uint64(len(s.node.Store.Volumes())) {
+	if err != nil || number == 0 || number > s.node.ClosedVolumes() {
 		return refuse(client.CodeNotFound, "this node knows of no such closed volume")
 	}
-	err = s.node.Store.ReceiveVolume(number, streamReader{r.Body, w})
+	err = s.node.ReceiveVolume(number, streamReader{r.Body, w})
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpd.Stall))
 	switch {
 	case errors.Is(err, chunked.ErrDamaged):

@@ -9,8 +9,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
-	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -48,13 +48,13 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, limit int64) (
 // holding returns the context in which a request waits for the region. It counts a large
 // body until release, and ends early if the room is needed.
 func (s *Server) holding(ctx context.Context, body []byte) (_ context.Context, release func()) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, regionTimeout)
 	if len(body) <= smallBody {
 		return ctx, cancel
 	}
-	seat := s.arriving.Enter(httpd.HostOf(ctx), int64(len(body)), cancel)
+	permit := s.arriving.Enter(httpd.HostOf(ctx), int64(len(body)), cancel)
 	return ctx, func() {
-		s.arriving.Leave(seat)
+		s.arriving.Leave(permit)
 		cancel()
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"testing/synctest"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/lobby"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/fair"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 func TestNoMemoryIsTakenForABodyThatIsOnlyPromised(t *testing.T) {
-	s := &Server{arriving: lobby.New[lobby.Host](maxArriving, maxArriving)}
+	s := &Server{arriving: fair.New[fair.Host](maxArriving, maxArriving)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for range 100 {
@@ -33,8 +33,8 @@ func TestBatchesThatHaveComeCountWhileTheyWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = 4
 		s := serverWithOneCore()
-		s.arriving = lobby.New[lobby.Host](room*client.MaxBatchBytes, room*client.MaxBatchBytes)
-		s.node.Cores.Acquire(t.Context(), schedule.Job{})
+		s.arriving = fair.New[fair.Host](room*client.MaxBatchBytes, room*client.MaxBatchBytes)
+		s.cores.Acquire(t.Context(), schedule.Job{})
 		batch := make([]byte, client.MaxBatchBytes)
 		var busy atomic.Int32
 		for range room + 3 {

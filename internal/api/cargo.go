@@ -20,9 +20,9 @@ func (s *Server) addCargoRoutes() {
 	serve(s, s.operating("GET /v1/cargo/manifest", "manifest", "List what the region has to send"),
 		func(ctx context.Context, _ *struct{}) (cargo.Manifest, error) { return s.courier.Manifest(ctx) })
 	s.handle(route{pattern: "POST /v1/cargo/load", name: "loadCargo", summary: "Stream notices and parcels for other regions",
-		access: operator, gate: s.streams, streams: true, takes: cargo.Wanted{}, gives: binaryType}, s.loadCargo)
+		access: operator, limiter: s.streams, streams: true, takes: cargo.Wanted{}, gives: binaryType}, s.loadCargo)
 	s.handle(route{pattern: "POST /v1/cargo", name: "unloadCargo", summary: "Stream cargo in, and wait until it is applied",
-		access: operator, gate: s.streams, streams: true, takes: binaryType, gives: cargo.Delivery{}}, s.unloadCargo)
+		access: operator, limiter: s.streams, streams: true, takes: binaryType, gives: cargo.Delivery{}}, s.unloadCargo)
 	serve(s, s.operating("POST /v1/links", "links", "Pause or resume the region's links"), s.setLinks)
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -126,9 +125,6 @@ func TestOnlyARecoveryThatIsJustWhatItsNoteSaysAwaitsASecondRegistrar(t *testing
 }
 
 func TestAFirstSignatureThatWasReplacedCannotBeCountersigned(t *testing.T) {
-	if knownbug.StillFails(t, "a-replaced-first-signature-still-counts", `the account went to the key that was replaced`) {
-		return
-	}
 	r := start(t)
 	one, other := r.officers.Registrars[0], r.officers.Registrars[1]
 	signFirst := func() order.Order {

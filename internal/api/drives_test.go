@@ -17,10 +17,11 @@ import (
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/courier/drive"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -103,7 +104,7 @@ type fussyNode struct {
 func (n fussyNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
 	header, _ := certificate.Peek(slice)
 	if reason := n.reason.Load(); reason != nil && header.Checkpoint.Stream.Kind == certificate.Controls {
-		return ledger.Counts{}, fmt.Errorf("%w: %w", node.ErrBadCargo, *reason)
+		return ledger.Counts{}, fmt.Errorf("%w: %w", replica.ErrBadCargo, *reason)
 	}
 	return n.Node.Import(ctx, slice)
 }
@@ -115,7 +116,7 @@ func TestADrivesExportsWaitForItsControlThatWasSkipped(t *testing.T) {
 	s := home.loadACancel(away.ID)
 	for _, why := range []error{
 		ledger.ErrNotVouched, ledger.ErrAwaitsStatement, ledger.ErrAwaitsGap, ledger.ErrFenced,
-		node.ErrDiskFull, node.ErrPeerOverBudget, certificate.ErrUnknownSigner,
+		ingress.ErrDiskFull, ingress.ErrPeerOverBudget, certificate.ErrUnknownSigner,
 	} {
 		reason.Store(&why)
 		delivery := away.unload(s)

@@ -16,7 +16,7 @@ func (s *Server) addExportRoutes() {
 	serve(s, s.reading(exports+"/{id}", "export", "Follow one export"), s.getExport)
 	serve(s, s.reading(exports+"/{id}/refusal", "refusal", "Fetch the destination's signed refusal"), s.getRefusal)
 	certifying := s.reading(exports+"/{id}/certificate", "certificate", "Fetch an export's certificate")
-	certifying.gate = s.proofs
+	certifying.limiter = s.proofs
 	certifying.reads = false // It must keep no core while other nodes sign.
 	serve(s, certifying, s.getCertificate)
 }
@@ -136,7 +136,7 @@ var reasons = map[certificate.Verdict]string{
 	certificate.TooLate:         "it arrived after its deliver-by date",
 	certificate.Overflow:        "there was no room for it there",
 	certificate.Recalled:        "the purse had been sent home",
-	certificate.NoKey:           "every key of the purse has been revoked: add a new device, and load it again",
+	certificate.NoKey:           "the purse has revoked your key, or the one that added it: load it again, and if that comes back too, add a new device",
 	certificate.AlreadyPaid:     "you had already paid that code",
 	certificate.AlreadyRefunded: "the payment had gone back already, or with a refund that a restore forgot, this would have been more than the payment",
 	certificate.Stranded:        "the trustees closed its stream before it arrived",

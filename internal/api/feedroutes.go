@@ -13,7 +13,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -37,14 +37,14 @@ const (
 // A feedRoom shares the feeds of one kind among accounts. Another region can open any number of
 // purses for nothing, so those also share a quarter of it, by their home regions.
 type feedRoom struct {
-	accounts *lobby.Lobby[charter.AccountID]
-	homes    *lobby.Lobby[charter.RegionID]
+	accounts *fair.Limiter[charter.AccountID]
+	homes    *fair.Limiter[charter.RegionID]
 }
 
 func newFeedRoom(feeds int64) *feedRoom {
 	return &feedRoom{
-		accounts: lobby.New[charter.AccountID](feeds, accountFeeds),
-		homes:    lobby.New[charter.RegionID](feeds/4, feeds/4),
+		accounts: fair.New[charter.AccountID](feeds, accountFeeds),
+		homes:    fair.New[charter.RegionID](feeds/4, feeds/4),
 	}
 }
 
@@ -112,19 +112,19 @@ func (f *feed) open(ctx context.Context) error {
 	}
 	defer leaveCore(ctx)
 	var followed ledger.Account
-	begin := s.entitled(ctx, f.account, s.mayRead, func(view *store.View, account ledger.Account) error {
+	begin := s.entitled(ctx, f.account, s.mayFollow, func(view *store.View, account ledger.Account) error {
 		followed = account
 		return f.begin(view, account)
 	})
 	err := s.inView(ctx, begin, func(read func(*store.View) error) (err error) {
-		f.watch, err = s.node.Store.Watch(f.account, f.who.pass.Key, read)
+		f.watch, err = s.node.Watch(f.account, f.who.pass.Key, read)
 		return err
 	})
 	if err == nil && f.standby {
 		f.watch.IgnoreImports()
 	}
 	if err == nil {
-		err = f.takeSeat(followed)
+		err = f.takePermit(followed)
 	}
 	if err != nil && f.watch != nil {
 		f.close()
@@ -132,7 +132,7 @@ func (f *feed) open(ctx context.Context) error {
 	return err
 }
 
-// awaitCatchUp is catchUp with a little patience. A node is seldom behind for long, and to be
+// awaitCatchUp is catchUp with a short wait. A node is seldom behind for long, and to be
 // sent to another would cost the client a handshake.
 func (s *Server) awaitCatchUp(ctx context.Context) error {
 	for {
@@ -163,34 +163,35 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 	f.opening = newPiece()
 	if f.skips {
 		f.opening.addEvent("account", f.server.summary(view, account))
-		screenful := count - min(count, client.Screenful)
 		if f.fromNewest {
-			f.sent.Seq = screenful
-		} else if count-f.sent.Seq > feedPage {
-			f.skipTo(f.opening, screenful, false)
+			f.addScreenful(f.opening, view)
+			return nil
+		}
+		if count-f.sent.Seq > feedPage {
+			f.skipTo(f.opening, count-client.Screenful, false)
 		}
 	}
 	f.addPage(f.opening, view, feedPage)
 	return nil
 }
 
-func (f *feed) takeSeat(account ledger.Account) error {
+func (f *feed) takePermit(account ledger.Account) error {
 	if f.watch.Earlier() >= keyFeeds {
 		return errBusy
 	}
 	most := int64(accountFeeds)
 	if account.Visitor() {
 		most = purseFeeds
-		f.homeSeat = f.room.homes.TryEnter(account.Home.Region, math.MaxInt64, f.watch.End)
-		if f.homeSeat == nil {
+		f.homePermit = f.room.homes.TryEnter(account.Home.Region, math.MaxInt64, f.watch.End)
+		if f.homePermit == nil {
 			return errBusy
 		}
 	}
 	if account.Stopped() {
 		most = frozenFeeds
 	}
-	f.seat = f.room.accounts.TryEnter(account.ID, most, f.watch.End)
-	if f.seat == nil {
+	f.permit = f.room.accounts.TryEnter(account.ID, most, f.watch.End)
+	if f.permit == nil {
 		return errBusy
 	}
 	return nil

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"io"
@@ -60,13 +59,8 @@ func (s *Server) checkFollower(ctx context.Context) error {
 }
 
 func (s *Server) feedLog(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {
-	var answer bytes.Buffer
-	if err := s.node.FeedLog(ctx, &answer, asked); err != nil {
-		return err
-	}
 	w.Header()["Content-Type"] = binaryHeader
-	w.Write(answer.Bytes())
-	return nil
+	return s.node.FeedLog(ctx, w, asked)
 }
 
 func (s *Server) feedBase(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {

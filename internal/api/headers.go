@@ -12,6 +12,7 @@ func answerHeaders() map[string]*huma.Param {
 		client.TimeHeader:       integerHeader("The region's present time, by which deadlines and passes are judged"),
 		client.EraHeader:        integerHeader("The era of that time"),
 		client.GenerationHeader: integerHeader("The generation that this node's books are in"),
+		client.MaxLevelHeader:   integerHeader("The highest level that the programs of all the region's nodes know"),
 		client.BriefHeader: {
 			Description: "The version of /v1/charter?brief, once the network has switched to level 2",
 			Schema:      &huma.Schema{Type: huma.TypeString},

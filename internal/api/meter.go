@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // The recent past is the last ten readings, a second apart.
@@ -21,7 +22,7 @@ const recentReadings = 11
 
 // A meter keeps the rates that the status shows.
 type meter struct {
-	node     *node.Node
+	node     monitor
 	registry *prometheus.Registry
 	latency  prometheus.Histogram
 	answers  struct{ applied, refused, busy, unknown prometheus.Counter }
@@ -53,16 +54,16 @@ func newMeter(s *Server) *meter {
 	return m
 }
 
-func (m *meter) count(answers []node.Answer, took time.Duration) {
+func (m *meter) count(answers []replica.Answer, took time.Duration) {
 	decided := false
 	for i := range answers {
 		switch answer := &answers[i]; {
 		case answer.Err == nil && answer.Receipt.Refusal == ledger.Accepted:
 			m.answers.applied.Inc()
-		case errors.Is(answer.Err, node.ErrBusy):
+		case errors.Is(answer.Err, replica.ErrBusy):
 			m.answers.busy.Inc()
 			continue
-		case errors.Is(answer.Err, node.ErrUnknown):
+		case errors.Is(answer.Err, replica.ErrUnknown):
 			m.answers.unknown.Inc()
 		default:
 			m.answers.refused.Inc()

@@ -9,8 +9,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -24,7 +24,7 @@ func (s *Server) addNoticeRoutes() {
 	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, and for an officer the newest statements",
 		access: optional, reads: true}, s.listNotices)
 	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
-		access: overseer, gate: s.operations}, s.getAudit)
+		access: overseer, limiter: s.operations}, s.getAudit)
 	s.handle(route{pattern: "POST /v1/notices", name: "postNotice", summary: "Hand in an amendment or a statement",
 		takes: binaryType, gives: client.Delivery{}}, s.handIn(maxNotice, s.takeNotice))
 	s.handle(route{pattern: "POST /v1/certificates", name: "handIn", summary: "Hand in a certificate or a refusal",
@@ -58,7 +58,7 @@ func (s *Server) getAudit(ctx context.Context, _ *struct{}) (report audit.Report
 	err = s.work(ctx, func() error {
 		report = audit.Statements(s.node.Charter(), held.Notices)
 		report.Settled = report.Settled && !held.Behind
-		return s.node.Glance(func(view ledger.View) error {
+		return s.node.ViewStale(func(view ledger.View) error {
 			if view.Fenced() {
 				report.NoteRestored(s.node.Region())
 			}
@@ -78,7 +78,7 @@ func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.
 		ctx, release := s.holding(ctx, raw)
 		defer release()
 		var delivery client.Delivery
-		err = pass(ctx, s.handIns, func() (err error) {
+		err = limited(ctx, s.handIns, func() (err error) {
 			delivery, err = take(ctx, raw)
 			return err
 		})
@@ -103,7 +103,7 @@ func (s *Server) takeNotice(ctx context.Context, raw []byte) (client.Delivery, e
 }
 
 func (s *Server) takeSlice(ctx context.Context, raw []byte) (client.Delivery, error) {
-	counts, err := s.node.Import(node.WithCaller(ctx, callerOf(ctx).host), raw)
+	counts, err := s.node.Import(ingress.WithCaller(ctx, callerOf(ctx).host), raw)
 	if err == nil && counts.Duplicates > 0 && s.isClosed(raw) {
 		return client.Delivery{}, refuse(client.CodeCannot, "the trustees have closed that stream, so nothing more of it is taken in").
 			hint("only the accounts' histories show whether it was paid; a true export that was not goes back to its payer")

@@ -38,7 +38,7 @@ func (s *Server) inOffice(ctx context.Context) error {
 	if callerOf(ctx).office == anyone {
 		return nil
 	}
-	waiting, cancel := context.WithTimeout(ctx, patience)
+	waiting, cancel := context.WithTimeout(ctx, regionTimeout)
 	defer cancel()
 	if err := s.catchUp(waiting); err != nil {
 		return err
@@ -53,7 +53,7 @@ func (s *Server) stillInOffice(ctx context.Context) error {
 		return nil
 	}
 	var verdict error = errUnavailable
-	_ = s.node.Glance(func(view ledger.View) error {
+	_ = s.node.ViewStale(func(view ledger.View) error {
 		verdict = who.office.judge(s.regionIn(view), who.pass.Key)
 		return nil
 	})

@@ -11,14 +11,14 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// operating returns a route that needs an operator's pass. It has a gate of its
+// operating returns a route that needs an operator's pass. It has a limiter of its
 // own, so that members cannot crowd an operator out.
 func (s *Server) operating(pattern, name, summary string) route {
-	return route{pattern: pattern, name: name, summary: summary, access: operator, gate: s.operations}
+	return route{pattern: pattern, name: name, summary: summary, access: operator, limiter: s.operations}
 }
 
 // tending describes an operator's route that concerns only the node that is asked,
@@ -55,7 +55,7 @@ func (s *Server) addOperatorRoutes() {
 	metrics := s.tending("GET /metrics", "metrics", "Read Prometheus metrics")
 	metrics.gives = "text/plain"
 	s.handle(metrics, monitor)
-	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, gate: s.operations, streams: true, local: true}, monitor))
+	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, limiter: s.operations, streams: true, local: true}, monitor))
 }
 
 // Monitoring serves /metrics and /debug/pprof/ with no pass. It is for a
@@ -114,7 +114,7 @@ func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) 
 		return done{}, err
 	}
 	if in.Body.MarkErased {
-		s.node.MarkErased()
+		s.node.WitnessErased()
 	}
 	if err := s.node.Vouch(); err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
@@ -154,7 +154,7 @@ func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
 func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confirmation }) (done, error) {
 	err := s.node.ConfirmTime(ctx, in.Body.Time)
 	switch {
-	case errors.Is(err, node.ErrUnknown):
+	case errors.Is(err, replica.ErrUnknown):
 		return done{}, err
 	case err != nil:
 		return done{}, refuse(client.CodeCannot, "%v", err)

@@ -13,8 +13,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/httpd"
-	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/node/ingress"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -104,7 +105,8 @@ func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse fu
 	}
 	from.offerPasses()
 	defer from.withdrawPasses()
-	verdict := s.verdict(from, signed, s.submit(ctx, signed)[0])
+	orders := append(callerOf(ctx).single[:0], signed)
+	verdict := s.verdict(from, signed, s.submit(ctx, orders...)[0])
 	if verdict.Problem != nil {
 		return nil, (*problem)(verdict.Problem)
 	}
@@ -165,13 +167,13 @@ func (s *Server) parseBatch(rest []byte) (orders []*order.Signed, unreadable []*
 	return orders, unreadable, nil
 }
 
-func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []node.Answer {
+func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
 	start := time.Now()
-	var answers []node.Answer
+	var answers []replica.Answer
 	if s.node.Lagging() { // The log would refuse them, after they had waited for this node's store.
-		answers = slices.Repeat([]node.Answer{{Err: node.ErrBusy}}, len(orders))
+		answers = slices.Repeat([]replica.Answer{{Err: replica.ErrBusy}}, len(orders))
 	} else {
-		answers = s.node.Submit(node.WithCaller(ctx, callerOf(ctx).host), orders...)
+		answers = s.node.Submit(ingress.WithCaller(ctx, callerOf(ctx).host), orders...)
 	}
 	s.meter.count(answers, time.Since(start))
 	if slices.ContainsFunc(answers, isNews) {
@@ -180,4 +182,4 @@ func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []node.Ans
 	return answers
 }
 
-func isNews(answer node.Answer) bool { return answer.Err == nil && !answer.Replayed }
+func isNews(answer replica.Answer) bool { return answer.Err == nil && !answer.Replayed }

@@ -10,7 +10,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -32,6 +32,7 @@ func (s *Server) addPayeeRoute() {
 func (s *Server) servePayee(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	defer leaveCore(ctx)
 	if s.node.Lagging() {
+		httpd.ExpectNoMore(ctx)
 		return errUnavailable // The payment would be turned away too, so the phone may as well move now.
 	}
 	recent, err := flagIn(r, "recent")
@@ -82,17 +83,13 @@ func (s *Server) peekPayee(ctx context.Context, text string) (out client.Payee, 
 	}
 	key := bearer(ctx)
 	isOfficer := slices.Contains(s.region().Registrars, key) || slices.Contains(s.region().Treasurers, key)
-	var account ledger.Account
-	var asker charter.AccountID
-	var exists, isMember bool
-	err = s.node.Store.Read(func(l *ledger.Ledger) {
-		account, exists = l.Account(address.Account)
-		asker, isMember = l.SurelyHeldBy(key)
-	})
+	leaveCore(ctx) // An import may hold the ledger for some milliseconds.
+	found, err := s.node.FindPayee(address.Account, key)
+	account, asker, isMember := found.Account, found.Asker, found.AskerKnown
 	switch {
 	case err != nil:
 		return out, false, errUnavailable
-	case !exists:
+	case !found.Exists:
 		return out, false, refuse(client.CodeNotFound, "%s has no such account", out.Region)
 	case key == charter.Key{}:
 		isMember = false

@@ -19,7 +19,7 @@ const (
 	// maxPayrollBytes has room for 100,000 rows of 80 bytes.
 	maxPayrollBytes = 8 << 20
 	// payrollPatience is for a year of a busy treasury's history.
-	payrollPatience = 2 * time.Minute
+	payrollTimeout = 2 * time.Minute
 	// lookupsInATurn take about a millisecond.
 	lookupsInATurn = 256
 )
@@ -28,7 +28,7 @@ const (
 type PayrollPlan struct {
 	Titles        []string       `json:"titles" doc:"The lines that were taken for titles or a header"`
 	Rows          []payroll.Row  `json:"rows"`
-	Parts         []PayrollPart  `json:"parts" doc:"The orders that pay the rows which are due or returned"`
+	Parts         []PayrollPart  `json:"parts" doc:"The orders that pay the rows which are due or returned. There are none while a row is similar"`
 	Total         charter.Amount `json:"total" doc:"Of those rows"`
 	NeedsApproval bool           `json:"needs_approval" doc:"The parts must be proposed"`
 	Obstacle      string         `json:"obstacle,omitempty" doc:"Why none of them should be sent"`
@@ -47,7 +47,11 @@ func (s *Server) addPayrollRoute() {
 	s.handle(route{
 		pattern: "POST /v1/payrolls", name: "payroll", summary: "Find the state of each row of a treasury's payroll, and the orders that pay the rest. It changes nothing",
 		access: treasurer, streams: true, takes: binaryType, gives: PayrollPlan{},
-	}, s.planPayroll, &huma.Param{Name: "period", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Added to every memo"})
+	}, s.planPayroll, &huma.Param{Name: "period", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Added to every memo"},
+		&huma.Param{
+			Name: "similar", In: "query", Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{string(payroll.PaySimilar), string(payroll.SkipSimilar)}},
+			Description: "The treasurer's answer for the rows that are similar to earlier payments",
+		})
 }
 
 func (s *Server) planPayroll(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
@@ -55,16 +59,20 @@ func (s *Server) planPayroll(ctx context.Context, w http.ResponseWriter, r *http
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, payrollPatience)
+	answer := payroll.Answer(r.URL.Query().Get("similar"))
+	if answer != "" && answer != payroll.PaySimilar && answer != payroll.SkipSimilar {
+		return refuse(client.CodeMalformed, "similar must be pay or skip")
+	}
+	ctx, cancel := context.WithTimeout(ctx, payrollTimeout)
 	defer cancel()
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * payrollPatience))
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * payrollTimeout))
 	books := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
 	network, generation := s.node.Charter(), s.region().Generation
 	wages, err := payroll.Read(content, r.URL.Query().Get("period"), network, network.ParseAddress)
 	if err != nil {
 		return refuse(client.CodeMalformed, "%v", err)
 	}
-	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}})
+	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
 	if err != nil {
 		return err
 	}
@@ -97,7 +105,7 @@ func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
 }
 
 func (b treasuryBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
-	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit})
+	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, From: q.From, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit})
 }
 
 func (b treasuryBooks) Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error) {

@@ -16,6 +16,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
@@ -58,7 +60,7 @@ var rejections = []struct {
 	err  error
 	code client.Code
 }{
-	{node.ErrBadCargo, client.CodeBadCargo},
+	{replica.ErrBadCargo, client.CodeBadCargo},
 	{order.ErrNewer, client.CodeTooNew}, // before ErrMalformed, which it wraps
 	{ledger.ErrNoRule, client.CodeTooNew},
 	{order.ErrMalformed, client.CodeMalformed},
@@ -93,25 +95,28 @@ func (s *Server) problemOf(err error) *problem {
 	if known, ok := errors.AsType[*problem](err); ok {
 		return known
 	}
-	if over, ok := errors.AsType[node.OverBudget](err); ok {
+	if over, ok := errors.AsType[ingress.OverBudget](err); ok {
 		return overBudget(over)
 	}
-	if missing, ok := errors.AsType[volume.OutOfReach](err); ok {
+	if missing, ok := errors.AsType[volume.OutOfReach](err); ok && missing.Archived {
+		return refuse(client.CodeUnavailable, "volume %d of the region's history is in the archive, which is out of reach", missing.Volume).
+			hint("ask the region's operator to connect the archive; newer history and payments do not need it")
+	} else if ok {
 		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
 	}
 	switch {
-	case errors.Is(err, node.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
 	case errors.Is(err, node.ErrContradicted):
 		return refuse(client.CodeCannot, "%v", node.ErrContradicted)
-	case errors.Is(err, node.ErrDiskFull):
+	case errors.Is(err, ingress.ErrDiskFull):
 		return errDiskFull
-	case errors.Is(err, node.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:
+	case errors.Is(err, replica.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:
 		if errors.Is(err, node.ErrUnsigned) {
 			return errUnsigned
 		}
 		return errBusy
-	case errors.Is(err, node.ErrBusy):
+	case errors.Is(err, replica.ErrBusy):
 		return errUnavailable
 	}
 	if code, rejected := CodeOf(err); rejected {
@@ -121,7 +126,7 @@ func (s *Server) problemOf(err error) *problem {
 	return errFailed
 }
 
-func overBudget(over node.OverBudget) *problem {
+func overBudget(over ingress.OverBudget) *problem {
 	seconds := int(math.Ceil(over.Wait.Seconds()))
 	p := refuse(client.CodeOverBudget, "%v, and must wait %v", over, time.Duration(seconds)*time.Second)
 	p.RetryAfter = min(seconds, client.MaxRetryAfter)

@@ -7,7 +7,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -105,7 +104,7 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalRefused, receipt.Refusal.Error()
 	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
 		return client.ProposalLapsed, ""
-	case view.AcceptedOfTreasury(payroll.DirectID(draft.ID)): // The same file was paid in the moment that it was proposed.
+	case view.UsedByTreasury(draft.ID.AsPayroll()): // The same file was run in the moment that it was proposed.
 		return client.ProposalLapsed, ""
 	case refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
 		return client.ProposalLapsed, ""

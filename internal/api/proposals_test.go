@@ -1,12 +1,11 @@
 package api_test
 
 import (
+	"bytes"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
-	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -29,16 +28,13 @@ func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
 	r.decree(order.Propose{Orders: draft.Bytes()}, r.officers.Treasurer)
 	state := func() string { return must(treasurer.Proposals(r.ctx, 0))(t).Proposals[0].State }
 	before := state()
-	must(treasurer.Send(r.ctx, charter.Treasury, payroll.DirectID(draft.ID), wages))(t)
+	must(treasurer.Send(r.ctx, charter.Treasury, draft.ID.AsPayroll(), wages))(t)
 	if after := state(); before != client.ProposalWaiting || after != client.ProposalLapsed {
 		t.Errorf("it was %s, and is %s", before, after)
 	}
 }
 
 func TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce(t *testing.T) {
-	if knownbug.StillFails(t, "a-payroll-approved-during-a-direct-run-is-paid-twice", `the treasury paid 20 for wages of 10`) {
-		return
-	}
 	r := startLimited(t)
 	treasurer, wages := r.client.As(r.officers.Treasurer), order.Pay{To: r.at(bob), Amount: 10}
 	balance := func() charter.Amount { return must(treasurer.Account(r.ctx, charter.Treasury))(t).Balance }
@@ -50,7 +46,7 @@ func TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce(t *testing.T) {
 	// The direct run has read the books by now, and found nothing paid or proposed.
 	r.decree(order.Propose{Orders: must(unsigned.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
 	must(r.client.Submit(r.ctx, must(unsigned.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
-	_, err := treasurer.Send(r.ctx, charter.Treasury, payroll.DirectID(unsigned.ID), wages)
+	_, err := treasurer.Send(r.ctx, charter.Treasury, unsigned.ID.AsPayroll(), wages)
 	if paid := before - balance(); paid != wages.Amount {
 		t.Errorf("the treasury paid %d for wages of %d, and the direct run's error was %v", paid, wages.Amount, err)
 	}
@@ -64,4 +60,20 @@ func TestATreasurerCannotForgeTheSecondSignature(t *testing.T) {
 	refused(r.client.Submit(r.ctx, forged))(t, client.CodeBadSignature)
 	refused(r.client.Submit(r.ctx, r.Sign(charter.Treasury, tooMuch, r.officers.Treasurer, charter.NewSecret())))(t, client.CodeNeedsApproval)
 	r.decree(tooMuch, r.officers.Treasurer, r.officers.Registrars[0])
+}
+
+func TestEveryNodeGivesTheTreasuryOnePayrollSaltForGood(t *testing.T) {
+	r := start(t)
+	treasurer := r.client.As(r.officers.Treasurer)
+	first := must(treasurer.Account(r.ctx, charter.Treasury))(t).PayrollSalt
+	if len(first) == 0 || r.account(bob).PayrollSalt != nil {
+		t.Fatalf("the treasury has the salt %x, and a member %x", first, r.account(bob).PayrollSalt)
+	}
+	// An amendment brings the ledger new entropy.
+	must(0, r.client.PostNotice(r.ctx, r.Network.Sign(r.Network.Charter.Next(charter.Amendment{TreasuryLimit: 100}).Draft())))(t)
+	for node := range len(r.Nodes) {
+		if salt := must(treasurer.Pin(node).Account(r.ctx, charter.Treasury))(t).PayrollSalt; !bytes.Equal(salt, first) {
+			t.Errorf("a node gives %x, and not %x", salt, first)
+		}
+	}
 }

@@ -6,12 +6,12 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
-func (s *Server) verdict(from *sender, signed *order.Signed, answer node.Answer) client.Verdict {
+func (s *Server) verdict(from *sender, signed *order.Signed, answer replica.Answer) client.Verdict {
 	if answer.Err != nil {
 		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
 	}
@@ -46,7 +46,7 @@ func (s *Server) verdict(from *sender, signed *order.Signed, answer node.Answer)
 // A relayed order's is never told. A registrar's order is the treasury's, which that office
 // may not read. A revoked key is owed the answers to its own orders, but it can also sign
 // a copy of one that another key gave later.
-func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer node.Answer) (bool, error) {
+func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer replica.Answer) (bool, error) {
 	if signed.Relayed || fromRegistrars(signed.Body.Kind()) {
 		return true, nil
 	}
@@ -55,7 +55,7 @@ func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer nod
 	if isSoleSigner && !answer.Replayed {
 		return false, nil
 	}
-	readers := slices.Clone(signers)
+	readers := signed.Keys() // A slice of its own, so that signers stays on the stack.
 	if signed.Account == charter.Treasury {
 		readers = append(readers, s.region().Treasurers...)
 	}
@@ -64,12 +64,12 @@ func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer nod
 		return true, nil
 	}
 	var may bool
-	err := s.node.Store.View(func(view *store.View) error {
+	err := s.node.View(func(view *store.View) error {
 		account, _ := view.Account(signed.Account)
 		may = slices.ContainsFunc(readers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
 		if !may && isSoleSigner {
 			original, known := view.DecisionOf(signed)
-			may = known && slices.Equal(original.Signers, signers)
+			may = known && slices.Equal(original.Signers, signed.Keys())
 		}
 		return nil
 	})
@@ -99,26 +99,29 @@ func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt
 
 // destination returns the region that an accepted order sent value to, which is
 // its own unless it made an export.
-func (s *Server) destination(signed *order.Signed) (region charter.RegionID, err error) {
-	region = signed.Region
+func (s *Server) destination(signed *order.Signed) (charter.RegionID, error) {
 	switch body := signed.Body.(type) {
 	case order.Pay:
-		region = body.To.Region
+		return body.To.Region, nil
 	case order.LoadPurse:
-		region = body.Region
-	case order.Refund:
-		err = s.node.Glance(func(view ledger.View) error {
-			original, _ := view.Posting(signed.Account, body.Posting)
-			region = original.Counterparty.Region
-			return nil
-		})
-	case order.SendHome:
-		err = s.node.Glance(func(view ledger.View) error {
-			if account, _ := view.Account(signed.Account); account.Visitor() {
-				region = account.Home.Region
-			}
-			return nil
-		})
+		return body.Region, nil
+	case order.Refund, order.SendHome:
+		return s.lookUpDestination(signed)
 	}
+	return signed.Region, nil
+}
+
+// lookUpDestination is for orders that do not name one. It allocates, so a payment stays out of it.
+func (s *Server) lookUpDestination(signed *order.Signed) (region charter.RegionID, err error) {
+	region = signed.Region
+	err = s.node.ViewStale(func(view ledger.View) error {
+		if refund, ok := signed.Body.(order.Refund); ok {
+			original, _ := view.Posting(signed.Account, refund.Posting)
+			region = original.Counterparty.Region
+		} else if account, _ := view.Account(signed.Account); account.Visitor() {
+			region = account.Home.Region
+		}
+		return nil
+	})
 	return region, err
 }

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,14 +125,17 @@ func (r *region) serve(id charter.NodeID) {
 	carrier := must(courier.Open(r.between(r.Nodes[id]), courier.Config{Dir: r.t.TempDir()}))(r.t)
 	r.couriers[id] = carrier
 	server := api.New(api.Config{
-		Node: r.Nodes[id], Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
+		Node: r.Nodes[id], Cores: r.Nodes[id].Cores, Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
-	go server.Serve(must(httpd.Listen(context.Background(), r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t))
+	listener := must(httpd.Listen(context.Background(), r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t)
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(listener) })
 	r.stops[id] = func() {
 		abruptly, cancel := context.WithCancel(context.Background())
 		cancel()
 		server.Shutdown(abruptly)
+		serving.Wait() // Shutdown knows nothing of a listener that Serve has yet to take.
 		carrier.Close()
 	}
 }

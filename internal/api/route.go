@@ -11,7 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"kestrelsound.coop/islandline/internal/httpd"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 // A route is one operation of the API. Its name and summary go in the OpenAPI
@@ -21,7 +21,7 @@ type route struct {
 	name    string
 	summary string
 	access  access
-	gate    *schedule.Turns // nil for most
+	limiter *schedule.Turns // nil for most
 	// reads is set if the route only reads the store. It then takes one turn at a core, and
 	// keeps it from finding its answer until it has encoded it, so no page waits in memory.
 	reads bool
@@ -79,9 +79,9 @@ func (s *Server) admit(ctx context.Context, route route, r *http.Request) (conte
 	return ctx, err
 }
 
-// inTurn runs an admitted request's work once it has passed the route's gate.
+// inTurn runs an admitted request's work once it has passed the route's limiter.
 func (s *Server) inTurn(ctx context.Context, route route, work func() error) error {
-	return pass(ctx, route.gate, func() error {
+	return limited(ctx, route.limiter, func() error {
 		if err := s.inOffice(ctx); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ type output struct {
 }
 
 // serve adds a route whose parameters and answer huma checks and describes. The
-// gate is left before the answer is written, so a slow reader holds no turn.
+// limiter is left before the answer is written, so a slow reader holds no turn.
 func serve[In, Out any](s *Server, route route, answer func(context.Context, *In) (Out, error)) {
 	operation := route.operation()
 	operation.MaxBodyBytes = smallBody
@@ -107,7 +107,7 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 	operation.Responses = s.responses(gives)
 	operation.Middlewares = huma.Middlewares{func(call huma.Context, next func(huma.Context)) {
 		r, w := humago.Unwrap(call)
-		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		ctx, cancel := context.WithTimeout(r.Context(), regionTimeout)
 		defer cancel()
 		ctx, err := s.admit(ctx, route, r)
 		if err != nil {
@@ -193,7 +193,7 @@ func (s *Server) timeFor(route route, r *http.Request) (context.Context, context
 	case route.streams:
 		return s.untilClosing(r.Context())
 	case route.access != anyone:
-		return context.WithTimeout(r.Context(), patience)
+		return context.WithTimeout(r.Context(), regionTimeout)
 	}
 	return r.Context(), func() {}
 }

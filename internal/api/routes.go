@@ -33,6 +33,7 @@ func (s *Server) addRoutes() {
 	s.addExportRoutes()
 	s.addProposalRoutes()
 	s.addPayrollRoute()
+	s.addRollRoute()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -24,13 +25,13 @@ func (s *Server) addStatusRoutes() {
 			if err == nil && s.node.IsLearner() {
 				err = errUnavailable
 			}
-			return client.Readiness{Era: s.node.Era(), Time: s.node.Now()}, err
+			return client.Readiness{Era: s.node.Era(), Time: s.node.Now(), Leads: s.node.Leads()}, err
 		})
 	serve(s, route{pattern: "GET /v1/status", name: "status", summary: "See how this node and its region stand", access: optional},
 		s.getStatus)
 }
 
-// getStatus asks no other node and waits at no gate: it is needed most when
+// getStatus asks no other node and has no concurrency limit: it is needed most when
 // nothing else works.
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
 	if overseer.judge(s.region(), bearer(ctx)) == nil {
@@ -48,11 +49,11 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		WaitingFor: c.Waiting, Replacing: c.Replacing, Rehearsal: s.config.Rehearsal, Time: s.node.Now(),
 	}
 	s.addLevels(&status)
-	if c.Lineage != 0 {
-		status.Lineage = c.Lineage.String()
+	if c.ClusterID != 0 {
+		status.Lineage = c.ClusterID.String()
 	}
 	status.DiskFull = c.Room >= consensus.Full
-	if c.CanVouch && c.MarkLeft {
+	if c.CanVouch && c.StaleWitnessPossible {
 		status.WaitingFor += fmt.Sprintf("; it has started without its mark, so start it with that, or else erase the mark and, "+
 			"if no spare has stood in for this node and its disk has not been restored or replaced, run `islandline vouch %d --mark-erased`", status.Node)
 	} else if c.CanVouch {
@@ -65,7 +66,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 		status.WaitingFor += fmt.Sprintf("; if node %d has been down since before any new node first started, run `islandline dismiss %[1]d`", c.CanDismiss)
 	}
 	// A store that has stopped raises an alarm of its own.
-	s.node.Glance(func(view ledger.View) error {
+	s.node.ViewStale(func(view ledger.View) error {
 		if fence := view.Totals().Fence; fence.Up {
 			status.Fenced = "the whole region was restored from a backup, on these machines or on others"
 		} else if fence.Hold.On() {
@@ -76,7 +77,7 @@ func (s *Server) publicStatus(c consensus.Status) client.Status {
 	return status
 }
 
-func progressOf(copying *node.Progress) *client.Progress {
+func progressOf(copying *repair.Progress) *client.Progress {
 	if copying == nil {
 		return nil
 	}
@@ -87,10 +88,10 @@ func progressOf(copying *node.Progress) *client.Progress {
 	return progress
 }
 
-func lackedVolumes(holdings store.Holdings) (runs []client.Volumes) {
+func volumesWhere(holdings store.Holdings, wanted func(uint64) bool) (runs []client.Volumes) {
 	for number := uint64(1); number <= holdings.Closed; number++ {
 		switch last := len(runs) - 1; {
-		case holdings.HasSound(number):
+		case !wanted(number):
 		case last >= 0 && runs[last].Last == number-1:
 			runs[last].Last = number
 		default:
@@ -109,7 +110,9 @@ func (s *Server) fullStatus() client.Status {
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
 	status.Copying = progressOf(s.node.Copying())
 	status.Volumes = own.Holdings.Closed
-	status.LackedVolumes = lackedVolumes(own.Holdings)
+	status.LackedVolumes = volumesWhere(own.Holdings, own.Holdings.Lacks)
+	status.ArchivedVolumes = volumesWhere(own.Holdings, own.Holdings.IsArchived)
+	status.UnreachableVolumes = volumesWhere(own.Holdings, func(number uint64) bool { return own.Holdings.IsArchived(number) && !own.Holdings.Has(number) })
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
 	status.Backups, status.Fence = s.node.BackupStatus(), s.node.FenceStatus()
@@ -122,7 +125,7 @@ func (s *Server) fullStatus() client.Status {
 		status.Writers = append(status.Writers, client.Writer{Address: s.address(writer.Account), Bytes: writer.Bytes})
 	}
 	s.meter.fill(&status)
-	s.node.Glance(func(view ledger.View) error {
+	s.node.ViewStale(func(view ledger.View) error {
 		totals, halts := view.Totals(), view.Halts()
 		status.Accounts, status.Issued, status.Balances = uint64(totals.Accounts), totals.Issued, totals.Balances
 		status.NextIssue = totals.NextIssue

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
-	"kestrelsound.coop/islandline/internal/schedule"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -92,7 +92,7 @@ func TestACertificateKeepsNoCoreWhileOtherNodesSign(t *testing.T) {
 	pass := r.pass(r.Member(alice))
 	var turns uint64
 	nodetest.Eventually(t, "a certificate", func(context.Context) (given bool) {
-		r.http.CloseIdleConnections() // A new one pays no toll.
+		r.http.CloseIdleConnections() // A new one need not yield.
 		r.request("GET /v1/accounts", pass, nil)
 		turns = r.turnsFor(schedule.Read, func() { given = r.request(path, pass, nil).StatusCode == http.StatusOK })
 		return given

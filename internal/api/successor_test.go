@@ -34,10 +34,10 @@ func (r *region) nameSuccessors() (amendments [][]byte) {
 // A starved machine may put its question only once the successor votes. That proves nothing, so the story is then told again.
 func TestASuccessorIsNotReadyUntilItVotes(t *testing.T) {
 	takeSeat(t)
-	patience := nodetest.Patience(t)
+	regionTimeout := nodetest.Patience(t)
 	inTime := false
 	for !inTime {
-		if patience.Err() != nil {
+		if regionTimeout.Err() != nil {
 			t.Fatal("no successor was ever asked before it had a vote")
 		}
 		if !t.Run("", func(t *testing.T) { inTime = askASuccessor(t) }) {
@@ -57,7 +57,7 @@ func askASuccessor(t *testing.T) (inTime bool) {
 	config.HomeDir = t.TempDir()
 	config.DataDir = t.TempDir()
 	config.RunDir = t.TempDir()
-	must(0, config.Join(r.Nodes[1].Consensus().Lineage))(t)
+	must(0, config.Join(r.Nodes[1].Consensus().ClusterID))(t)
 	r.Configs[6] = config
 	r.crash(4)
 	r.crash(5)

@@ -3,12 +3,12 @@ package api
 import (
 	"context"
 
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-// gateWidth is how many requests may be inside one gate. Gates are for the rare routes
+// routeConcurrency is how many requests one limiter lets run at once. Limiters are for the rare routes
 // that hold memory while they wait for the region. All else waits only for a core.
-const gateWidth = 32
+const routeConcurrency = 32
 
 // jobOf puts the host first, because anyone can sign passes with any number of keys.
 func jobOf(ctx context.Context, class schedule.Class) schedule.Job {
@@ -19,12 +19,12 @@ func (who *caller) job(class schedule.Class) schedule.Job {
 	return schedule.Job{Class: class, Sender: schedule.Sender{Group: who.host, Member: who.pass.Key}}
 }
 
-// pass runs work in its turn at a gate, or returns errBusy. A nil gate is always open.
-func pass(ctx context.Context, gate *schedule.Turns, work func() error) error {
-	if gate == nil {
+// limited runs work in its turn at a limiter, or returns errBusy. A nil limiter admits all.
+func limited(ctx context.Context, limiter *schedule.Turns, work func() error) error {
+	if limiter == nil {
 		return work()
 	}
-	turn, err := gate.Acquire(ctx, jobOf(ctx, schedule.Read))
+	turn, err := limiter.Acquire(ctx, jobOf(ctx, schedule.Read))
 	if err != nil {
 		return errBusy
 	}
@@ -36,7 +36,7 @@ func pass(ctx context.Context, gate *schedule.Turns, work func() error) error {
 func (s *Server) work(ctx context.Context, compute func() error) (err error) {
 	who := callerOf(ctx)
 	if who.core == nil {
-		who.core, err = s.node.Cores.Acquire(ctx, jobOf(ctx, who.class))
+		who.core, err = s.cores.Acquire(ctx, jobOf(ctx, who.class))
 		if err != nil {
 			return errBusy
 		}

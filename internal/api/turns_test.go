@@ -11,16 +11,15 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/lobby"
-	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/fair"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 // readFrom takes a read's turn at a core, once the region has confirmed that the node is up to date.
 func readFrom(ctx context.Context, s *Server, host byte, key charter.Key, costing time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, regionTimeout)
 	defer cancel()
-	from := lobby.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), 32))
+	from := fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, host}), 32))
 	ctx = context.WithValue(ctx, callerKey{}, &caller{host: from, pass: client.Pass{Key: key}, class: schedule.Read})
 	<-time.After(500 * time.Millisecond)
 	return s.work(ctx, func() error {
@@ -29,7 +28,7 @@ func readFrom(ctx context.Context, s *Server, host byte, key charter.Key, costin
 	})
 }
 
-func serverWithOneCore() *Server { return &Server{node: &node.Node{Cores: schedule.NewTurns(1)}} }
+func serverWithOneCore() *Server { return &Server{cores: schedule.NewTurns(1)} }
 
 func TestAMembersReadIsAnsweredThoughOthersHaveFilledTheQueue(t *testing.T) {
 	for name, sender := range map[string]func(i int) (host byte, key charter.Key){
@@ -68,7 +67,7 @@ func TestAReadKeepsItsCoreUntilItLeavesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := serverWithOneCore()
 		read := context.WithValue(t.Context(), callerKey{}, &caller{keepsCore: true})
-		other, cancel := context.WithTimeout(t.Context(), patience)
+		other, cancel := context.WithTimeout(t.Context(), regionTimeout)
 		defer cancel()
 		nothing := func() error { return nil }
 		if s.work(read, nothing) != nil || s.work(other, nothing) == nil || s.work(read, nothing) != nil {

@@ -84,7 +84,7 @@ func (d *deep) takeFor(r *reconciliation, a order.Adjustment, from charter.Accou
 	}
 	d.correctAccount(r, charter.Treasury, order.ChargePayer, lent, ledger.AdvanceMemo)
 	if from != charter.Treasury {
-		payer.debt = bounded(payer.debt + lent)
+		d.setDebt(payer, bounded(payer.debt+lent), r.receipt.Time)
 	}
 	return paid
 }
@@ -108,6 +108,9 @@ func (d *deep) addPaid(account charter.AccountID, peer charter.RegionID, of char
 	record := d.cases.Cases[in]
 	record.Paid = bounded(record.Paid + change)
 	d.cases.Cases[in] = record
+	if a := d.account(account); of.IsDebt() && a != nil && a.purse != nil {
+		a.purse.owe(max(-change, 0))
+	}
 }
 
 // gaveBack returns how much of a payment its payee no longer holds.
@@ -128,6 +131,7 @@ func (d *deep) isAdjustment(p *ledger.Posting) bool {
 // casesStand holds to the history the rows from which the trustees' next draft will be worked out.
 func (d *deep) casesStand() bool {
 	held := d.view.CaseIndexes()
+	clear(d.cases.Rivals)
 	for s, payments := range d.rivals {
 		for _, p := range payments {
 			d.cases.Rivals[p.asFiled()] = s.asFiled()

@@ -178,6 +178,8 @@ func (j *judge) judgePayee(d, keeper *deal) {
 	switch {
 	case excess > 0 && d.received > d.sent+d.overRefunded():
 		j.open(d, order.Settle, excess, UnprovedAdjustment, "more has come from the payer by adjustment than these books show was due")
+	case excess > 0 && d.voided > 0:
+		j.open(d, order.Settle, excess, UnprovedAdjustment, "the payment stands, and only the payer's region says that it made the refund void")
 	case excess > 0:
 		j.open(d, order.Settle, excess, Proved, "its sale was paid twice")
 	case excess < 0 && d.Peer == j.region:
@@ -189,11 +191,11 @@ func (j *judge) judgePayee(d, keeper *deal) {
 	}
 }
 
-// judgeClaim asks the payer's region to undo all that went back of a payment that its payee now keeps.
+// judgeClaim asks the payer's region to undo all that went back of a payment that its payee now keeps, but for what made up for void refunds.
 func (j *judge) judgeClaim(d *deal, kept bool) {
 	switch claimed := j.view.Claimed(ledger.ClaimOf(j.adjustment(d, order.Claim, 0))); {
-	case kept && d.adjusted() > 0 && claimed != d.sent:
-		j.open(d, order.Claim, d.sent, Proved, "it went back as a duplicate, and the other payment has been undone")
+	case kept && d.adjusted() > d.voided && claimed != d.sent-d.voided:
+		j.open(d, order.Claim, d.sent-d.voided, Proved, "it went back as a duplicate, and the other payment has been undone")
 	case !kept && claimed > d.received:
 		j.open(d, order.Claim, 0, Proved, "it is a duplicate again")
 	}

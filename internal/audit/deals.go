@@ -36,7 +36,7 @@ type deal struct {
 	// spared and voided are refunds that corrections of level 1 booked against the supply: here, and at the payer's.
 	spared, voided charter.Amount
 
-	touched  bool // by a correction, an adjustment or a returned refund
+	touched  bool // by a correction, an adjustment or a returned refund, or else another payment of its sale was
 	inFlight bool // some of it
 	closed   bool
 	waits    string // why it cannot be judged yet
@@ -51,8 +51,8 @@ func (d *deal) paid() charter.Amount {
 	return d.amount
 }
 
-// remainder is what is left of the payment after its refunds.
-func (d *deal) remainder() charter.Amount { return max(d.paid()-d.refunded, 0) }
+// remainder is what is left of the payment after its refunds. The payee meant those that level 1 made void, too.
+func (d *deal) remainder() charter.Amount { return max(d.paid()-d.refunded-d.voided, 0) }
 
 // overRefunded is by how much the refunds exceed the payment.
 func (d *deal) overRefunded() charter.Amount { return max(d.refunded-d.paid(), 0) }
@@ -249,6 +249,9 @@ func (ds *deals) addRivals() {
 				ds.addLocal(&line, s)
 			}
 		}
+	}
+	for _, d := range ds.all {
+		d.touched = d.touched || d.OfPayee() && sales[d.sale]
 	}
 }
 

@@ -5,6 +5,21 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
+// A DebtChange says what an account owed from some point of the history on.
+type DebtChange struct {
+	Lines   uint64 // how many of the region's came before it
+	Time    charter.Time
+	Account charter.AccountID
+	Owes    charter.Amount
+}
+
+func (d *deep) setDebt(a *account, debt charter.Amount, at charter.Time) {
+	if debt != a.debt {
+		a.debt = debt
+		d.report.Debts = append(d.report.Debts, DebtChange{d.booked, at, a.row.ID, debt})
+	}
+}
+
 // checkRepayment judges a correction that no order caused. It must take all that an account
 // can pay of its debt, or else be the very next line, which gives that to the treasury.
 // What the treasury pays of its own debt goes to nobody, and is no longer held twice.
@@ -30,7 +45,7 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 		d.unexplained(p)
 		return
 	}
-	a.debt -= amount
+	d.setDebt(a, a.debt-amount, p.Time)
 	if p.Account == charter.Treasury {
 		d.loss -= due.Amount
 		return
@@ -38,7 +53,7 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 	if destroyed := d.cases.ForgedDebts[p.Account] - a.debt; destroyed > 0 {
 		setSum(d.cases.ForgedDebts, p.Account, a.debt)
 		treasury := d.account(charter.Treasury)
-		treasury.debt = bounded(treasury.debt + destroyed)
+		d.setDebt(treasury, bounded(treasury.debt+destroyed), p.Time)
 	}
 	d.repaid = ledger.Posting{
 		Account: charter.Treasury, Time: p.Time, Kind: ledger.Corrected, Amount: amount,

@@ -19,3 +19,5 @@ func SalesHeld(t *testing.T, founding *charter.Charter, books Books) int {
 	d.read(t.Context())
 	return len(d.sales)
 }
+
+var EncryptCheckpoint, DecryptCheckpoint = Checkpoints.encrypt, Checkpoints.decrypt

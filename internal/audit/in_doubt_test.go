@@ -7,7 +7,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// These follow the runbook's "StreamHalted", for trustees who cannot tell a rollback from a theft.
+// These follow "A halted stream" in docs/recover.md, for trustees who cannot tell a rollback from a theft.
 
 // restartAndCure demands that neither region's plan then takes one export from anybody unasked.
 func (d *disaster) restartAndCure() {

@@ -50,26 +50,42 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 			d.closed = true
 		}
 	}
+	sentHome := j.sentHomeByCorrections(corrected)
 	for id, uncharged := range past.level1.uncharged {
-		j.addForgedMoney(id, uncharged, past.account(id).purse.histories)
+		j.addForgedMoney(id, uncharged, sentHome[id], past.account(id).purse.histories)
 	}
 	return ctx.Err()
+}
+
+// sentHomeByCorrections sums, for each purse, the exports to its home for which it has a correction in place of a line.
+func (j *judge) sentHomeByCorrections(corrected []ledger.Crossed) map[charter.AccountID]charter.Amount {
+	sent := map[charter.AccountID]charter.Amount{}
+	for _, c := range corrected {
+		if c.Remedy != order.ChargePayer && c.Remedy != order.UndoRefund {
+			continue
+		}
+		if payer, _ := j.view.Account(c.Party); payer.Home == (charter.Address{Region: c.Peer, Account: c.Export.Payee}) {
+			sent[c.Party] = bounded(sent[c.Party] + c.Export.Amount)
+		}
+	}
+	return sent
 }
 
 // forgedMoney numbers the deal of what a purse was not charged. No export has that index.
 const forgedMoney = math.MaxUint64
 
-// addForgedMoney has a purse owe the forged money that it sent home. Level 1 forgave what she spent, and that stands.
+// addForgedMoney has a purse owe the forged money that it sent home, or that came back to it. Level 1 forgave what she spent, and that stands.
 // What was spent by a key that her home has never listed may have been the thief's.
-func (j *judge) addForgedMoney(id charter.AccountID, uncharged charter.Amount, histories []ledger.KeyHistory) {
+func (j *judge) addForgedMoney(id charter.AccountID, uncharged, kept charter.Amount, histories []ledger.KeyHistory) {
 	purse, _ := j.view.Account(id)
 	isHers := func(key charter.Key) bool {
 		return j.isListed(purse.Home, key) || slices.ContainsFunc(histories, func(h ledger.KeyHistory) bool { return slices.Contains(h.Keys, key) })
 	}
-	var sentHome charter.Amount
 	for line := range j.view.LinesInReach(id, &j.partial) {
 		if line.Counterparty == purse.Home && (line.Kind == ledger.Exported || line.Kind == ledger.Returned) {
-			sentHome = bounded(sentHome - line.Amount)
+			kept = bounded(kept - line.Amount)
+		} else if line.Kind == ledger.Returned {
+			kept = bounded(kept + line.Amount)
 		} else if signer, paid := j.signerOfPayment(purse, &line); paid && !isHers(signer) {
 			uncharged = bounded(uncharged + line.Amount)
 		}
@@ -77,7 +93,7 @@ func (j *judge) addForgedMoney(id charter.AccountID, uncharged charter.Amount, h
 	home := purse.Home.Region
 	d := j.of(ledger.CaseKey{Account: id, Peer: home, Payment: charter.PaymentName{Source: home, Number: forgedMoney}}, purse.Home.Account)
 	d.record = j.view.Case(d.CaseKey)
-	d.spared, d.closed = max(min(uncharged, sentHome), -d.record.Supplied, 0), d.record.Waived > 0
+	d.spared, d.closed = max(min(uncharged, kept), -d.record.Supplied, 0), d.record.Waived > 0
 }
 
 // judgeSupply takes what the payee holds beyond his due, before counting what he was spared.
@@ -85,7 +101,7 @@ func (j *judge) judgeSupply(d *deal, excess charter.Amount) {
 	over := d.spared + d.record.Supplied - d.voided
 	switch held := over + min(excess, 0); {
 	case held > 0 && d.Payment.Number == forgedMoney:
-		j.open(d, order.Supply, held, UnprovedAdjustment, "an earlier correction could not take this forged money, and the purse has sent as much home")
+		j.open(d, order.Supply, held, UnprovedAdjustment, "an earlier correction could not take this forged money, and the purse has sent as much home, or had it returned")
 	case held > 0:
 		j.open(d, order.Supply, held, Proved, "an earlier correction spared a refund, which has come back since")
 	case over < 0:

@@ -70,7 +70,7 @@ func (d *disaster) bookRound(region *ledgertest.Region, decide trustees) *audit.
 	return round
 }
 
-// loop goes round the runbook until nothing more is drafted, and reports whether every region is then done.
+// loop goes round the manual until nothing more is drafted, and reports whether every region is then done.
 func (d *disaster) loop(decide trustees) (final bool) {
 	d.Helper()
 	for range 8 {

@@ -236,6 +236,23 @@ func TestAFreezeOutlastsAWordFromBehindTheFenceAndAnEarlyLift(t *testing.T) {
 	d.ends(99, 100, 100)
 }
 
+// A doubted freeze is left out of the corrections, unless the trustees ask for it.
+func TestAFreezeOutlastsAWordFromBehindTheFenceUndoubted(t *testing.T) {
+	d := beforeDisaster(t)
+	spare := d.secondKey()
+	backup := d.skerry.Books.Clone()
+	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+	d.Settle()
+	d.announce(d.restore(d.skerry, backup)[0])
+	d.ada.Order(order.RevokeKey{Key: spare.Secret.Key()})
+	d.reopen(d.skerry)
+	d.Settle()
+	purse, _ := d.holm.Account(d.ada.In(d.holm).Account)
+	if memory := d.holm.View.Memory(purse); !memory.Frozen {
+		t.Errorf("the purse remembers %+v", memory)
+	}
+}
+
 func TestAForgedLoadDoesNotHideAPurseThatHomeLaterForgets(t *testing.T) {
 	d := beforeDisaster(t)
 	thief := d.stolenPhone()

@@ -20,18 +20,14 @@ type invitation struct {
 
 // administer is rule for the orders that keep accounts, and for the trustees'.
 func (d *deep) administer(r *ruling, signers []charter.Key) {
+	d.forbid(r, d.opensTwice(r.Body), "a member had an account under the same placeholder")
 	switch body := r.Body.(type) {
 	case order.AddKey:
 		d.addKey(r, body)
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
 		r.by.passBriefings()
-		if d.mayBeDisowned(r.by, signers) {
-			r.by.drop(body.Key)
-			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
-		} else {
-			r.by.revoke(body.Key)
-		}
+		d.revokeKey(r.by, body.Key, signers)
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.Open:
 		r.number = r.receipt.Number
@@ -45,6 +41,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 	case order.Enrol:
 		d.enrol(r, body, d.invitationOf(r.ID, signers))
 	case order.Recover:
+		d.checkFirstSignature(r, body.Account, signers)
 		d.recoverAccount(r, body)
 	case order.Freeze:
 		d.freeze(r, body)
@@ -69,6 +66,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		if body.Errand == order.Statement {
 			d.note(r, body.Account, ledger.Inspected, body.Text)
 		}
+		d.noteHandover(body, signers)
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:

@@ -15,6 +15,7 @@ type ruling struct {
 	receipt ledger.Receipt
 	by      *account
 	alone   charter.Amount // what it takes from the treasury on one officer's word, if the charter limits that
+	rerun   bool           // it is part of a treasury's payroll, and that part had been answered
 
 	lines  []ledger.Posting
 	number uint64 // for its receipt
@@ -50,6 +51,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 		return
 	}
 	r.alone = d.takenAlone(signed)
+	d.checkRun(&r)
 	if receipt.Refusal == ledger.Accepted {
 		d.spendAlone(&r)
 		d.rule(&r, signed.Keys())
@@ -120,7 +122,7 @@ func (d *deep) claimLines(r *ruling) {
 
 // rule works out what an order must do, and takes on its effects other than lines.
 func (d *deep) rule(r *ruling, signers []charter.Key) {
-	d.forbid(r, r.NotAfter != 0 && r.receipt.Time > r.NotAfter, "its time had passed")
+	d.forbid(r, d.hasExpired(r), "its time had passed")
 	d.forbid(r, r.Generation < d.restoredInto, "it was signed before the region was restored")
 	known := d.newest() // Only the treasury's orders have a place among the amendments.
 	if r.Account == charter.Treasury {

@@ -37,10 +37,11 @@ type purse struct {
 	admitted     map[charter.Key]bool // by the whole archive
 	recalls      []recall             // in the archive, after the last that has sent it home
 	highestStamp uint64
-	// owed is the most that may go home with no new recall: what has come back stranded, or by a correction.
+	// owed is the most that may go home with no new recall: what has come back stranded, by a correction, or for a debt.
 	owed charter.Amount
 	// trips are those of its loads, as far as they show that some may have been merged.
 	trips []uint64
+	loads []load // so far, for a recall that comes after a checkpoint
 	level1Purse
 }
 
@@ -94,16 +95,26 @@ func (a *account) followsHome() bool {
 	return !slices.ContainsFunc(a.keys, isUnlisted) && (a.purse.frozen || !heard.frozen || heard.purse != a)
 }
 
-// mention returns the purse that a record names. If there was no room for that, it returns one with no row.
+// mention returns the purse that a record asks for.
 func (d *deep) mention(home charter.Address, anchor charter.Anchor) *account {
+	a := d.purseNamed(home, anchor)
+	a.opened = true
+	return a
+}
+
+// purseNamed returns one with no row, if there was no room for it. Later books may give it one.
+func (d *deep) purseNamed(home charter.Address, anchor charter.Anchor) *account {
 	if a := d.purseFor(home, anchor); a != nil {
-		a.opened = true
 		return a
 	}
-	if current := d.purses[home]; current != nil {
-		return &account{purse: &purse{traveller: current.purse.traveller}}
+	if d.travellers[home] == nil {
+		d.travellers[home] = new(traveller)
 	}
-	return &account{purse: &purse{traveller: new(traveller)}}
+	name := ledger.PurseName{Home: home, Anchor: anchor}
+	if d.rowless[name] == nil {
+		d.rowless[name] = &account{row: ledger.Account{Home: home, Anchor: anchor}, purse: &purse{traveller: d.travellers[home]}}
+	}
+	return d.rowless[name]
 }
 
 // notePurses finds out which rows that claim to be purses are, and queues the changes to them.
@@ -139,9 +150,8 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 				t.restated[generationOf(index)] = index
 			}
 		case certificate.KeyHistory:
-			if a := d.purseFor(charter.Address{Region: source, Account: record.Home}, charter.Anchor{}); a != nil {
-				a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
-			}
+			a := d.purseNamed(charter.Address{Region: source, Account: record.Home}, charter.Anchor{})
+			a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
 		case certificate.Standing:
 			mentioned(record.Account, charter.Anchor{})
 		case certificate.SendHome:

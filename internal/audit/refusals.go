@@ -24,7 +24,7 @@ func (d *deep) checkRefusal(r *ruling) {
 func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	switch r.receipt.Refusal {
 	case ledger.Expired:
-		passed := r.NotAfter != 0 && r.receipt.Time > r.NotAfter
+		passed := d.hasExpired(r)
 		return passed, passed || r.Era == 0 // No line says when an era ended.
 	case ledger.InsufficientFunds:
 		cost, spends := costOf(r.Body)
@@ -34,6 +34,10 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return spends && r.by.exceedsLimit(cost, r.receipt.Time), true
 	case ledger.NeedsApproval:
 		return d.needsApproval(r), true
+	case ledger.AlreadyRun:
+		return r.rerun, true
+	case ledger.AlreadyOpened:
+		return d.opensTwice(r.Body), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:
@@ -83,4 +87,14 @@ func (d *deep) payees(body order.Body) (payees []*account) {
 		}
 	}
 	return payees
+}
+
+func (d *deep) hasExpired(r *ruling) bool {
+	return r.NotAfter != 0 && r.receipt.Time > r.NotAfter || r.EndsWithLevel1() && d.followsActivation()
+}
+
+// followsActivation reports whether the treasury's latest order was decided at level 2.
+func (d *deep) followsActivation() bool {
+	activation := d.view.Levels().Activation
+	return activation.Taken && d.official > activation.Official
 }

@@ -121,6 +121,7 @@ type recollection struct {
 
 // memoriesStand holds to the archive the parts of purses' rows from which a confirmation lists freezes and doubted keys.
 func (d *deep) memoriesStand(homes map[charter.RegionID]homeland) bool {
+	activation := d.view.Levels().Activation
 	for address, a := range d.purses {
 		home := homes[address.Region]
 		roomFrom := home.roomFrom(a.purse)
@@ -129,7 +130,7 @@ func (d *deep) memoriesStand(homes map[charter.RegionID]homeland) bool {
 			return s.generation >= roomFrom && !(s.afterRisk && d.mayHaveHalted(s.change))
 		}
 		slices.SortFunc(r.said, func(a, b saying) int { return cmp.Compare(a.rank, b.rank) })
-		if r.inventsAnything() || r.dropsAFreeze() || slices.ContainsFunc(r.cures, r.dropsDoubtedKeys) {
+		if r.inventsAnything() || r.dropsAFreeze() || r.dropsARetoldFreeze(activation) || slices.ContainsFunc(r.cures, r.dropsDoubtedKeys) {
 			return false
 		}
 	}
@@ -143,7 +144,11 @@ func (r recollection) inventsAnything() bool {
 	}
 	return r.held.AsOf > top ||
 		r.held.DoubtedAtLoss != lastBy(r.losses, r.held.DoubtedAtLoss) ||
-		(r.held.Frozen || r.held.DoubtedFreeze) && r.freezes == 0
+		r.holdsAFreeze() && r.freezes == 0
+}
+
+func (r recollection) holdsAFreeze() bool {
+	return r.held.Frozen || r.held.DoubtedFreeze || r.held.Retold
 }
 
 // dropsDoubtedKeys reports whether the row overlooks a loss that came before the first word after a cure.
@@ -183,6 +188,26 @@ func (r recollection) dropsAFreeze() bool {
 	}
 	voided := lastBy(r.cures, ^uint64(0)) >= r.said[began].rank
 	return !r.held.Frozen && !(voided && r.held.DoubtedFreeze)
+}
+
+// dropsARetoldFreeze reports whether the row has no trace of any freeze after which home lost history before it next spoke.
+// Only an adoption, or a word that came at level 1, may leave none.
+func (r recollection) dropsARetoldFreeze(activation ledger.Step) bool {
+	thawed := map[uint64]bool{} // by rank, since a liar may say both
+	for _, s := range r.said {
+		thawed[s.rank] = thawed[s.rank] || !s.frozen
+	}
+	next := ^uint64(0)
+	for _, s := range slices.Backward(r.said) {
+		if !thawed[s.rank] && lastBy(r.losses, next) >= s.rank && r.followed(s) {
+			return !r.holdsAFreeze()
+		}
+		if s.adoption || !activation.Taken || s.change != nil && s.change.archived < activation.Archived {
+			break
+		}
+		next = min(next, certificate.Floor(s.generation))
+	}
+	return false
 }
 
 // lastFreeze finds the last run of sayings that tell of a freeze. It is certain to have frozen

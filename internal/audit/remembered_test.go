@@ -69,6 +69,26 @@ func TestABackupThatDropsAFreezeThatOnlyAPurseRemembersDoesNotVerify(t *testing.
 	})
 }
 
+func TestABackupThatDropsAFreezeThatVoidKeysToldAgainDoesNotVerify(t *testing.T) {
+	t.Parallel()
+	d := beforeDisaster(t)
+	d.secondKey()
+	backup := d.skerry.Books.Clone()
+	freeze := func(frozen bool) {
+		d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: frozen})
+		d.Settle()
+	}
+	freeze(true)
+	d.rollBack(d.skerry, backup)
+	freeze(true)
+	freeze(false)
+	d.announce(d.Cure(1))
+	if found := d.deep(d.holm); len(found) > 0 || !d.adasPurseIn(d.holm.View).DoubtedFreeze {
+		t.Fatalf("the true books list %+v, and the audit finds %v", d.adasPurseIn(d.holm.View), found)
+	}
+	d.doctorEachRow(d.holm, func(view ledger.View) any { return d.adasPurseIn(view).DoubtedFreeze })
+}
+
 func TestABackupWhoseConfirmationWouldLackAForgottenRevocationDoesNotVerify(t *testing.T) {
 	revoke := func(d *disaster, stolen charter.Key) { d.ada.Order(order.RevokeKey{Key: stolen}) }
 	eachLoss(t, revoke, func(d *disaster) {

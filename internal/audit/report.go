@@ -1,8 +1,3 @@
-// Package audit checks a network's books without trusting its nodes' word.
-//
-// [Statements] needs only the charter and the regions' signed statements, which
-// travel on every drive. [Deep] takes one region's whole history, and checks it
-// against the signatures of its members and of the other regions.
 package audit
 
 import (

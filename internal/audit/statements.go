@@ -113,7 +113,7 @@ func (a *auditor) finish() Report {
 	r.Exact = !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Missing || region.Stale || region.Stranded != 0 })
 	r.Settled = r.Exact && !a.trading && !slices.ContainsFunc(r.Regions, func(region Region) bool { return region.Pending != 0 })
 	if r.Exact && r.Difference != 0 && len(a.findings) == 0 {
-		a.findings.add(UnbookedLoss, 0, "the regions differ from the supply issued: the trustees must correct it, or book a loss of %s", a.money(r.Difference))
+		a.findings.add(UnbookedLoss, 0, "the regions differ from the supply issued: the trustees must correct it. Only if every region's corrections are final should they book a loss of %s", a.money(r.Difference))
 	}
 	r.Findings = append([]Finding{}, a.findings...)
 	return *r

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -38,4 +39,15 @@ func (d *deep) spendAlone(r *ruling) {
 	if r.alone > 0 {
 		r.by.debit(r.alone, r.receipt.Time)
 	}
+}
+
+// checkRun notes a treasury's order, and marks one that spends under a payroll's id which was already used, directly or as a draft.
+func (d *deep) checkRun(r *ruling) {
+	if r.Account != charter.Treasury || !r.ID.IsPayroll() {
+		return
+	}
+	used := d.payrollIDs[r.ID.AsPayroll()] || d.payrollIDs[r.ID.AsDraft(r.Body.Kind())]
+	r.rerun = used && d.inForce.TreasuryLimit != 0 && order.Commits(r.Body) != 0
+	d.forbid(r, r.rerun && r.receipt.Refusal == ledger.Accepted, "another run of its payroll had been answered")
+	d.payrollIDs[r.ID] = true
 }

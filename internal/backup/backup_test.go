@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/backup"
-	"kestrelsound.coop/islandline/internal/disktest"
+	"kestrelsound.coop/islandline/internal/lab/disktest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/store"

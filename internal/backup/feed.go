@@ -35,13 +35,15 @@ type Request struct {
 type verdict struct {
 	Outcome outcome `json:"outcome"`
 	// KeyID and Lineage are the node's.
-	KeyID   string            `json:"key_id"`
-	Lineage consensus.Lineage `json:"lineage"`
+	KeyID   string              `json:"key_id"`
+	Lineage consensus.ClusterID `json:"lineage"`
 	// AsOf is the region's time when the last entry sent was the newest, or zero if that is not known.
 	AsOf charter.Time `json:"as_of,omitempty"`
 	Base *Summary     `json:"base,omitempty"`
 	// Whole tells a follower that is Lacking that the node has every volume.
 	Whole bool `json:"whole,omitempty"`
+	// Leads says that the node has the most to do, and that all the others could serve in its place.
+	Leads bool `json:"leads,omitempty"`
 }
 
 type outcome string
@@ -81,8 +83,8 @@ func (f *Feed) Continues(asked Request, log consensus.CommittedLog) bool {
 }
 
 func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err error) {
-	v = verdict{Outcome: caughtUp, KeyID: f.keyID, Lineage: log.Lineage()}
-	if asked.KeyID != v.KeyID || asked.Head.Lineage != v.Lineage {
+	v = verdict{Outcome: caughtUp, KeyID: f.keyID, Lineage: log.ClusterID()}
+	if asked.KeyID != v.KeyID || asked.Head.ClusterID != v.Lineage {
 		v.Outcome = otherCopy
 	} else if asked.Head.Index > 0 {
 		err = log.Check(asked.Head)
@@ -92,7 +94,8 @@ func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err 
 
 // WriteLog answers a request for the log. If the request's head is beyond the log, the node must first
 // have passed a barrier, or a node that is merely behind would contradict the follower.
-func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time) error {
+// Once it has written anything, only a write can fail.
+func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time, leads bool) error {
 	v, err := f.judge(asked, log)
 	if err != nil || v.Outcome != caughtUp {
 		return v.write(to, err)
@@ -102,6 +105,7 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 		err = f.writeRun(to, asked, excerpt)
 	}
 	v.AsOf, v.Whole = now, asked.Lacking && f.isWhole()
+	v.Leads = leads
 	if excerpt.Last.Index < log.End() {
 		v.Outcome, v.AsOf = more, charter.Time(excerpt.Time)
 	}
@@ -110,7 +114,7 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 
 func (f *Feed) isWhole() bool {
 	holdings, err := f.books.Holdings()
-	return err == nil && len(holdings.Missing)+len(holdings.Rotten) == 0
+	return err == nil && len(holdings.Missing)+len(holdings.Corrupt) == 0
 }
 
 func (f *Feed) writeRun(to io.Writer, asked Request, excerpt consensus.Excerpt) error {
@@ -122,8 +126,8 @@ func (f *Feed) writeRun(to io.Writer, asked Request, excerpt consensus.Excerpt) 
 	if key.id != asked.DataKey {
 		next.wrappedKey = key.wrapped
 	}
-	next.ciphertext = key.Seal(nil, nil, excerpt.Entries, next.bounds())
-	return writeFrame(to, runFrame, next.encode())
+	_, err = to.Write(next.sealedFrame(key, excerpt.Entries))
+	return err
 }
 
 // dataKey returns the one that the follower has, or else a new one.
@@ -152,7 +156,8 @@ func (f *Feed) WriteBase(to io.Writer, asked Request, log consensus.CommittedLog
 	}
 	defer increment.Close()
 	v.Base = &Summary{Time: now}
-	v.Base.SnapshotInfo, err = encryption{f.recipients, &counter{Reader: increment}, held, asked.Last, nil, fileSender{to}.send}.run()
+	files := fileSender{to, openFrame(0)}
+	v.Base.SnapshotInfo, err = encryption{f.recipients, &counter{Reader: increment}, held, asked.Last, nil, files.send}.run()
 	if err == nil {
 		v.Base.Cursor, err = log.CursorAt(v.Base.Position.Consensus)
 	}
@@ -179,9 +184,12 @@ func (v verdict) write(to io.Writer, err error) error {
 	return writeFrame(to, verdictFrame, content)
 }
 
-type fileSender struct{ to io.Writer }
+type fileSender struct {
+	to    io.Writer
+	frame []byte // is used again, since a base passes through it
+}
 
-func (s fileSender) send(name string, write func(io.Writer) error) error {
+func (s *fileSender) send(name string, write func(io.Writer) error) error {
 	if err := writeFrame(s.to, beginFrame, []byte(name)); err != nil {
 		return err
 	}
@@ -191,6 +199,8 @@ func (s fileSender) send(name string, write func(io.Writer) error) error {
 	return writeFrame(s.to, endFrame, nil)
 }
 
-func (s fileSender) Write(data []byte) (int, error) {
-	return len(data), writeFrame(s.to, dataFrame, data)
+func (s *fileSender) Write(data []byte) (int, error) {
+	s.frame = append(s.frame[:frameHeaderBytes], data...)
+	_, err := s.to.Write(closeFrame(dataFrame, s.frame))
+	return len(data), err
 }

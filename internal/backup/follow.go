@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 )
 
@@ -30,18 +31,23 @@ func (f *Follower) Run(ctx context.Context, nodes []Node, log *slog.Logger) {
 		if ctx.Err() != nil {
 			break
 		}
-		polls.note(err)
+		if polls.note(err) && f.polledLeader {
+			polls.leaveLeader()
+		}
 		next := polls.notBefore
 		if err == nil && pace != AtOnce {
 			next = began.Add(pollInterval)
 		}
 		if path, head := f.Head(); path != following && head.Index > 0 {
 			following = path
-			log.Info("following", "copy", path, "lineage", head.Lineage, "entry", head.Index)
+			log.Info("following", "copy", path, "lineage", head.ClusterID, "entry", head.Index)
 		}
 		if !running && time.Now().After(bases.notBefore) {
 			if job := f.DueBase(); job != nil {
 				running = true
+				if following != "" { // A region imports at the pace of its busiest node.
+					bases.passOver(polls.leader, polls.node())
+				}
 				go func(from Node) { job.Run(from); ran <- job }(bases.node())
 			}
 		}
@@ -69,9 +75,27 @@ type rota struct {
 
 	turn, failures        int
 	notBefore, complained time.Time
+	leader                Node // the last that said it was
 }
 
-func (r *rota) node() Node { return r.nodes[r.turn%len(r.nodes)] }
+func (r *rota) node() Node { return r.nodes[r.turn] }
+
+// leaveLeader leaves each leader only once, since the other nodes may be out of this machine's reach.
+func (r *rota) leaveLeader() {
+	if r.node() != r.leader {
+		r.leader = r.node()
+		r.passOver(r.leader)
+	}
+}
+
+// passOver moves on from some nodes, unless the last attempt failed and so each must have its turn.
+func (r *rota) passOver(busy ...Node) {
+	for range busy {
+		if r.failures == 0 && slices.Contains(busy, r.node()) {
+			r.turn = (r.turn + 1) % len(r.nodes)
+		}
+	}
+}
 
 func (r *rota) note(err error) (succeeded bool) {
 	if err == nil {
@@ -81,7 +105,7 @@ func (r *rota) note(err error) (succeeded bool) {
 		r.failures, r.complained = 0, time.Time{}
 		return true
 	}
-	r.turn, r.failures = r.turn+1, r.failures+1
+	r.turn, r.failures = (r.turn+1)%len(r.nodes), r.failures+1
 	if errors.Is(err, ErrOtherHistory) {
 		r.log.Error("THE REGION HAS CONTRADICTED THIS COPY: both histories are kept, and it is told to stop certifying", "error", err)
 	}

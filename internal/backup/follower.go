@@ -52,6 +52,8 @@ type Follower struct {
 
 	copy    *copying // nil until a node has said which history is the region's
 	baseJob *BaseJob
+	// polledLeader is what the last verdict on the log said.
+	polledLeader bool
 }
 
 // copying is how far a follower has got with one history.
@@ -122,6 +124,7 @@ const (
 
 // Poll asks a node for the entries that the copy lacks, and makes them durable. After an error, ask another node.
 func (f *Follower) Poll(from Node) (pace Pace, err error) {
+	f.polledLeader = false
 	defer func() {
 		if err != nil {
 			f.reported = 0
@@ -150,6 +153,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 	if err != nil {
 		return Soon, err
 	}
+	f.polledLeader = v.Leads
 	if f.copy == nil || v.Outcome != caughtUp && v.Outcome != more {
 		return AtOnce, f.heed(v)
 	}
@@ -252,7 +256,7 @@ func (f *Follower) heed(v verdict) error {
 			return err
 		}
 		f.leave()
-		return fmt.Errorf("%s: the region has lost a volume, and %w", c.Path, errLastCopy)
+		return fmt.Errorf("%s: the region has lost a volume, or its archive is out of reach, and %w", c.Path, errLastCopy)
 	}
 	return errBadFrame
 }
@@ -285,7 +289,7 @@ func (f *Follower) choose(v verdict) error {
 		chosen = histories[known]
 	}
 	chosen.keyID = v.KeyID
-	c := &copying{History: chosen, head: consensus.Cursor{Lineage: v.Lineage}}
+	c := &copying{History: chosen, head: consensus.Cursor{ClusterID: v.Lineage}}
 	if err := c.resume(); err != nil {
 		return err
 	}

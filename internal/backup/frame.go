@@ -30,11 +30,21 @@ var (
 )
 
 func writeFrame(to io.Writer, kind byte, content []byte) error {
-	frame := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeaderBytes+len(content)), uint32(len(content)))
-	frame = binary.BigEndian.AppendUint32(append(frame, kind), crc32.Checksum(content, castagnoli))
-	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, castagnoli))
-	_, err := to.Write(append(frame, content...))
+	_, err := to.Write(closeFrame(kind, append(openFrame(len(content)), content...)))
 	return err
+}
+
+// openFrame returns a blank header, with room to append so much content.
+func openFrame(room int) []byte { return make([]byte, frameHeaderBytes, frameHeaderBytes+room) }
+
+// closeFrame fills the header in.
+func closeFrame(kind byte, frame []byte) []byte {
+	content := frame[frameHeaderBytes:]
+	binary.BigEndian.PutUint32(frame, uint32(len(content)))
+	frame[4] = kind
+	binary.BigEndian.PutUint32(frame[5:], crc32.Checksum(content, castagnoli))
+	binary.BigEndian.PutUint32(frame[9:], crc32.Checksum(frame[:9], castagnoli))
+	return frame
 }
 
 // contentBytes returns the length that a sound header gives.

@@ -87,7 +87,7 @@ func (h *History) readNotes() error {
 
 // takes reports whether a history may go on with what a node offers.
 func (h History) takes(v verdict) bool {
-	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.Base == nil || h.Base.Cursor.Lineage == v.Lineage)
+	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.Base == nil || h.Base.Cursor.ClusterID == v.Lineage)
 }
 
 // putNote has a partial name of its own, since a base may be on its way.

@@ -100,7 +100,7 @@ func (d Dir) walk(at consensus.Cursor, visit func(run) error) (consensus.Cursor,
 
 // continues is also true of a run that began earlier, since a base may fall anywhere in one.
 func (r run) continues(at consensus.Cursor) bool {
-	return r.after.Matches(at) || r.after.Lineage == at.Lineage && r.after.Index < at.Index && at.Index < r.last.Index
+	return r.after.Matches(at) || r.after.ClusterID == at.ClusterID && r.after.Index < at.Index && at.Index < r.last.Index
 }
 
 // HasLog reports whether the backup is a follower's base, which Replay may take further.
@@ -114,7 +114,7 @@ func (b *Backup) Replay(apply func(entries []byte) error) error {
 		return err
 	}
 	var key dataKey
-	_, err = b.dir.walk(consensus.Cursor{Lineage: place.Lineage, Index: place.Index, Term: place.Term}, func(next run) (err error) {
+	_, err = b.dir.walk(consensus.Cursor{ClusterID: place.ClusterID, Index: place.Index, Term: place.Term}, func(next run) (err error) {
 		if next.keyID != key.id || key.AEAD == nil {
 			if key, err = b.dir.Key.unwrap(next.wrappedKey); err != nil {
 				return err

@@ -26,9 +26,19 @@ type run struct {
 
 func (r run) bounds() []byte { return r.last.Append(r.after.Append(nil)) }
 
-func (r run) encode() []byte {
-	data := binary.BigEndian.AppendUint64(r.bounds(), r.keyID)
-	return wire.AppendBytes(wire.AppendBytes(data, r.wrappedKey), r.ciphertext)
+// head is all that comes before the ciphertext.
+func (r run) head() []byte {
+	return wire.AppendBytes(binary.BigEndian.AppendUint64(r.bounds(), r.keyID), r.wrappedKey)
+}
+
+func (r run) encode() []byte { return wire.AppendBytes(r.head(), r.ciphertext) }
+
+// sealedFrame encrypts entries straight into the run's frame. A flood passes through here, so each copy counts.
+func (r run) sealedFrame(key dataKey, entries []byte) []byte {
+	sealedBytes := len(entries) + key.Overhead()
+	head := binary.AppendUvarint(r.head(), uint64(sealedBytes))
+	frame := append(openFrame(len(head)+sealedBytes), head...)
+	return closeFrame(runFrame, key.Seal(frame, nil, entries, r.bounds()))
 }
 
 func parseRun(data []byte) (run, error) {

@@ -141,7 +141,8 @@ func (e entries) MarshalXML(out *xml.Encoder, start xml.StartElement) error {
 }
 
 func (s Statement) entry(line client.Line) entry {
-	date, reference := line.Time.UTC().In(s.From.Location()).Format(time.DateOnly), line.Digest(s.Address)
+	made := min(line.Time, charter.TimeOf(s.To)) // A line may bear the time of a false future.
+	date, reference := made.UTC().In(s.From.Location()).Format(time.DateOnly), line.Digest(s.Address)
 	details := transaction{Reference: reference, EndToEnd: endToEnd(line)}
 	if line.Counterparty != "" {
 		other, name := &account{ID: accountID(line.Counterparty)}, line.Name

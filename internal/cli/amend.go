@@ -18,6 +18,8 @@ type amendCommand struct {
 	Mend      bool           `xor:"what" help:"End a fork of the charter, once every branch shows the same hash."`
 	Branch    []string       `placeholder:"FILE" help:"With --mend: the charter file of another branch, so that its regions' backups can be restored under any."`
 	Rival     []charter.Hash `placeholder:"HASH" help:"With --mend: an amendment of a branch whose charter file is lost. A refused restore lists them."`
+	Displace  bool           `xor:"what" help:"On a branch of a forked charter: give the region its id, which a region that never ran has here."`
+	Held      heldByFlag     `embed:""`
 	InflowCap string         `xor:"what" placeholder:"AMOUNT" help:"Set the charter's cap on inflow, and begin every count under it afresh. Do so after each clean audit."`
 	Treasury  string         `xor:"what" name:"treasury-limit" placeholder:"AMOUNT" help:"Set the most that one officer alone may spend from a treasury in a day."`
 	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
@@ -43,6 +45,8 @@ func (c amendCommand) Run(s *session) (err error) {
 		return err
 	}
 	switch entry := s.entryFor(home.RegionName(c.From)); {
+	case len(c.Held.HeldBy) > 0 && !c.Displace:
+		err = usagef("--held-by goes with --displace")
 	case c.Mend:
 	case c.InflowCap != "" && c.From != "":
 		err = usagef("the charter's cap is for all regions, so name none").hinting(`"islandline cap" is for one pair`)
@@ -63,6 +67,9 @@ func (c amendCommand) Run(s *session) (err error) {
 	case c.Restart:
 		_, err = s.parseRegion(home.RegionName(c.From))
 		entry.Generation++
+		amendment.Region = &entry
+	case c.Displace:
+		entry, err = s.displacing(c.From, c.Held)
 		amendment.Region = &entry
 	case c.Stolen:
 		entry, err = s.withNewKeys(c.From, entry, s.charter)
@@ -166,20 +173,4 @@ func (s *session) entryFor(name string) charter.Region {
 		return *region
 	}
 	return charter.Region{ID: s.charter.JoinerID(name)}
-}
-
-// checkJoinerID fails if an amendment adds a region under another id than its name's, or under one that is taken.
-func checkJoinerID(held *charter.Charter, joiner *charter.Region) error {
-	if joiner == nil || held.RegionNamed(joiner.Name) != nil {
-		return nil
-	}
-	id := held.JoinerID(joiner.Name)
-	if joiner.ID != id {
-		return failf("it adds %s as region %d and not %d, so a fork of the charter might never be mended", joiner.Name, joiner.ID, id).
-			hinting(`draft it again with "islandline amend"`)
-	}
-	if holder := held.Region(id); holder != nil {
-		return failf("a region's id follows from its name, and %s would have that of %s", joiner.Name, holder.Name).hinting("give it another name")
-	}
-	return nil
 }

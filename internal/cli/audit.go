@@ -27,7 +27,7 @@ type auditCommand struct {
 }
 
 func (auditCommand) Help() string {
-	return "It exits 0 only if the sums are exact, and 1 if it finds something wrong. It exits 5 if it cannot tell: " +
+	return "It exits 0 only if the sums are exact, and 1 if it finds something wrong, or payments that a missing volume holds up. It exits 5 if it cannot tell: " +
 		"a statement is missing or stale, a region is fenced, value is stranded, or with --deep, no statement vouches for a history."
 }
 
@@ -39,6 +39,13 @@ type auditResult struct {
 	Fenced     []string           `json:"fenced,omitempty"`
 	Deep       []audit.DeepReport `json:"deep,omitempty"`
 	Unfinished string             `json:"unfinished,omitempty"`
+	HeldUp     []heldUp           `json:"held_up,omitempty"`
+
+	statuses []client.Status // of the regions that were asked
+}
+
+func (r *auditResult) isHeldUp() bool {
+	return slices.ContainsFunc(r.HeldUp, func(held heldUp) bool { return held.Certain })
 }
 
 func (c auditCommand) Run(s *session) error {
@@ -53,6 +60,7 @@ func (c auditCommand) Run(s *session) error {
 		result.Deep, err = s.auditOperated(result.Regions)
 	}
 	s.charter = result.Charter
+	result.HeldUp = result.findHeldUp()
 
 	var p page
 	s.describeSupply(&p, result)
@@ -73,7 +81,7 @@ func (c auditCommand) Run(s *session) error {
 	}
 	s.report(result, "%s", p.String())
 	switch {
-	case len(findings) > 0, c.Settled && !result.Settled:
+	case len(findings) > 0, result.isHeldUp(), c.Settled && !result.Settled:
 		return errFinding
 	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
 		return exitStatus(exitUnknown)
@@ -158,13 +166,13 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	ctx := s.patience()
 	held := make([]client.Notices, len(asked))
 	failures := make([]error, len(asked))
-	fenced := make([]bool, len(asked))
+	result.statuses = make([]client.Status, len(asked))
 	var asking sync.WaitGroup
 	for i, region := range asked {
 		asking.Go(func() {
 			held[i], failures[i] = noticesOf(ctx, region, officer)
 			if failures[i] == nil {
-				fenced[i], failures[i] = isFenced(ctx, region.Client)
+				result.statuses[i], failures[i] = region.Client.Status(ctx)
 			}
 		})
 	}
@@ -185,7 +193,8 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 			result.Behind = append(result.Behind, asked[i].region.Name)
 		}
 		notices = append(notices, held[i].Notices...)
-		if fenced[i] {
+		// A restored region's statements may agree with all the others', and yet be of books that no longer exist.
+		if result.statuses[i].Fenced != "" {
 			result.Fenced = append(result.Fenced, asked[i].region.Name)
 		}
 	}
@@ -229,13 +238,6 @@ func (s *session) anyOfficer() *charter.Secret {
 		fmt.Fprintln(s.stderr, "islandline:", err)
 	}
 	return nil
-}
-
-// isFenced reports whether a region says that it has been restored. Its statements may
-// then agree with all the others', and yet be of books that no longer exist.
-func isFenced(ctx context.Context, region *client.Client) (bool, error) {
-	status, err := region.Status(ctx)
-	return err == nil && status.Fenced != "", err
 }
 
 // noticesOf does without a fresh statement if the region will make none, as a
@@ -286,6 +288,9 @@ func (s *session) describeSupply(p *page, result auditResult) {
 	for _, name := range result.Unreached {
 		p.line("No answer from %s.", name)
 	}
+	for _, held := range result.HeldUp {
+		p.line("HELD UP in %s: %s.", held.Region, held.Detail)
+	}
 	if result.Skipped > 0 {
 		p.line("Not signed by anyone in the charter, and left out: %s.", count(result.Skipped, "notice"))
 	}
@@ -322,6 +327,8 @@ func (c auditCommand) verdictOn(result auditResult) string {
 	switch {
 	case len(result.Fenced) > 0:
 		return fmt.Sprintf("The audit CANNOT TELL: %s is fenced, after a restore from a backup or after a long outage, so its statement may be of books that no longer exist.", result.Fenced[0])
+	case result.isHeldUp():
+		return "Some payments CANNOT SETTLE until a missing volume is back. Refund none of them by hand."
 	case result.Settled && c.Drive != "":
 		return "The audit balances, and nothing was pending when these statements were made."
 	case result.Settled:

@@ -2,15 +2,20 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 func (s *session) auditBackup(path string, key backupKeyFlag) error {
@@ -27,7 +32,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch)
+	report, err := s.auditStored(bufio.NewReaderSize(backup, 1<<20), key, scratch)
 	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
@@ -39,9 +44,9 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 		return failf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.regionName(info.Region)), err).
 			hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
 	}
-	if len(info.Lacks) > 0 {
+	if len(info.Lacks) > 0 && len(report.Findings) == 0 {
 		return failf("%s", info.describe(path, s.regionName(info.Region))).
-			hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")
+			hinting("what it holds is undamaged, but its history is not whole without those volumes")
 	}
 	var p page
 	p.line("%s", info.describe(path, s.regionName(info.Region)))
@@ -85,7 +90,32 @@ func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepRepo
 	return reports, err
 }
 
-func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
+// auditRegion fetches the volumes that it has passed before only if it cannot do without them, or has found something.
+func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (audit.DeepReport, error) {
+	passed := s.checkpoints(operated).Passed(operated.region.ID)
+	recent, err := s.auditWithout(passed, operated, signed)
+	_, lacking := errors.AsType[audit.LacksVolume](err)
+	if len(passed) == 0 || !lacking && len(recent.Findings) == 0 {
+		return recent, err
+	}
+	whole, err := s.auditWithout(nil, operated, signed)
+	switch {
+	case err == nil:
+	case !lacking:
+		return recent, s.ctx.Err()
+	case recent.UnusableCheckpoint != "":
+		fmt.Fprintf(s.stderr, "The audit of %s needs every volume, since its checkpoint is of no use: %s.\n", operated.region.Name, recent.UnusableCheckpoint)
+	}
+	return whole, err
+}
+
+func (s *session) auditWithout(volumes store.Held, operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
+	fetch := func(ctx context.Context) (io.ReadCloser, error) {
+		if len(volumes) == 0 {
+			return operated.Backup(ctx)
+		}
+		return operated.BackupIncrement(ctx, slices.Collect(maps.Keys(volumes)))
+	}
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return report, err
@@ -96,11 +126,11 @@ func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) 
 		return report, err
 	}
 	defer backup.Close()
-	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(operated.Backup) })
+	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(fetch) })
 	if err != nil {
 		return report, err
 	}
-	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
+	return s.auditDeeply(s.checkpoints(operated), io.NewSectionReader(backup, 0, length), volumes, scratch, signed...)
 }
 
 // historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.
@@ -138,6 +168,13 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
 		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
+	if deep.CarriedOnFrom > 0 {
+		p.line("  It carried on from the seal of volume %d, and took %s as checked. To check those again, delete %s.",
+			deep.CarriedOnFrom, count(deep.CheckedEarlier, "order"), s.path(checkpointsDir))
+	}
+	if deep.UnusableCheckpoint != "" {
+		p.line("  It began from the first line, since the last checkpoint is of no use: %s.", deep.UnusableCheckpoint)
+	}
 	if deep.Unstated > 0 && !unvouched(deep) {
 		p.line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", count(deep.Unstated, "order"))
 	}

@@ -79,7 +79,7 @@ func (c makeBackupCommand) Run(s *session) error {
 	}
 	if len(made.Lacks) > 0 {
 		return failf("%s", made.describe(c.Into, by.region.Name)).
-			hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and run "backup refill" from one that has them`)
+			hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and connect the archive, or run "backup refill" from one that has them`)
 	}
 	result := made.fields(c.Into, by.region.Name)
 	result["written"] = added.Written
@@ -173,7 +173,7 @@ func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config nod
 			"Restored, as one of nodes %v. Restore the others from the same backup and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
 			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted, beginning with \"islandline resend\" at each registrar's desk.%s",
-		from.Lineage, when(charter.Time(from.Time)), founders, later)
+		from.ClusterID, when(charter.Time(from.Time)), founders, later)
 }
 
 func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {

@@ -68,7 +68,7 @@ func (c acceptLossCommand) Run(s *session) error {
 		return err
 	}
 	if !c.Yes && !s.confirm("The payments, revocations and freezes that only the follower holds will stay forgotten, and streams to other regions may fork.\nHave the trustees chosen that over a restore from its copy?") {
-		return failf("%s still certifies nothing", by.region.Name).hinting(`see BackupContradicted in the runbook`)
+		return failf("%s still certifies nothing", by.region.Name).hinting(`see "A contradicted backup" in docs/recover.md`)
 	}
 	if err := by.AcceptContradiction(s.patience()); err != nil {
 		return err

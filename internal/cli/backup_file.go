@@ -38,8 +38,8 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 	switch {
 	case b.Network != old.Network || b.Region != old.Region:
 		return errors.New("it is a backup of another region or network")
-	case b.place.Lineage != old.place.Lineage:
-		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.Lineage, b.place.Lineage)
+	case b.place.ClusterID != old.place.ClusterID:
+		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.ClusterID, b.place.ClusterID)
 	case b.place.Index < old.place.Index:
 		return fmt.Errorf("it reaches log entry %d, and the region only %d", old.place.Index, b.place.Index)
 	}
@@ -48,7 +48,7 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 
 func (b backupInfo) describe(path, region string) string {
 	text := fmt.Sprintf("%s holds %s as of log entry %d, in %s.\nThat is term %d of lineage %v, at %s.",
-		path, region, b.place.Index, size(uint64(b.Bytes)), b.place.Term, b.place.Lineage, when(charter.Time(b.place.Time)))
+		path, region, b.place.Index, size(uint64(b.Bytes)), b.place.Term, b.place.ClusterID, when(charter.Time(b.place.Time)))
 	if b.place.Replayed {
 		text += " It was salvaged or replayed from a log, so it can restore only a whole region."
 	}
@@ -62,7 +62,7 @@ func (b backupInfo) describe(path, region string) string {
 func (b backupInfo) fields(path, region string) fields {
 	return fields{
 		"file": path, "region": region, "index": b.place.Index, "bytes": b.Bytes,
-		"term": b.place.Term, "lineage": b.place.Lineage, "time": b.place.Time, "salvaged": b.place.Replayed,
+		"term": b.place.Term, "lineage": b.place.ClusterID, "time": b.place.Time, "salvaged": b.place.Replayed,
 		"lacks": len(b.Lacks),
 	}
 }

@@ -36,7 +36,7 @@ func describeHistories(histories []backup.History) string {
 	for _, h := range histories {
 		line := "  " + h.Path
 		if h.Base != nil {
-			line += fmt.Sprintf(": lineage %v, with a base of %s", h.Base.Cursor.Lineage, when(h.Base.Time))
+			line += fmt.Sprintf(": lineage %v, with a base of %s", h.Base.Cursor.ClusterID, when(h.Base.Time))
 		}
 		if h.Contradicted != nil {
 			line += fmt.Sprintf("; it reaches entry %d, which the region has forgotten", h.Contradicted.Index)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
@@ -32,9 +35,71 @@ func (c refillBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	later, err := c.refillFromLog(s, by, from)
+	if sent += later; err != nil {
+		return err
+	}
+	if away := s.onEveryNode(by, func(status client.Status, number uint64) bool { return amongVolumes(status.UnreachableVolumes, number) }); len(away) > 0 {
+		return failf("the nodes took %s, and were not sent %s, since they await their archive", count(sent, "volume"), describeVolumes(away)).
+			hinting(`connect it, or if it is lost, prepare new drives, and run this again once "islandline status" says that they lack those`)
+	}
 	return s.report(fields{"sent": sent, "nodes": nodes},
 		"Sent %s to %s. Any other node fetches them from those, and \"islandline status\" says when all are whole.",
 		count(sent, "volume"), count(nodes, "node"))
+}
+
+// refillFromLog sends the volumes that were closed after a follower's base, which only a replay of its log makes.
+func (c refillBackupCommand) refillFromLog(s *session, by *actor, base *backup.Backup) (sent int, err error) {
+	isWanted := func(status client.Status, number uint64) bool {
+		return number > uint64(len(base.Volumes)) && lacksVolume(status, number)
+	}
+	wanted := s.onEveryNode(by, isWanted)
+	if len(wanted) == 0 {
+		return 0, nil
+	}
+	if base.HasLog() {
+		lacking, err := s.lackedVolumes(by)
+		if err != nil {
+			return 0, err
+		}
+		replayed, err := c.Key.open(s, c.From, false)
+		if err != nil {
+			return 0, err
+		}
+		defer replayed.Close()
+		err = store.EachVolume(bufio.NewReader(replayed), func(number uint64, file io.Reader) error {
+			content, err := io.ReadAll(file)
+			for node, status := range lacking {
+				if err == nil && isWanted(status, number) {
+					err = s.upload(bytes.NewReader(content), func(ctx context.Context, file io.Reader) error { return by.Pin(node).GiveVolume(ctx, number, file) })
+					sent++
+				}
+			}
+			wanted = slices.DeleteFunc(wanted, func(other uint64) bool { return other == number })
+			return err
+		})
+		if err != nil || len(wanted) == 0 {
+			return sent, err
+		}
+	}
+	return sent, failf("every node still lacks %s, from after this backup", describeVolumes(wanted)).
+		hinting("run it again with a newer backup, or the follower's copy")
+}
+
+// onEveryNode returns the volumes of which something is true on all the nodes that say.
+func (s *session) onEveryNode(by *actor, holds func(client.Status, uint64) bool) (numbers []uint64) {
+	nodes, _ := s.lackedVolumes(by) // If none says, there are none.
+	votes := map[uint64]int{}
+	for _, status := range nodes {
+		for number := uint64(1); number <= status.Volumes; number++ {
+			if holds(status, number) {
+				if votes[number]++; votes[number] == len(nodes) {
+					numbers = append(numbers, number)
+				}
+			}
+		}
+	}
+	return numbers
 }
 
 // refill sends each wanted volume to the nodes that lack it, newest first.

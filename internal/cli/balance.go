@@ -7,11 +7,7 @@ import (
 
 type balanceCommand struct{}
 
-func (balanceCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (balanceCommand) Run(s *session, member *actor) error {
 	account, err := member.Account(s.patience(), member.account)
 	if err != nil {
 		return err

@@ -37,8 +37,11 @@ func (c charterCommand) Run(s *session) error {
 	err = s.keepAmendments(amendments...)
 	if errors.Is(err, charter.ErrForked) && c.Switch {
 		err = s.switchBranch(amendments)
-	} else if errors.Is(err, charter.ErrForked) {
-		return failf("%v", err).hinting("tell the trustees, and see CharterForked in the runbook")
+	} else if mended := fromMendOf(s.charter, amendments); errors.Is(err, charter.ErrForked) && mended != nil {
+		err = s.keepAmendments(mended...)
+	}
+	if errors.Is(err, charter.ErrForked) {
+		return failf("%v", err).hinting(`tell the trustees, and see "A forked charter" in docs/recover.md`)
 	}
 	if err != nil {
 		return err
@@ -70,6 +73,17 @@ func (c charterCommand) offered(s *session, theirs *home.Papers) ([][]byte, erro
 		return nil, failf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)
 	}
 	return theirs.Amendments, nil
+}
+
+// fromMendOf returns the amendments from a mend on, if that mend comes next for held. Another branch's file still
+// begins with its rival amendments, but from the mend on it is everybody's. Nothing is verified here.
+func fromMendOf(held *charter.Charter, amendments [][]byte) [][]byte {
+	for i, signed := range amendments {
+		if amendment, err := charter.ReadAmendment(signed); err == nil && amendment.Mends && amendment.Amends == held.Hash() {
+			return amendments[i:]
+		}
+	}
+	return nil
 }
 
 func (s *session) switchBranch(amendments [][]byte) error {

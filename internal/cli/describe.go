@@ -137,6 +137,9 @@ func describeAmendment(before *charter.Charter, amendment charter.Amendment) str
 		if held == nil {
 			held = &charter.Region{}
 			p.line("It adds a region.")
+		} else if held.Name != next.Name {
+			p.line("It REMOVES %s, and gives its id to %s. Sign it only to mend a fork, and only if %[1]s has never run.", held.Name, next.Name)
+			held = &charter.Region{}
 		}
 		describeRegion(&p, held, next)
 	}

@@ -38,7 +38,7 @@ func (s *session) explainCorrections(p *page, region charter.RegionID, correctio
 	}
 	p.line("  What an account cannot pay is its debt. The treasury stands in for that, unless it was forged, and for an account that a restore forgot.")
 	if slices.ContainsFunc(corrections, func(c order.ExportCorrection) bool { return c.Remedy.UndoesForgery() }) {
-		p.line("  NOT PROVED: a true payment that a rollback forgot looks just like a forgery. If the robbed region may have been rolled back, sign none of this: see StreamHalted in the runbook.")
+		p.line("  NOT PROVED: a true payment that a rollback forgot looks just like a forgery. If the robbed region may have been rolled back, sign none of this: see \"A halted stream\" in docs/recover.md.")
 	}
 	if !s.charter.Switched() {
 		explainLevel1(p)

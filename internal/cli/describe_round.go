@@ -170,6 +170,9 @@ func (r roundPage) describeElsewhere(p *page) {
 	}
 	for _, missing := range r.Plan.Missing {
 		p.line("MISSING: the word of %s on its trade with %s: %s.", r.regionName(missing.From), r.regionName(missing.Of), missing.Why)
+		if missing.From != r.region.ID && missing.Of != r.region.ID {
+			p.line(`  No link or courier brings that. Have %s run "islandline confirm", and give its file.`, r.regionName(missing.From))
+		}
 	}
 	for _, home := range r.Debtors {
 		p.line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.regionName(home))

@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -140,6 +141,10 @@ func (c handOverCommand) Run(s *session) error {
 	if registry.HandedTo != nil && *registry.HandedTo == key {
 		return c.finish(s, by, address, registry, account)
 	}
+	if registry.WrongCard {
+		return failf("the card of %s lacks the member number that it was brought in under, so it may be a namesake's account. Nothing was changed.", account).
+			hinting(`"islandline members open" puts the cards right. Then find the member again`)
+	}
 	waiting := registry.Handover
 	if waiting == nil || waiting.By == by.key.Public() {
 		if err := c.signFirst(s, by, order.Recover{Account: address.Account, Key: key, Replaces: registry.LastRecovery}); err != nil {
@@ -150,6 +155,10 @@ func (c handOverCommand) Run(s *session) error {
 	if inherited := waiting.Errand == order.Inheritance.String(); waiting.Key != key || inherited != (c.Heir != "") {
 		return failf("%s awaits another %s, by the registrar %.16s, to the key %s. Nothing was changed.", account, waiting.Errand, waiting.By, waiting.Key).
 			hinting("sign only for a key that you have seen on the phone yourself, with --heir only for an inheritance. If that key is another, draft a recovery with \"islandline account recover\"")
+	}
+	if c.Heir != "" && sheet.PlainWords(c.Heir) != sheet.PlainWords(waiting.Text) {
+		return failf("%s is to go to %q, by the first registrar's note, and not to %q. Nothing was changed.", account, waiting.Text, c.Heir).
+			hinting("if that is the same heir, write the name as the note has it")
 	}
 	if err := s.signSecond(by, waiting.Order); err != nil {
 		return err

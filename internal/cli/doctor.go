@@ -14,9 +14,11 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/doctor"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/server"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/internal/version"
 )
@@ -100,14 +102,14 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 
 // storageOf judges the marks as the node does when it starts.
 func storageOf(h *home.Home) doctor.Storage {
-	config := node.Config{DataDir: h.DataDir(), MarkDir: h.MarkDir(), FloorBytes: h.Config.DiskFloorMiB << 20, Small: h.Config.Small}
-	dropUnsoundMarks(&config)
+	config := node.Config{DataDir: h.DataDir(), WitnessDir: h.MarkDir(), FloorBytes: h.Config.DiskFloorMiB << 20, Small: h.Config.Small}
+	server.DropUnsoundWitnesses(&config)
 	dir := config.DataDir
-	config.DataDir = nearestExisting(dir)
-	room := config.Room()
+	config.DataDir = device.NearestExisting(dir)
+	room := config.FreeSpace()
 	return doctor.Storage{
-		Dir: dir, FreeBytes: room.Free, FloorBytes: room.Floor, InMemory: lostAtReboot(dir), Encrypted: isEncrypted(dir),
-		MarkDir: config.MarkDir, MarkErr: config.MarkErr,
+		Dir: dir, FreeBytes: room.Free, FloorBytes: room.Floor, InMemory: lostAtReboot(dir), Encrypted: device.IsEncrypted(dir),
+		MarkDir: config.WitnessDir, MarkErr: config.WitnessErr,
 	}
 }
 

@@ -74,11 +74,7 @@ func awaitSettled(ctx context.Context, payer *client.Client, account charter.Acc
 
 type pendingCommand struct{}
 
-func (pendingCommand) Run(s *session) error {
-	payer, err := s.member()
-	if err != nil {
-		return err
-	}
+func (pendingCommand) Run(s *session, payer *actor) error {
 	return s.reportPending(func(after *client.ExportID) (client.ExportPage, error) {
 		return payer.PendingExports(s.patience(), payer.account, after)
 	})
@@ -142,11 +138,7 @@ type cancelCommand struct {
 	Order  orderFlags      `embed:""`
 }
 
-func (c cancelCommand) Run(s *session) error {
-	payer, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c cancelCommand) Run(s *session, payer *actor) error {
 	if c.Export.Source != payer.region.ID {
 		return usagef("export %s did not leave from %s", c.Export, payer.region.Name)
 	}

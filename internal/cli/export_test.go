@@ -1,6 +1,4 @@
 package cli
 
-var SameDevice = sameDevice
-
 // TakeMemoryForDrives lets a directory in memory stand for a mounted drive.
 func TakeMemoryForDrives() { lostAtReboot = func(string) bool { return false } }

@@ -209,11 +209,11 @@ func checkFiledUnderItsRegion(path string, card home.Card) error {
 }
 
 type initJoinCommand struct {
-	Charter     string            `arg:"" help:"The signed charter, with any amendments, or the founding file. - is the standard input."`
-	Certificate string            `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has, or else that in the founding file."`
-	Fingerprint charter.Hash      `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
-	Lineage     consensus.Lineage `placeholder:"LINEAGE" help:"For a node that joins a running region: the region's, as its last backup names it. Default: the one that its nodes agree on, unless they are fenced."`
-	Where       homeFlag          `embed:""`
+	Charter     string              `arg:"" help:"The signed charter, with any amendments, or the founding file. - is the standard input."`
+	Certificate string              `arg:"" optional:"" help:"This node's, from the authority. Default: the one that it has, or else that in the founding file."`
+	Fingerprint charter.Hash        `placeholder:"HASH" help:"Refuse any other founding charter. Get it from a trustee, and not from whoever brought the file."`
+	Lineage     consensus.ClusterID `placeholder:"LINEAGE" help:"For a node that joins a running region: the region's, as its last backup names it. Default: the one that its nodes agree on, unless they are fenced."`
+	Where       homeFlag            `embed:""`
 }
 
 func (c initJoinCommand) Run(s *session) error {
@@ -261,6 +261,7 @@ func (c initJoinCommand) certificate(h *home.Home, file *founding.File) ([]byte,
 
 type initFoundCommand struct {
 	Without []charter.NodeID `placeholder:"NODE" help:"A founder that cannot start. Name it to all the others; it joins later."`
+	Held    heldByFlag       `embed:""`
 	Where   homeFlag         `embed:""`
 }
 
@@ -274,6 +275,11 @@ func (c initFoundCommand) Run(s *session) error {
 		return err
 	} else if running {
 		return failf("%s is already running, so it cannot be founded", h.Config.Region).hinting(rejoin)
+	}
+	if entry := s.charter.RegionNamed(h.Config.Region); s.charter.MayBeDisplaced(entry.ID) {
+		if err := c.Held.checkMajority(s, entry); err != nil {
+			return err
+		}
 	}
 	switch err := h.Found(c.Without...); {
 	case errors.Is(err, home.ErrFounded), errors.Is(err, home.ErrSuccessor):

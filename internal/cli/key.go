@@ -128,11 +128,7 @@ func (c useKeyCommand) Run(s *session) error {
 
 type showKeysCommand struct{}
 
-func (showKeysCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (showKeysCommand) Run(s *session, member *actor) error {
 	account, err := member.Account(s.patience(), member.account)
 	if err != nil {
 		return err

@@ -120,8 +120,11 @@ func interrupt(ts *testscript.TestScript, _ bool, args []string) {
 	})
 	atEachStep("payroll", func(step int, memo string) bool {
 		memos = append(memos, memo+"-wages", memo+"-bonus")
-		ts.Check(os.WriteFile(ts.MkAbs("wages.csv"), fmt.Appendf(nil, "%s,0.01,%s-wages\n%[1]s,0.02,%[2]s-bonus\n", payee, memo), 0o600))
-		return c.persist(step, "Paid", "payroll", "--yes", "--as", payer, "wages.csv")
+		row := func(cents int, what string) string {
+			return fmt.Sprintf("%s,%d.%02d,%s-%s\n", payee, cents/100, cents%100, memo, what)
+		}
+		ts.Check(os.WriteFile(ts.MkAbs("wages.csv"), []byte(row(2*step-1, "wages")+row(2*step, "bonus")), 0o600))
+		return c.persist(step, "Paid", "payroll", "--yes", "--similar", "pay", "--as", payer, "wages.csv")
 	})
 	history, _ := c.run(0, "history", "--as", payee, "-n", "1000")
 	for _, memo := range memos {

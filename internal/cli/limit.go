@@ -11,11 +11,7 @@ type limitCommand struct {
 	Order  orderFlags `embed:""`
 }
 
-func (c limitCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c limitCommand) Run(s *session, member *actor) error {
 	daily, err := s.parseLimit(c.Amount)
 	if err != nil {
 		return err

@@ -39,7 +39,7 @@ func describeLineages(groups map[string][]charter.NodeID) string {
 // leftBehind reports whether a node is of another lineage than the one that the charter last
 // gave its region to. A newer restore is too, until its amendment has been signed.
 func leftBehind(c *charter.Charter, region charter.RegionID, node nodeAnswer) bool {
-	var lineage consensus.Lineage
+	var lineage consensus.ClusterID
 	if lineage.UnmarshalText([]byte(node.Lineage)) != nil || lineage == 0 {
 		return false
 	}
@@ -53,7 +53,7 @@ func leftBehind(c *charter.Charter, region charter.RegionID, node nodeAnswer) bo
 
 // undisputedLineage returns the lineage of a region's nodes, or zero if they may be
 // spares. Those of a rehearsal are fenced, however many they are.
-func undisputedLineage(nodes []nodeAnswer) (lineage consensus.Lineage, err error) {
+func undisputedLineage(nodes []nodeAnswer) (lineage consensus.ClusterID, err error) {
 	if len(byLineage(nodes)) != 1 || slices.ContainsFunc(nodes, func(node nodeAnswer) bool { return node.Fenced != "" }) {
 		return 0, nil
 	}
@@ -67,7 +67,7 @@ func undisputedLineage(nodes []nodeAnswer) (lineage consensus.Lineage, err error
 
 // joinLineage gives a node that has no lineage the one named, or else its region's
 // undisputed one. It returns what the node then has, which may be none.
-func (s *session) joinLineage(h *home.Home, named consensus.Lineage) (consensus.Lineage, error) {
+func (s *session) joinLineage(h *home.Home, named consensus.ClusterID) (consensus.ClusterID, error) {
 	_, config, err := nodeConfig(h, nil)
 	if err != nil {
 		return 0, err
@@ -76,8 +76,8 @@ func (s *session) joinLineage(h *home.Home, named consensus.Lineage) (consensus.
 		return named, explainJoin(config.Join(named))
 	}
 	pin, err := config.Pin()
-	if err != nil || pin.Lineage != 0 {
-		return pin.Lineage, err
+	if err != nil || pin.ClusterID != 0 {
+		return pin.ClusterID, err
 	}
 	nodes, err := s.askRegionOf(h)
 	if err != nil {
@@ -104,7 +104,7 @@ func explainJoin(err error) error {
 	return failure
 }
 
-func describeLineage(lineage consensus.Lineage) string {
+func describeLineage(lineage consensus.ClusterID) string {
 	if lineage == 0 {
 		return "It has no lineage yet. Unless it is to found or restore its region, repeat this with --lineage: " + whichLineage + "."
 	}

@@ -1,25 +1,16 @@
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"maps"
 	"slices"
-	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/courier/drive"
 	"kestrelsound.coop/islandline/internal/durable"
-)
-
-const (
-	leaderPatience = 5 * time.Second
-	leaderAttempts = 3
 )
 
 type loadCommand struct {
@@ -55,7 +46,7 @@ func (c loadCommand) Run(s *session) error {
 		leftOut = before
 	}
 	progress, finish := s.progressBar("Loading")
-	loaded, err := opened.LoadNew(s.ctx, office.region.ID, leaderFirst{office.Client}, wanted, leftOut, progress)
+	loaded, err := opened.LoadNew(s.ctx, office.region.ID, patientHarbour{office.Client, s.Timeout}, wanted, leftOut, progress)
 	finish()
 	// What is on this computer's own disk, or on a failing drive, will not sail.
 	unmounted := s.onOwnDisk(c.Drive.Path)
@@ -93,34 +84,6 @@ func loadFailure(err error, path string, unmounted bool) error {
 		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
 	}
 	return interrupted("loading", err)
-}
-
-// leaderFirst loads from the leader, which alone holds what the region relays.
-// Any other node has all the rest.
-type leaderFirst struct{ *client.Client }
-
-func (h leaderFirst) Manifest(ctx context.Context) (cargo.Manifest, error) {
-	return askLeaderFirst(ctx, h.Client, func(node *client.Client) (cargo.Manifest, error) { return node.Manifest(ctx) })
-}
-
-func (h leaderFirst) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
-	return askLeaderFirst(ctx, h.Client, func(node *client.Client) (io.ReadCloser, error) { return node.LoadCargo(ctx, wanted) })
-}
-
-// askLeaderFirst looks for the leader afresh after a failure, since one that has fallen silent is soon replaced.
-func askLeaderFirst[Answer any](ctx context.Context, region *client.Client, ask func(*client.Client) (Answer, error)) (Answer, error) {
-	for range leaderAttempts {
-		finding, cancel := context.WithTimeout(ctx, leaderPatience)
-		position, err := region.Leader(finding)
-		cancel()
-		if err != nil {
-			break
-		}
-		if answer, err := ask(region.Pin(position).Once()); err == nil {
-			return answer, err
-		}
-	}
-	return ask(region)
 }
 
 // A logbook is only a way to save space, so one that is lost or cannot be written just means loading more.

@@ -2,15 +2,14 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
-	"log/slog"
 	"os"
 
+	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/server"
 )
 
-// usualMarkDir is where the runbook mounts the second device, and the shipped unit may write.
+// usualMarkDir is where the manual mounts the second device, and the shipped unit may write.
 const usualMarkDir = "/mnt/islandline-mark"
 
 type markFlags struct {
@@ -19,11 +18,11 @@ type markFlags struct {
 
 // choose returns the directory for a new node's mark, or "" if there is none.
 func (f markFlags) choose(homeDir string) (string, error) {
-	if f.MarkDir == "" && !isMountPoint(usualMarkDir) {
+	if f.MarkDir == "" && !device.IsMountPoint(usualMarkDir) {
 		return "", nil
 	}
 	dir := cmp.Or(f.MarkDir, usualMarkDir)
-	if err := checkMarkDir(dir, homeDir); err != nil {
+	if err := server.CheckWitnessDir(dir, homeDir); err != nil {
 		return "", usagef("%v", err).hinting("mount a second device there first")
 	}
 	probe, err := os.CreateTemp(dir, "probe-")
@@ -33,43 +32,6 @@ func (f markFlags) choose(homeDir string) (string, error) {
 	}
 	probe.Close()
 	return dir, os.Remove(probe.Name())
-}
-
-// checkMarkDir refuses a place where the mark could go back in time with the data, and so
-// prove an old disk current. A device that is not mounted leaves just such a place.
-func checkMarkDir(dir, dataDir string) error {
-	switch {
-	case !isMountPoint(dir):
-		return fmt.Errorf("%s is not on a second device, since none is mounted there", dir)
-	case sameDisk(dir, dataDir):
-		return fmt.Errorf("%s is not on a second device, but on the data's own disk, where a mark proves nothing", dir)
-	}
-	return nil
-}
-
-// dropUnsoundMarks lets a node start without the places in which its mark cannot be trusted.
-func dropUnsoundMarks(config *node.Config) {
-	if config.MarkDir != "" {
-		config.MarkErr = checkMarkDir(config.MarkDir, config.DataDir)
-		if config.MarkErr == nil {
-			return
-		}
-		config.MarkDir = ""
-	}
-	if config.RunDir != "" && !inMemory(config.RunDir) {
-		notInMemory := fmt.Errorf("the run directory %s is not in memory, so a mark there could be copied or restored with the data", config.RunDir)
-		config.MarkErr = cmp.Or(config.MarkErr, notInMemory)
-		config.RunDir = ""
-	}
-}
-
-func logMarks(config node.Config, log *slog.Logger) {
-	if config.MarkErr != nil {
-		log.Error("a place for the mark is not used", "because", config.MarkErr)
-	}
-	if config.MarkDir == "" && config.RunDir == "" {
-		log.Warn("with no run_dir or mark_dir, this node counts only once three others have brought it up to date, or all five are up")
-	}
 }
 
 // describeMark says what a blackout will mean for a node that is set up so.

@@ -54,14 +54,10 @@ type askBackCommand struct {
 	Spend spendFlags    `embed:""`
 }
 
-func (c askBackCommand) Run(s *session) error {
-	payer, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c askBackCommand) Run(s *session, payer *actor) error {
 	var payment client.Line
 	later := map[[2]string]bool{}
-	err = s.linesSince(payer, claimLife, func(line client.Line) {
+	err := s.linesSince(payer, claimLife, func(line client.Line) {
 		if line.Cursor() == c.Line {
 			payment = line
 		} else if line.Seq > c.Line.Seq {
@@ -177,11 +173,7 @@ func (s *session) returnedAbroad(payee *actor, payment client.Line, sent []clien
 
 type listRequestsCommand struct{}
 
-func (listRequestsCommand) Run(s *session) error {
-	payee, err := s.member()
-	if err != nil {
-		return err
-	}
+func (listRequestsCommand) Run(s *session, payee *actor) error {
 	open, err := s.openRequests(payee)
 	if err != nil {
 		return err
@@ -203,11 +195,7 @@ type giveBackCommand struct {
 	Spend spendFlags    `embed:""`
 }
 
-func (c giveBackCommand) Run(s *session) error {
-	payee, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c giveBackCommand) Run(s *session, payee *actor) error {
 	open, err := s.openRequests(payee)
 	if err != nil {
 		return err

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/lab/disktest"
 	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/order"
 )

@@ -13,15 +13,16 @@ import (
 )
 
 type payrollCommand struct {
-	File    string `arg:"" help:"CSV rows of address, amount and an optional memo."`
-	Period  string `placeholder:"TEXT" help:"Add this to every memo, such as 2031-05, so that one file can be paid once in each period."`
-	Yes     bool   `short:"y" help:"Do not show the payments and ask."`
-	Preview bool   `xor:"paid" help:"Show the state of each row, and pay nothing."`
-	Resume  bool   `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
-	Checked bool   `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it."`
+	File    string          `arg:"" help:"CSV rows of address, amount and an optional memo."`
+	Period  string          `placeholder:"TEXT" help:"Add this to every memo, such as 2031-05, so that one file can be paid once in each period."`
+	Yes     bool            `short:"y" help:"Do not show the payments and ask."`
+	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
+	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
+	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" xor:"similar" help:"Say whether the rows that are similar to earlier payments are new (pay), or have been paid (skip)."`
+	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it."`
 	// Again saves reading the account's history, one request for each 1,000 lines. It is off since a file that is
 	// run twice would be paid twice. Use it only when that is meant. See journal/files-that-people-save.md.
-	Again bool       `xor:"paid" help:"Pay even the rows that this account has paid before, with the same amount and memo."`
+	Again bool       `xor:"paid,similar" help:"Pay even the rows that this account has paid before, or seems to have."`
 	Spend spendFlags `embed:""`
 }
 
@@ -54,7 +55,7 @@ func (c payrollCommand) Run(s *session) error {
 	if err := run.check(plan); err != nil {
 		return err
 	}
-	run.tellStanding()
+	run.tellRepeats()
 	if !c.Yes {
 		if plan, err = run.confirm(plan); err != nil {
 			return err
@@ -132,6 +133,9 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 		}
 	}
 	from := payroll.Payer{Address: charter.Address{Region: payer.region.ID, Account: payer.account}, Retried: flags.ID}
+	if r.Similar != nil {
+		from.Similar = *r.Similar
+	}
 	if payer.account != charter.Treasury { // Treasurers and the console must all arrive at the same ids.
 		secret := payer.key.Secret.Sign([]byte("islandline payroll id v2\n"))
 		from.Secret = secret[:]
@@ -146,7 +150,10 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 // check fails if a row may be paid twice, or if the ledger would refuse some part.
 func (r *payrollRun) check(plan payroll.Plan) error {
 	s := r.s
-	done := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() && !row.State.IsUnpayable() })
+	done := r.rowsThat(func(row payroll.Row) bool { return row.State.IsDone() })
+	if similar := r.rowsThat(isSimilar); len(similar) > 0 {
+		return r.mayBePaid(similar, done)
+	}
 	if len(done) > 0 && !r.Resume {
 		return r.alreadyPaid(done)
 	}
@@ -173,28 +180,37 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 	return nil
 }
 
+const periodHint = "if they are due again in a new month or week, name it with --period"
+
 func (r *payrollRun) alreadyPaid(done []payroll.Row) error {
-	verb := "paid"
-	if slices.ContainsFunc(done, func(row payroll.Row) bool { return row.State == payroll.Waiting }) {
-		verb = "paid or proposed"
-	}
-	hint := "if they are due again in a new month or week, name it with --period"
+	hint := periodHint
 	if len(done) < len(r.Rows) {
 		hint = "--resume pays only the other rows; or " + hint
-	}
-	if slices.ContainsFunc(done, func(row payroll.Row) bool { return row.State == payroll.Changed }) {
-		hint = "to correct an amount, pay the difference under another memo; " + hint
-	}
-	reworded, besides := len(r.rowsThat(func(row payroll.Row) bool { return row.State == payroll.Reworded })), ""
-	if reworded > 0 {
-		besides = fmt.Sprintf(", and seemingly %d more under another memo", reworded)
-		hint = "if a row with another memo is a new payment, pay it from a file of its own; " + hint
 	}
 	if r.whole != nil {
 		hint += "; or to pay them twice, add --again"
 	}
-	return usagef("this account has already %s %d of the %s in %s%s:\n%sThis run paid nothing.", verb, len(done)-reworded, count(len(r.Rows), "row"), r.File, besides, r.list(done, mostRowsShown)).
-		hinting("%s", hint)
+	return usagef("%sThis run paid nothing.", r.listDone(done)).hinting("%s", hint)
+}
+
+func (r *payrollRun) listDone(done []payroll.Row) string {
+	verb := "paid"
+	if slices.ContainsFunc(done, func(row payroll.Row) bool { return row.State == payroll.Waiting }) {
+		verb = "paid or proposed"
+	}
+	return fmt.Sprintf("this account has already %s %d of the %s in %s:\n%s", verb, len(done), count(len(r.Rows), "row"), r.File, r.list(done, mostRowsShown))
+}
+
+func (r *payrollRun) mayBePaid(similar, done []payroll.Row) error {
+	found := fmt.Sprintf("this account may already have paid %d of the %s in %s", len(similar), count(len(r.Rows), "row"), r.File)
+	hint := similarHint + "; or " + periodHint
+	if len(done) > 0 {
+		found = fmt.Sprintf("%sIt may have paid %d more", r.listDone(done), len(similar))
+	}
+	if len(done) > 0 && !r.Resume {
+		hint = "--resume passes over the paid rows; " + hint
+	}
+	return usagef("%s:\n%sThis run paid nothing.", found, r.list(similar, mostRowsShown)).hinting("%s", hint)
 }
 
 // confirm returns the plan as it stands after the answer, since another clerk may have paid while the question stood.
@@ -208,14 +224,29 @@ func (r *payrollRun) confirm(shown payroll.Plan) (payroll.Plan, error) {
 	if !s.confirm(question) {
 		return shown, failf("the payroll was not confirmed. Nothing was paid.").hinting("a script can add --yes")
 	}
+	rows := slices.Clone(r.Rows)
 	plan, err := r.plan()
 	if err != nil {
 		return plan, err
+	}
+	if r.hasNewLikeness(rows) {
+		return plan, failf("a similar payment was made while the question stood. This run paid nothing.").hinting("run it again")
 	}
 	if plan.Payments > shown.Payments || plan.Total > shown.Total {
 		return plan, failf("more rows are due than were shown, since some have come back or been declined. Nothing was paid.").hinting("run it again")
 	}
 	return plan, r.check(plan)
+}
+
+// hasNewLikeness reports whether --similar would answer for a payment that the person was not shown.
+func (r *payrollRun) hasNewLikeness(shown []payroll.Row) bool {
+	seen := map[int]payroll.SimilarPayment{}
+	for _, row := range shown {
+		if row.Like != nil {
+			seen[row.Line] = *row.Like
+		}
+	}
+	return slices.ContainsFunc(r.Rows, func(row payroll.Row) bool { return row.Like != nil && *row.Like != seen[row.Line] })
 }
 
 func (r *payrollRun) payAtOnce(plan payroll.Plan) error {
@@ -259,8 +290,11 @@ func (r *payrollRun) payInParts(plan payroll.Plan) error {
 			}
 		}
 		if err != nil {
-			f := failureOf(err)
-			f.Message = fmt.Sprintf("the payroll was cut short: %s This run is known to have paid %d of its %s, of %s.", sentence(cause(err)), paid, count(plan.Payments, "payment"), s.money(total))
+			f, why := failureOf(err), cause(err)
+			if f.Code == client.CodeIDConflict {
+				why = "another run of the same file got there first"
+			}
+			f.Message = fmt.Sprintf("the payroll was cut short: %s This run is known to have paid %d of its %s, of %s.", sentence(why), paid, count(plan.Payments, "payment"), s.money(total))
 			return f.hinting("--preview shows the state of each row, and --resume pays the rest. Neither pays a row twice")
 		}
 	}

@@ -16,8 +16,16 @@ func (r *payrollRun) rowsThat(match func(payroll.Row) bool) []payroll.Row {
 	return slices.DeleteFunc(slices.Clone(r.Rows), func(row payroll.Row) bool { return !match(row) })
 }
 
+func isSimilar(row payroll.Row) bool { return row.State == payroll.Similar }
+
+const similarHint = "if the similar rows are new payments, add --similar pay; if they were paid, add --similar skip, and pay the difference in any amount by itself; " +
+	"if only some were, delete those from the file"
+
 func (r *payrollRun) preview(plan payroll.Plan) error {
 	var p page
+	if slices.ContainsFunc(r.Rows, isSimilar) {
+		p.line("Nothing is paid until you answer: %s.", similarHint)
+	}
 	if plan.Doubt != "" {
 		p.line("%s", plan.Doubt)
 	}
@@ -36,7 +44,7 @@ func (r *payrollRun) list(rows []payroll.Row, most int) *page {
 		p.line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.charter.Currency.Number(row.Amount), oneLine(row.Memo), r.stateOf(row))
 	}
 	if len(rows) > most {
-		p.line("  and %d more, up to line %d", len(rows)-most, rows[len(rows)-1].Line)
+		p.line("  and %d more, up to line %d, which --preview shows", len(rows)-most, rows[len(rows)-1].Line)
 	}
 	return &p
 }
@@ -51,14 +59,14 @@ func nameOn(row payroll.Row) string {
 
 var stateWords = map[payroll.State]string{
 	payroll.Due: "due", payroll.Returned: "sent back", payroll.Paid: "paid", payroll.OnItsWay: "on its way", payroll.Waiting: "awaits approval",
-	payroll.Changed: "paid another amount", payroll.Reworded: "paid under another memo",
+	payroll.Similar: "similar", payroll.Skipped: "skipped",
 	payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
 }
 
 func (r *payrollRun) stateOf(row payroll.Row) string {
 	switch {
-	case row.State == payroll.Changed:
-		return fmt.Sprintf("was paid %s instead, %s", r.s.money(row.PaidThen), when(row.Time))
+	case row.Like != nil:
+		return fmt.Sprintf("%s; earlier: %s, \"%s\", %s", stateWords[row.State], r.s.money(row.Like.Amount), oneLine(row.Like.Memo), when(row.Like.Time))
 	case row.State == payroll.Due && row.Time != 0:
 		return "due; another period's was paid " + when(row.Time)
 	case row.Time != 0:
@@ -86,7 +94,11 @@ func (r *payrollRun) summary() *page {
 	return &p
 }
 
-func (r *payrollRun) tellStanding() {
+// tellRepeats lists the rows that the run leaves out, and those that it pays as it did in another period.
+func (r *payrollRun) tellRepeats() {
+	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
+		fmt.Fprintf(r.s.stderr, "This run passes over %s of %s:\n%s", count(len(left), "row"), r.File, r.list(left, mostRowsShown))
+	}
 	if standing := r.rowsThat(func(row payroll.Row) bool { return row.State == payroll.Due && row.Time != 0 }); len(standing) > 0 {
 		fmt.Fprintf(r.s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", r.File, r.list(standing, mostRowsShown))
 	}

@@ -116,14 +116,23 @@ func (s *session) signParts(by *actor, parts []payroll.Part, asDrafts bool) (ord
 	return orders, nil
 }
 
-// propose makes as many proposals as the orders need.
 func (s *session) propose(by *actor, title string, parts []payroll.Part) error {
-	drafts, err := s.signParts(by, parts, true)
+	made, total, err := s.sendProposals(by, title, parts)
 	if err != nil {
 		return err
 	}
+	return s.report(fields{"proposals": made, "total": total},
+		"Proposed %s, in %s. Nothing is paid until another treasurer or a registrar approves, within 7 days.\nIt waits in the console, and in \"islandline approval list\".",
+		s.money(total), count(made, "proposal"))
+}
+
+// sendProposals makes as many proposals as the orders need.
+func (s *session) sendProposals(by *actor, title string, parts []payroll.Part) (made int, total charter.Amount, err error) {
+	drafts, err := s.signParts(by, parts, true)
+	if err != nil {
+		return 0, 0, err
+	}
 	var batches [][]byte
-	var total charter.Amount
 	for _, draft := range drafts {
 		if last := len(batches) - 1; last < 0 || len(batches[last])+draft.Size() > order.MaxProposalBytes {
 			batches = append(batches, nil)
@@ -141,17 +150,15 @@ func (s *session) propose(by *actor, title string, parts []payroll.Part) error {
 	}
 	orders, err := s.signParts(by, proposals, false)
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	for _, result := range s.submitAll(by, orders) {
 		err = worse(err, result.Err)
 	}
 	if err != nil {
-		return failureOf(err).hinting(`"islandline approval list" shows what has been proposed. Nothing is paid until it is approved`)
+		return 0, 0, failureOf(err).hinting(`"islandline approval list" shows what has been proposed. Nothing is paid until it is approved`)
 	}
-	return s.report(fields{"proposals": len(batches), "total": total},
-		"Proposed %s, in %s. Nothing is paid until another treasurer or a registrar approves, within 7 days.\nIt waits in the console, and in \"islandline approval list\".",
-		s.money(total), count(len(batches), "proposal"))
+	return len(batches), total, nil
 }
 
 // ordersAtOnce is few enough for one payer's share of a node's queue.

@@ -13,11 +13,7 @@ func (receiptCommand) Help() string {
 	return "It exits 0 only if the order was applied: 3 if it was refused, and 5 if it has not been decided."
 }
 
-func (c receiptCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c receiptCommand) Run(s *session, member *actor) error {
 	receipt, err := member.Order(s.patience(), member.account, c.ID)
 	switch {
 	case client.CodeOf(err) == client.CodeNotFound:

@@ -29,7 +29,7 @@ func (c recopyCommand) Run(s *session) error {
 	}
 	question := fmt.Sprintf("Where the ledgers differ, what node %d has told members is overruled.\nIs the ledger of %s the right one?", c.Node, donors)
 	if !c.Yes && !s.confirm(question) {
-		return failf("nothing was changed").hinting("the runbook's section on ledger_disputed says how to tell which is right")
+		return failf("nothing was changed").hinting(`"Ledgers that differ" in docs/recover.md says how to tell which is right`)
 	}
 	if err := alone.As(by.key.Secret).Recopy(s.patience(), client.Recopying{Node: c.Node, From: c.From}); err != nil {
 		return err

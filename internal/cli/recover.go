@@ -38,7 +38,7 @@ type recoverRegionCommand struct {
 
 func (recoverRegionCommand) Help() string {
 	return `Begin in the office, with an operator's key, and run it again wherever it says. It may be interrupted and repeated. ` +
-		`It exits 6 while it needs something, and 0 once that machine's part is done. In the office that is when every correction is in.`
+		`It exits 6 while it needs something, and 0 once that machine's part is done. In the office that is when its region's corrections are in.`
 }
 
 // A need is what a recovery waits for. Its stage is a word for scripts.

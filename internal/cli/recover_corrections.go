@@ -20,13 +20,19 @@ func (r *recovery) finish() error {
 		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
 	}
 	if !slices.ContainsFunc(r.nodes, following) {
-		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Start it again, after "islandline backup allow" if the homes are new.`)
+		// The follower's grant is kept in the homes, whose copies may be older than it.
+		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Run "islandline backup allow" again, and start the follower.`)
 	}
 	if err := r.correct(true); err != nil {
 		return err
 	}
-	return r.report(fields{"stage": "done"}, "%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.\n"+
-		"If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.", r.by.region.Name)
+	var p page
+	p.line("%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.", r.by.region.Name)
+	p.line("If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.")
+	if len(r.charter.Regions) > 1 {
+		p.line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE": see "The recovery loop" in docs/recover.md.`)
+	}
+	return r.report(fields{"stage": "done"}, "%s", &p)
 }
 
 // offerCorrections is for a region that is still fenced. It need not wait for them, so a failure is only mentioned.
@@ -50,7 +56,7 @@ func (r *recovery) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason}
+	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened}
 	for number := 1; round.Out == ""; number++ {
 		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
 			round.Out = r.folder.path("%s", name)
@@ -62,7 +68,7 @@ func (r *recovery) correct(reopened bool) error {
 			given, round.Files = append(given, peer), append(round.Files, path)
 		}
 	}
-	if err := round.gathered(r.session, r.by, given, reopened); !errors.Is(err, errFinding) {
+	if err := round.gathered(r.session, r.by, given); !errors.Is(err, errFinding) {
 		return err
 	}
 	if err := r.submitCorrections(); err != nil {

@@ -93,7 +93,7 @@ func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
 	pin, _ := config.Pin() // A restore writes it anew.
 	folder := recoveryFolder(c.Folder)
 	note := folder.notes()[config.ID]
-	ours := config.HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
+	ours := config.Dir().HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
 	if ours && (!pin.Unsettled() || c.checkAgreed(h, note) == nil && len(c.Without) <= len(note.Founding.Absent)) {
 		return s.reportRestored(note)
 	}
@@ -118,14 +118,14 @@ func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
 
 // makeRoom needs nobody's word for a restore that never met its fellows, since that holds nothing new.
 func (c recoverRegionCommand) makeRoom(s *session, config node.Config, unmet bool) error {
-	if !config.HoldsLedger() {
+	if !config.Dir().HoldsLedger() {
 		return nil
 	}
 	if !c.SetAside && !unmet {
 		return needf("salvage", "%s still holds a ledger, which may know more than the backup.\n"+
 			`Stop every node, and run "islandline backup salvage FILE" on each that has one. Recover from whichever file or backup has the highest term, and then the highest entry. Then run this with --set-aside.`, config.DataDir)
 	}
-	aside, err := config.SetAside()
+	aside, err := config.Quarantine()
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (c recoverRegionCommand) checkAgreed(h *home.Home, own machineNote) error {
 	}
 	if slices.Sort(others); len(others) > 0 {
 		return needf("machines", "this node is restored, to entry %d of lineage %v, but nodes %v were given another backup, charter or --without.\n"+
-			"See that the follower is stopped, and run this again on those, or else here with what they were given.", own.From.Index, own.From.Lineage, others)
+			"See that the follower is stopped, and run this again on those, or else here with what they were given.", own.From.Index, own.From.ClusterID, others)
 	}
 	return nil
 }
@@ -180,5 +180,5 @@ func (s *session) reportRestored(note machineNote) error {
 	return s.report(fields{"stage": "restored", "node": note.Node, "backup": note.From},
 		"Node %d is restored to %s, from lineage %v. If there is a later backup, start no node, and use that.\n"+
 			"NEXT: start it, with \"systemctl enable --now islandline\". Do the same on the other machines, and then run this in the office.",
-		note.Node, when(charter.Time(note.From.Time)), note.From.Lineage)
+		note.Node, when(charter.Time(note.From.Time)), note.From.ClusterID)
 }

@@ -154,7 +154,7 @@ func (r *recovery) reopen() error {
 		r.nodes = askNodes(r.ctx, r.by.Client)
 		notes, best := r.folder.notes(), r.ready()
 		for _, node := range r.nodes {
-			if node.Ready && slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n machineNote) bool { return n.From.Lineage.String() == node.Lineage }) {
+			if node.Ready && slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n machineNote) bool { return n.From.ClusterID.String() == node.Lineage }) {
 				return needf("old_machines", "switch off the machine at %s, and take its disk out. It is one of the old ones, and could spend the same money again.", node.Address)
 			}
 		}

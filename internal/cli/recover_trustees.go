@@ -66,12 +66,17 @@ func (r *recovery) restartedFor(fence client.Fence) bool {
 	return false
 }
 
-// restart gives the region every amendment, since it may lack earlier ones too.
+// restart also gives the region any earlier amendment that it lacks. Those that it has may be of another branch, since mended.
+// The newest always goes, so that a rival to it is reported.
 func (r *recovery) restart(amendments [][]byte) error {
 	if err := r.adopt(amendments...); err != nil {
 		return err
 	}
-	for _, amendment := range r.papers.Amendments {
+	held, err := r.by.HeldCharter(r.patience())
+	if err != nil {
+		return err
+	}
+	for _, amendment := range r.papers.Amendments[min(held.Amendments, max(r.charter.Number, 1)-1):] {
 		if err := r.by.PostNotice(r.patience(), amendment); err != nil {
 			return err
 		}

@@ -12,11 +12,7 @@ type refundCommand struct {
 	Spend  spendFlags    `embed:""`
 }
 
-func (c refundCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c refundCommand) Run(s *session, member *actor) error {
 	query := client.HistoryQuery{Before: c.Line.Seq + 1, History: c.Line.History, NewestFirst: true, Limit: 1}
 	found, err := member.History(s.patience(), member.account, query)
 	if err != nil {

@@ -9,8 +9,8 @@ import (
 )
 
 type initRejoinCommand struct {
-	Lineage consensus.Lineage `arg:"" optional:"" help:"The region's, as \"islandline status\" shows it. Default: the one that this node has."`
-	Where   homeFlag          `embed:""`
+	Lineage consensus.ClusterID `arg:"" optional:"" help:"The region's, as \"islandline status\" shows it. Default: the one that this node has."`
+	Where   homeFlag            `embed:""`
 }
 
 func (c initRejoinCommand) Run(s *session) error {
@@ -28,7 +28,7 @@ func (c initRejoinCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		lineage = pin.Lineage
+		lineage = pin.ClusterID
 	}
 	for _, answer := range answers {
 		if answer.Ready && answer.Lineage != lineage.String() {

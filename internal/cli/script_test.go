@@ -22,6 +22,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -75,7 +76,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"dns": dns, "unzip": unzip, "rewind": rewind, "address": address, "mount": mount,
-			"clocks": clocks, "ahead": ahead, "interrupt": interrupt,
+			"clocks": clocks, "namesake": namesake, "ahead": ahead, "interrupt": interrupt,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"trade": trade, "stuck": stuck, "recover": onStage((*stage).recoverRegion),
@@ -95,7 +96,7 @@ func condition(name string) (bool, error) {
 
 // address NAME REGION NUMBER sets a variable to an address, whether or not it has been opened.
 func address(ts *testscript.TestScript, _ bool, args []string) {
-	papers, err := home.ReadPapers(ts.MkAbs("office/charter"))
+	papers, err := home.ReadPapers(filepath.Join(ts.Getenv("ISLANDLINE_DIR"), "charter"))
 	ts.Check(err)
 	number, err := strconv.Atoi(args[2])
 	ts.Check(err)
@@ -111,7 +112,7 @@ func mount(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Value(testKey{}).(testscript.T).Skip("no second file system: ", err)
 	}
 	ts.Defer(func() { os.RemoveAll(dir) })
-	if cli.SameDevice(dir, ts.MkAbs(".")) {
+	if device.Same(dir, ts.MkAbs(".")) {
 		ts.Value(testKey{}).(testscript.T).Skip("no second file system")
 	}
 	ts.Check(os.Symlink(dir, ts.MkAbs(args[0])))
@@ -204,4 +205,15 @@ func rewind(ts *testscript.TestScript, _ bool, args []string) {
 		state.Commit = kept[0].GetIndex()
 		ts.Check(errors.Join(log.Write(&raftlog.Write{State: state, Entries: kept}), log.Close()))
 	}
+}
+
+// namesake VARIABLE REGION finds another name that would give a new region the same id.
+func namesake(ts *testscript.TestScript, _ bool, args []string) {
+	papers, err := home.ReadPapers(ts.MkAbs("office/charter"))
+	ts.Check(err)
+	name, id := "voe", papers.Current.JoinerID(args[1])
+	for i := 0; papers.Current.JoinerID(name) != id; i++ {
+		name = fmt.Sprint("voe", i)
+	}
+	ts.Setenv(args[0], name)
 }

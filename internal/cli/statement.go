@@ -15,6 +15,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -58,7 +59,7 @@ func (c statementCommand) write(s *session, member *actor) (err error) {
 		err = s.writeCamt(out, member, query)
 	default:
 		var unasked error
-		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked), !c.NoOpening)
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), datedBefore(query.Until, lines), s.ownExports(member, &unasked), !c.NoOpening)
 		err = cmp.Or(err, unasked)
 		if err == nil && query.From != 0 && !c.NoOpening {
 			fmt.Fprintln(s.stderr, "hint:", importHint)
@@ -138,25 +139,27 @@ func writeCSV(w io.Writer, currency charter.Currency, lines iter.Seq[client.Line
 		table.Write([]string{
 			strconv.FormatUint(line.Seq, 10), line.Time.UTC().Local().Format(time.RFC3339), line.Kind,
 			currency.Number(line.Amount), currency.Number(line.Balance), currency.Code,
-			line.Counterparty, export, id, defuse(line.Memo),
+			line.Counterparty, export, id, sheet.Defuse(line.Memo),
 		})
 	}
 	table.Flush()
 }
 
-// defuse keeps a spreadsheet from running a stranger's memo as a formula. Some
-// split rows at semicolons, so what follows one is defused as well.
-func defuse(memo string) string {
-	cells := strings.Split(memo, ";")
-	for i, cell := range cells {
-		if strings.IndexAny(strings.TrimLeft(cell, " \t\r\n\""), "=+-@＝＋－＠") == 0 {
-			cells[i] = "'" + cell
+func dateOf(t charter.Time) string { return t.UTC().Local().Format(time.DateOnly) }
+
+// datedBefore gives lines from a false future the last moment of their period, if that has an end.
+func datedBefore(until charter.Time, lines iter.Seq[client.Line]) iter.Seq[client.Line] {
+	return func(yield func(client.Line) bool) {
+		for line := range lines {
+			if until != 0 {
+				line.Time = min(line.Time, until-1)
+			}
+			if !yield(line) {
+				return
+			}
 		}
 	}
-	return strings.Join(cells, ";")
 }
-
-func dateOf(t charter.Time) string { return t.UTC().Local().Format(time.DateOnly) }
 
 // A dateRun is some lines in a row, up to and with last, that a journal gives one date.
 type dateRun struct {

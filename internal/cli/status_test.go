@@ -41,7 +41,7 @@ func TestARegionIsNotHealthyIfItHasANodeThatWasNotAsked(t *testing.T) {
 	}
 }
 
-// The runbook has the operator empty the odd one out, or look at one node's disk.
+// The manual has the operator empty the odd one out, or look at one node's disk.
 func TestAnAlarmSaysWhichNodesRaisedItUnlessAllDid(t *testing.T) {
 	fenced := client.Alarm{Code: "fenced", Detail: "read-only"}
 	fromOne, fromThree := client.Alarm{Code: "replicas_differ", Detail: "from 1"}, client.Alarm{Code: "replicas_differ", Detail: "from 3"}

@@ -23,7 +23,7 @@ func (c unloadCommand) Run(s *session) error {
 		return failf("%s", s.blank(opened, c.Drive))
 	}
 	progress, finish := s.progressBar("Unloading")
-	delivery, err := opened.Unload(s.ctx, office.region.ID, office, progress)
+	delivery, err := opened.Unload(s.ctx, office.region.ID, patientHarbour{office, s.Timeout}, progress)
 	finish()
 	if err != nil {
 		return interrupted("unloading", err)

@@ -15,11 +15,7 @@ type webhooksCommand struct {
 	State string `placeholder:"DIR" help:"Keeps the secret and what has been sent. Each endpoint needs its own. Default: webhooks/ADDRESS in --dir."`
 }
 
-func (c webhooksCommand) Run(s *session) error {
-	member, err := s.member()
-	if err != nil {
-		return err
-	}
+func (c webhooksCommand) Run(s *session, member *actor) error {
 	address := s.addressOf(member)
 	dir := cmp.Or(c.State, s.path("webhooks", address))
 	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil {

@@ -14,17 +14,18 @@ import (
 // entries that it covered.
 type Applier struct {
 	machine Machine
-	at      bookmark
+	at      appliedState
 }
 
 // A Job is committed entries for an Applier.
 type Job struct {
 	entries []Entry
-	end     bookmark     // but for its stamp
+	end     appliedState // but for its stamp
 	stamp   *clock.Stamp // the newest among the entries, if any has one
 	flush   bool
-	// relabel, if set, is the whole job: the lineage that the Machine's bookmark is to name.
-	relabel Lineage
+	bulk    bool // some entry is
+	// relabel, if set, is the whole job: the cluster ID that the Machine's applied state is to name.
+	relabel ClusterID
 }
 
 // Applied is what came of a Job.
@@ -37,9 +38,9 @@ type Applied struct {
 	successors map[NodeID]NodeID
 }
 
-// NewApplier returns an Applier that resumes from the machine's bookmark.
+// NewApplier returns an Applier that resumes from the machine's applied state.
 func NewApplier(machine Machine) (*Applier, error) {
-	at, err := decodeBookmark(machine.Bookmark())
+	at, err := decodeAppliedState(machine.AppliedState())
 	return &Applier{machine: machine, at: at}, err
 }
 
@@ -51,7 +52,7 @@ func (a *Applier) Apply(job *Job) (Applied, error) {
 	applied := Applied{skipped: a.at.Index}
 	if job.end.Index > a.at.Index {
 		job.end.stamp = *cmp.Or(job.stamp, &a.at.stamp)
-		run, proposals := Run{Entries: job.entries, Index: job.end.Index, Bookmark: job.end.encode()}, 0
+		run, proposals := Run{Entries: job.entries, Index: job.end.Index, AppliedState: job.end.encode()}, 0
 		for len(run.Entries) > 0 && run.Entries[0].Index <= a.at.Index {
 			run.Entries = run.Entries[1:]
 		}
@@ -76,10 +77,10 @@ func (a *Applier) Apply(job *Job) (Applied, error) {
 }
 
 // relabel need not be durable: a node that restarts does it again.
-func (a *Applier) relabel(lineage Lineage) error {
+func (a *Applier) relabel(clusterID ClusterID) error {
 	at := a.at
-	at.lineage = lineage
-	if _, err := a.machine.Apply(Run{Index: at.Index, Bookmark: at.encode()}); err != nil {
+	at.clusterID = clusterID
+	if _, err := a.machine.Apply(Run{Index: at.Index, AppliedState: at.encode()}); err != nil {
 		return fmt.Errorf("recording the lineage in the machine: %w", err)
 	}
 	a.at = at

@@ -16,40 +16,40 @@ import (
 
 // A Cursor names one entry of one history, for a reader outside the region. It reveals nothing of the entry's content.
 type Cursor struct {
-	Lineage Lineage `json:"lineage,omitzero"`
-	Index   uint64  `json:"index"`
-	Term    uint64  `json:"term"`
+	ClusterID ClusterID `json:"lineage,omitzero"`
+	Index     uint64    `json:"index"`
+	Term      uint64    `json:"term"`
 	// Hash begins the entry's SHA-256. It is zero if the log no longer had the entry.
 	Hash uint64 `json:"hash"`
-	// MilestoneIndex and MilestoneChecksum are the trail's last at that entry, or zero if that was not known.
-	MilestoneIndex    uint64 `json:"milestone_index"`
-	MilestoneChecksum uint32 `json:"milestone_checksum"`
+	// ChainIndex and ChainChecksum are the term chain's last link at that entry, or zero if that was not known.
+	ChainIndex    uint64 `json:"milestone_index"`
+	ChainChecksum uint32 `json:"milestone_checksum"`
 }
 
 // Append appends what ReadCursor reads.
 func (c Cursor) Append(to []byte) []byte {
-	to = binary.BigEndian.AppendUint64(to, uint64(c.Lineage))
+	to = binary.BigEndian.AppendUint64(to, uint64(c.ClusterID))
 	to = binary.AppendUvarint(binary.AppendUvarint(to, c.Index), c.Term)
-	return c.milestone().append(binary.BigEndian.AppendUint64(to, c.Hash), 0)
+	return c.chainLink().append(binary.BigEndian.AppendUint64(to, c.Hash), 0)
 }
 
 // ReadCursor reads a Cursor.
 func ReadCursor(r *wire.Reader) Cursor {
-	c := Cursor{Lineage: Lineage(r.Uint64()), Index: r.Uvarint(), Term: r.Uvarint(), Hash: r.Uint64()}
-	last := readMilestone(r, 0)
-	c.MilestoneIndex, c.MilestoneChecksum = last.index, last.checksum
+	c := Cursor{ClusterID: ClusterID(r.Uint64()), Index: r.Uvarint(), Term: r.Uvarint(), Hash: r.Uint64()}
+	last := readChainLink(r, 0)
+	c.ChainIndex, c.ChainChecksum = last.index, last.checksum
 	return c
 }
 
-func (c Cursor) milestone() milestone { return milestone{c.MilestoneIndex, c.MilestoneChecksum} }
+func (c Cursor) chainLink() chainLink { return chainLink{c.ChainIndex, c.ChainChecksum} }
 
 func (c Cursor) point() raftlog.Point { return raftlog.Point{Index: c.Index, Term: c.Term} }
 
 // Matches reports whether two cursors name the same entry, by all that both of them know.
 func (c Cursor) Matches(other Cursor) bool {
-	return c.Lineage == other.Lineage && c.point() == other.point() &&
+	return c.ClusterID == other.ClusterID && c.point() == other.point() &&
 		(c.Hash == 0 || other.Hash == 0 || c.Hash == other.Hash) &&
-		(c.MilestoneIndex == 0 || other.MilestoneIndex == 0 || c.milestone() == other.milestone())
+		(c.ChainIndex == 0 || other.ChainIndex == 0 || c.chainLink() == other.chainLink())
 }
 
 var (
@@ -64,7 +64,7 @@ var (
 // Any goroutine may read it, while the Core goes on.
 type CommittedLog struct {
 	log *raftlog.Log
-	end bookmark
+	end appliedState
 }
 
 // CommittedLog returns the log as far as it is applied.
@@ -79,16 +79,16 @@ func (r *Runner) CommittedLog(ctx context.Context, beyond uint64) (log Committed
 	return log
 }
 
-// Lineage returns that of the log.
-func (l CommittedLog) Lineage() Lineage { return l.end.lineage }
+// ClusterID returns that of the log.
+func (l CommittedLog) ClusterID() ClusterID { return l.end.clusterID }
 
 // End returns the index of the last entry.
 func (l CommittedLog) End() uint64 { return l.end.Index }
 
-// Check returns ErrContradicted if the log is known not to pass through a cursor of its lineage.
+// Check returns ErrContradicted if the log is known not to pass through a cursor of its cluster.
 // It does so for one beyond its End too, so the node must first have passed a barrier.
 func (l CommittedLog) Check(c Cursor) error {
-	if c.Index > l.end.Index || l.end.history().excludes(c.point()) || c.MilestoneIndex != 0 && l.end.rulesOut(c.Index, c.milestone()) {
+	if c.Index > l.end.Index || l.end.history().excludes(c.point()) || c.ChainIndex != 0 && l.end.rulesOut(c.Index, c.chainLink()) {
 		return ErrContradicted
 	}
 	entries, err := l.entries(c.Index, 0)
@@ -101,14 +101,14 @@ func (l CommittedLog) Check(c Cursor) error {
 	return err
 }
 
-// CursorAt returns the cursor of a Machine's bookmark, which is of this log.
-func (l CommittedLog) CursorAt(machineBookmark []byte) (Cursor, error) {
-	at, err := decodeBookmark(machineBookmark)
+// CursorAt returns the cursor of a Machine's applied state, which is of this log.
+func (l CommittedLog) CursorAt(machineState []byte) (Cursor, error) {
+	at, err := decodeAppliedState(machineState)
 	if err != nil {
 		return Cursor{}, err
 	}
-	last := at.trail.last()
-	c := Cursor{Lineage: at.lineage, Index: at.Index, Term: at.Term, MilestoneIndex: last.index, MilestoneChecksum: last.checksum}
+	last := at.termChain.last()
+	c := Cursor{ClusterID: at.clusterID, Index: at.Index, Term: at.Term, ChainIndex: last.index, ChainChecksum: last.checksum}
 	if entries, err := l.log.Entries(at.Index, at.Index+1, 0); err == nil && entries[0].GetTerm() == at.Term {
 		c.Hash = hashOf(entries[0])
 	}
@@ -163,8 +163,8 @@ func (l CommittedLog) entries(from, maxBytes uint64) ([]*pb.Entry, error) {
 }
 
 func (l CommittedLog) cursorOf(entry *pb.Entry) Cursor {
-	last := l.end.trail.lastAt(entry.GetIndex())
-	return Cursor{l.end.lineage, entry.GetIndex(), entry.GetTerm(), hashOf(entry), last.index, last.checksum}
+	last := l.end.termChain.lastAt(entry.GetIndex())
+	return Cursor{l.end.clusterID, entry.GetIndex(), entry.GetTerm(), hashOf(entry), last.index, last.checksum}
 }
 
 func hashOf(entry *pb.Entry) uint64 {
@@ -173,7 +173,7 @@ func hashOf(entry *pb.Entry) uint64 {
 }
 
 // ApplyExcerpt applies those of an Excerpt's entries that the Machine lacks. Like Replay, it
-// leaves a bookmark that names no members, so the Machine can only begin a new lineage.
+// leaves an applied state that names no members, so the Machine can only begin a new cluster.
 func (a *Applier) ApplyExcerpt(entries []byte) error {
 	r, job := wire.NewReader(entries), &Job{}
 	first := r.Uvarint()
@@ -189,7 +189,7 @@ func (a *Applier) ApplyExcerpt(entries []byte) error {
 		if index == a.at.Index && raw.GetTerm() != a.at.Term {
 			return fmt.Errorf("entry %d is of another history", index)
 		}
-		e.members, e.lineage = &pb.ConfState{}, a.at.lineage
+		e.members, e.clusterID = &pb.ConfState{}, a.at.clusterID
 		job.add(&e)
 	}
 	_, err := a.Apply(job)

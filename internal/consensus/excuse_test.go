@@ -132,7 +132,7 @@ func TestARegionRestartsBeforeItsEmptiedFifthHasCaughtUp(t *testing.T) {
 func TestALostNodeThatIsTheLastHolderIsNotOutvoted(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		r := newRegion(t, seed, withMarkDir)
+		r := newRegion(t, seed, withWitnessDir)
 		holder, a, b, c, d := r.settle()
 		oldA, oldB := a.image(), b.image()
 		r.isolate(c, d)
@@ -150,7 +150,7 @@ func TestALostNodeThatIsTheLastHolderIsNotOutvoted(t *testing.T) {
 		for _, n := range []*member{a, b, c, d} {
 			r.check(n.fs.RemoveAll("/second"))
 		}
-		if startEach(r.nodes[1:]...); holder.core.self.standing != Lost {
+		if startEach(r.nodes[1:]...); holder.core.self.trust != Lost {
 			t.Fatalf("the story has gone astray:\n%s", r)
 		}
 		if c.commit("later"); !c.has("paid") {
@@ -239,7 +239,7 @@ func (n *member) hasLaterTerm(than uint64) bool {
 	return term > than
 }
 
-// rollBackAllBut is a blackout of most of the others, who lose their marks too.
+// rollBackAllBut is a blackout of most of the others, who lose their witnesses too.
 func (s *storm) rollBackAllBut(keeper *member) {
 	s.heal()
 	for _, n := range s.nodes[1:] {
@@ -254,7 +254,7 @@ func (s *storm) rollBackAllBut(keeper *member) {
 	}
 }
 
-// With no mark, a last record that has rotted looks like one that the power cut tore.
+// With no witness, a last record that has been corrupted looks like one that the power cut tore.
 func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) { // It depends on who stands first.
@@ -271,7 +271,7 @@ func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
 			n.swapDisk(disk)
 		}
 		startEach(a, b, c, d, holder)
-		if a.core.self.standing != Suspect || b.core.self.standing != Suspect {
+		if a.core.self.trust != Suspect || b.core.self.trust != Suspect {
 			t.Fatalf("the story has gone astray:\n%s", r)
 		}
 		if c.commit("later"); !c.has("this one rots") {
@@ -280,24 +280,24 @@ func TestRotInTheLastRecordsOfTwoLogsLosesNoPayment(t *testing.T) {
 	}
 }
 
-// Two nodes take the word, and are at once cut off. The fifth is mended, and trade goes on without them.
+// Two nodes take the word, and are at once cut off. The fifth is repaired, and trade goes on without them.
 func TestAnExcuseDoesNotCoverDisksThatGoBackAfterIt(t *testing.T) {
 	r := newRegion(t, 1, withRunDir)
-	mended, a, b, c, d := r.settle()
+	repaired, a, b, c, d := r.settle()
 	oldA, oldB := a.image(), b.image()
-	mended.kill()
+	repaired.kill()
 	c.cutPower()
 	d.cutPower()
 	startEach(c, d)
 	r.run(5000)
-	if r.excuse(mended) != 4 {
+	if r.excuse(repaired) != 4 {
 		t.Fatalf("the story has gone astray:\n%s", r)
 	}
 	r.isolate(c, d)
-	mended.start()
-	mended.commit("paid")
+	repaired.start()
+	repaired.commit("paid")
 
-	for _, n := range []*member{mended, a, b} {
+	for _, n := range []*member{repaired, a, b} {
 		n.cutPower()
 	}
 	a.swapDisk(oldA)
@@ -308,7 +308,7 @@ func TestAnExcuseDoesNotCoverDisksThatGoBackAfterIt(t *testing.T) {
 	startEach(a, b)
 	r.stalls(a, b, c, d)
 	r.tamper = nil
-	mended.start()
+	repaired.start()
 	if c.commit("later"); !c.has("paid") {
 		t.Fatal("a committed line was lost")
 	}
@@ -340,17 +340,17 @@ func TestNobodyAsksForAVouchOnceTheFifthIsBackOrExcused(t *testing.T) {
 
 func TestFourGoOnWithoutTheFifthThoughOneOfTheirLedgersHasRotted(t *testing.T) {
 	r := newRegion(t, 1, withShortLog)
-	dead, rotten, b, c, d := r.settle()
+	dead, corrupted, b, c, d := r.settle()
 	dead.commitPayments(90)
 	r.run(500)
 	r.cutAllPower()
-	rotten.loseMachine()
-	startEach(rotten, b, c, d)
-	r.stalls(rotten, b, c, d)
+	corrupted.loseMachine()
+	startEach(corrupted, b, c, d)
+	r.stalls(corrupted, b, c, d)
 	if asksForAVouch(b, c, d) || r.excuse(dead) == 0 {
 		t.Fatalf("a vouch is asked for, or the excuse is refused:\n%s", r)
 	}
-	if rotten.commit("later"); !rotten.has("payment 89") {
+	if corrupted.commit("later"); !corrupted.has("payment 89") {
 		t.Fatal("a committed line was lost")
 	}
 }

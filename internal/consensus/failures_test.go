@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 )
 
 // A crowd pays through every node that is up, whatever the answers. Its times are the
@@ -150,7 +152,7 @@ func TestAMinorityThatDoubtsTheLeaderGoesOnFollowingIt(t *testing.T) {
 	b.extraNetworkMs = 200
 	doubted := false
 	a.afterStep = func() {
-		doubted = doubted || a.core.self.doubts
+		doubted = doubted || a.core.self.SuspectsLeader
 		if a.core.leader != leader.id {
 			t.Fatalf("at %d ms it gave up the leader", r.now)
 		}
@@ -269,7 +271,7 @@ func TestHardTimesNeverCauseARunOfElections(t *testing.T) {
 					times.begin(n)
 				}
 				terms := crowd.measure(60_000)
-				if terms > freeTerms+maxDoublings+60_000/(termTicks*50) || crowd.gapMs > 3000 {
+				if terms > flow.FreeTerms+flow.MaxDoublings+60_000/(flow.TermTicks*50) || crowd.gapMs > 3000 {
 					t.Errorf("seed %d: %d terms began, and the longest gap was %d ms", seed, terms, crowd.gapMs)
 				}
 				report += fmt.Sprintf(" | %2d terms, p99 %4d, gap %4d, busy %4d", terms, percentile(crowd.latencies, 99), crowd.gapMs, crowd.busy)
@@ -282,9 +284,9 @@ func TestHardTimesNeverCauseARunOfElections(t *testing.T) {
 func TestALeaderMakesWayOnlyForAFitNodeWithALesserHandicap(t *testing.T) {
 	r := newRegion(t, 5)
 	leader, a, b, full, able := r.settle()
-	handicap := func(n *member, h Handicap) { n.step(func(c *Core) { c.SetHandicap(h) }) }
+	penalty := func(n *member, h Penalty) { n.step(func(c *Core) { c.SetPenalty(h) }) }
 	for _, n := range []*member{leader, a, b, able} {
-		handicap(n, 2)
+		penalty(n, 2)
 	}
 	full.step(func(c *Core) { c.SetDiskHealth(DiskHealth{Room: Exhausted}) })
 	term := leader.core.term
@@ -292,7 +294,7 @@ func TestALeaderMakesWayOnlyForAFitNodeWithALesserHandicap(t *testing.T) {
 	if leader.core.term != term {
 		t.Fatalf("no fit node could do better, and yet the lead moved:\n%s", r)
 	}
-	handicap(able, 1)
+	penalty(able, 1)
 	r.run(10_000)
 	if r.leader() != able || able.core.term != term+1 {
 		t.Errorf("node %d should have led since term %d:\n%s", able.id, term+1, r)
@@ -334,6 +336,25 @@ func TestASlowLeaderThatHandsOverWaitsForNoReply(t *testing.T) {
 		freeze(leader)
 		if !r.within(20, func() bool { return r.leader() != leader && r.leader() != nil }) {
 			t.Errorf("seed %d: no other leads:\n%s", seed, r)
+		}
+	}
+}
+
+// A leader that lacks processor has a queue that grows, so each of its answers is later than the last.
+func TestALeaderThatGrowsSlowerWithEachAnswerIsSoonSuspected(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := newRegion(t, seed)
+		leader, _, _, _, _ := r.settle()
+		r.run(warmUpMs)
+		r.payEvery(1)
+		r.run(r.about(200))
+		for _, stallMs := range []int64{50, 75, 120} {
+			leader.pausedUntil = r.now + stallMs
+			r.run(stallMs + 2)
+		}
+		if r.leader() == leader {
+			t.Errorf("seed %d: its followers bore with it", seed)
 		}
 	}
 }

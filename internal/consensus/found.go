@@ -11,22 +11,22 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
-// A Founding is one founder's part in beginning a lineage.
+// A Founding is one founder's part in bootstrapping a cluster.
 type Founding struct {
 	Founders []NodeID `json:"founders"`
-	// Absent founders take no part in drawing the lineage, and join it as empty nodes.
+	// Absent founders take no part in drawing the cluster ID, and join later as empty nodes.
 	Absent []NodeID `json:"absent,omitempty"`
 	// Origin is a hash of all that the founders must have in common. They begin at
 	// one place in the log, so raft takes them to hold the same state.
-	Origin uint64  `json:"origin"`
-	Share  Lineage `json:"share"`
+	Origin uint64    `json:"origin"`
+	Share  ClusterID `json:"share"`
 	// Restored is set if the founders begin from a backup.
 	Restored bool `json:"restored,omitempty"`
 }
 
 // NewFounding returns a founding from the state that source describes. The share
 // must be drawn for this call alone.
-func NewFounding(source string, founders, absent []NodeID, share Lineage) (Founding, error) {
+func NewFounding(source string, founders, absent []NodeID, share ClusterID) (Founding, error) {
 	sorted := slices.Compact(slices.Sorted(slices.Values(founders)))
 	if len(sorted) != len(founders) || len(sorted) == 0 || len(sorted) > maxMembers || sorted[0] == 0 {
 		return Founding{}, fmt.Errorf("cannot found a region of nodes %v", founders)
@@ -61,24 +61,24 @@ const eraEntries, eraTerms = 1 << 40, 1 << 32
 // region. It lies beyond all that the lost log can have reached, so an index is
 // never used for two entries of one history. A node that comes later with an empty
 // disk is sent a snapshot: the new log alone would not rebuild what was restored.
-func NextEra(backupBookmark []byte, founding Founding) (index uint64, machineBookmark []byte, err error) {
-	lost, err := decodeBookmark(backupBookmark)
+func NextEra(backupState []byte, founding Founding) (index uint64, machineState []byte, err error) {
+	lost, err := decodeAppliedState(backupState)
 	if err != nil {
 		return 0, nil, err
 	}
-	next := bookmark{members: &pb.ConfState{}, stamp: lost.stamp}
+	next := appliedState{members: &pb.ConfState{}, stamp: lost.stamp}
 	next.Index, next.Term = (lost.Index/eraEntries+1)*eraEntries, (lost.Term/eraTerms+1)*eraTerms
 	next.members.Voters = founding.Founders
-	next.lineage = founding.Share
+	next.clusterID = founding.Share
 	return next.Index, next.encode(), nil
 }
 
 // BeginsEra reports whether an index is one that NextEra returns.
 func BeginsEra(index uint64) bool { return index > 0 && index%eraEntries == 0 }
 
-// FoundAgain writes the log that follows on from NextEra's bookmark.
-func FoundAgain(config DiskConfig, founding Founding, machineBookmark []byte) error {
-	at, err := decodeBookmark(machineBookmark)
+// FoundAgain writes the log that follows on from NextEra's applied state.
+func FoundAgain(config DiskConfig, founding Founding, machineState []byte) error {
+	at, err := decodeAppliedState(machineState)
 	if err != nil {
 		return err
 	}
@@ -94,10 +94,10 @@ func writeFirst(config DiskConfig, founding Founding, write *raftlog.Write) (err
 	if newest, _ := log.Stamps(); newest.Sequence > 0 || log.Damaged() {
 		return fmt.Errorf("cannot found a region: %s already holds a log", config.Dir)
 	}
-	if err := config.WritePin(Pin{Lineage: founding.Share, Founding: founding}); err != nil {
+	if err := config.WritePin(Pin{ClusterID: founding.Share, Founding: founding}); err != nil {
 		return err
 	}
 	write.State.Owner = config.Owner
-	write.State.Lineage = uint64(founding.Share)
+	write.State.ClusterID = uint64(founding.Share)
 	return log.Write(write)
 }

@@ -4,76 +4,74 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 )
 
-const (
-	// A leader that is mildly slow stands aside for ten minutes once it has handed over.
-	// Should it be the office that made it slow, the next leader will be slow too, but
-	// after two have stood aside no majority is left to outdo a third.
-	asideTicks = 12_000
-	// A new leader has settleTicks to take up its duties before its Handicap counts.
-	settleTicks = 40
-)
+// A new leader has settleTicks to take up its duties before its Penalty counts.
+const settleTicks = 40
 
-// A Handicap says which of a leader's duties a node could not do, among those that only
-// the caller knows of. The greater is the graver, and zero is none. The highest bit is taken.
-type Handicap uint8
+// A Penalty counts against a node as leader. It says which of a leader's duties the node could not do,
+// among those that only the caller knows of. Higher is worse, and zero is none. The highest bit is taken.
+type Penalty uint8
 
-// SetHandicap takes the latest news of this node. If it leads, it makes way for any fit
+// SetPenalty takes the latest news of this node. If it leads, it makes way for any fit
 // node with a lesser one.
-func (c *Core) SetHandicap(handicap Handicap) {
+func (c *Core) SetPenalty(penalty Penalty) {
 	if c.restraint.Barred {
-		handicap |= barred
+		penalty |= barred
 	}
-	if handicap != c.self.handicap {
-		c.self.handicap = handicap
+	if penalty != c.self.penalty {
+		c.self.penalty = penalty
 		c.report()
 	}
 }
 
-// makeWay is the one place where a leader decides to give up the lead. It runs every tick, and reports
+// considerHandOver is the one place where a leader decides to give up the lead. It runs every tick, and reports
 // whether the leader is on its way out. One that cannot tell that it has failed is
-// deposed by its followers: see detector.go.
-func (c *Core) makeWay() bool {
+// deposed by its followers: see watch.go.
+func (c *Core) considerHandOver() bool {
 	l := c.leading
-	g := &c.gauge
 	stalled := l.stalledTicks > stuckTicks
+	quicker := func(p *peer) bool { return view{c}.of(p).Outdoes(c.self.Health) }
+	farQuicker := func(p *peer) bool { return view{c}.of(p).FarOutdoes(c.self.Health) }
 	switch {
-	case stalled && !c.isQuorum(c.standingIfFollowing):
-		// Raft is content with a majority of any standing. But those who follow
+	case stalled && !c.isQuorum(c.trustIfFollowing):
+		// Raft is content with a majority of any trust level. But those who follow
 		// this node neither vote nor learn from each other, and some of them could.
 		c.stepDown()
 	case stalled && l.metNewBoot:
-		// A new boot counts only from its welcome on, which flow control may
+		// A new boot counts only from its rejoin entry on, which flow control may
 		// keep from it. In a new term it counts from the start.
 		c.stepDown()
-	case l.misled:
+	case l.matchTooHigh:
 		c.HandOver() // Only a new term makes raft forget what a follower has lost.
 	case c.leaveIfBarred():
-	case c.writingFor(stuckTicks), c.applying.stuck(c.now) && c.outrun(0), c.outrun(laggardEntries):
+	case c.writingFor(stuckTicks), c.applying.stuck(c.now) && c.outrun(0), c.outrun(flow.MaxLagEntries):
 		c.HandOver() // It is stuck or far behind, so any other will do.
-	case g.plainlySlow && c.now >= l.retryAt && c.handOverAmong(c.plainlyOutdoes):
+	case c.latency.SeverelySlow() && c.now >= l.retryAt && c.handOverAmong(farQuicker):
 		l.retryAt = c.now + 2*quorumTicks // Raft holds proposals up for quorumTicks, should it fail.
 		c.hurryHandOver()
-		c.noteSlowHandOver(c.self.recentMicros)
+		c.noteSlowHandOver(c.self.RecentMicros)
 	case !c.reportDue():
 		return false // The other reasons can wait a second.
-	case g.strikes >= slowStrikes && c.handOverAmong(c.mildlyOutdoes):
-		g.strikes = 0
-		g.asideUntil = c.now + asideTicks
-		c.noteSlowHandOver(c.self.usualMicros)
+	case c.latency.MildlySlow() && c.handOverAmong(quicker):
+		c.latency.StandAside(c.now)
+		c.noteSlowHandOver(c.self.UsualMicros)
 	case c.savingRoom, c.damaged:
 		// It takes no entries, or could not bring an emptied node back.
 		return c.handOverAmong(c.isFit)
-	case c.now-l.began >= settleTicks && c.handOverAmong(c.isLessHandicapped):
-		c.logger.Warn("this node hands over to one that can do more of a leader's duties", "handicap", c.self.handicap)
+	case c.now-l.began >= settleTicks && c.handOverAmong(c.hasLowerPenalty):
+		c.logger.Warn("this node hands over to one that can do more of a leader's duties", "handicap", c.self.penalty)
 	default:
 		return false
 	}
 	return true
 }
 
-func (c *Core) isLessHandicapped(p *peer) bool { return c.isFit(p) && p.handicap < c.self.handicap }
+func (c *Core) isFit(p *peer) bool { return view{c}.of(p).Fit() }
+
+func (c *Core) hasLowerPenalty(p *peer) bool { return c.isFit(p) && p.penalty < c.self.penalty }
 
 func (c *Core) noteSlowHandOver(delayMicros uint64) {
 	c.logger.Warn("this node hands over, being slower than most", "delay_micros", delayMicros)
@@ -111,7 +109,7 @@ func (c *Core) handOverAmong(eligible func(*peer) bool) bool {
 	var best *peer
 	for _, id := range c.members.Voters {
 		p := c.peer(id)
-		able := p != c.self && p.standing != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
+		able := p != c.self && p.trust != Lost && c.heardWithin(p, 2*heartbeatTicks) && p.acked > 0
 		if able && eligible(p) && (best == nil || c.betterPlaced(p, best)) {
 			best = p
 		}
@@ -138,16 +136,16 @@ func (c *Core) hurryHandOver() {
 
 func (c *Core) betterPlaced(p, than *peer) bool {
 	switch {
-	case p.standing != than.standing:
-		return p.standing > than.standing
+	case p.trust != than.trust:
+		return p.trust > than.trust
 	case c.isUnwanted(p.id) != c.isUnwanted(than.id):
 		return c.isUnwanted(than.id)
-	case p.unfit != than.unfit:
-		return than.unfit
-	case p.handicap != than.handicap:
-		return p.handicap < than.handicap
-	case mildMargin.separates(p.usualMicros, than.usualMicros), mildMargin.separates(than.usualMicros, p.usualMicros):
-		return p.usualMicros < than.usualMicros
+	case p.Unfit != than.Unfit:
+		return than.Unfit
+	case p.penalty != than.penalty:
+		return p.penalty < than.penalty
+	case p.UsuallyQuickerThan(than.Health), than.UsuallyQuickerThan(p.Health):
+		return p.UsualMicros < than.UsualMicros
 	}
 	return p.applied > than.applied
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 )
 
-// rotLastWrites flips a bit in each of the newest records of a node that is down.
-func (n *member) rotLastWrites(count, offset int) {
+// corruptLastWrites flips a bit in each of the newest records of a node that is down.
+func (n *member) corruptLastWrites(count, offset int) {
 	n.t.Helper()
 	newest, _ := n.store.log.Stamps()
 	salt := binary.BigEndian.AppendUint64(nil, newest.Salt)
@@ -27,23 +27,23 @@ func (n *member) rotLastWrites(count, offset int) {
 }
 
 func TestAMarkStandsInForTheLastWritesWhereverTheyRot(t *testing.T) {
-	for name, rot := range map[string]struct{ count, offset int }{
+	for name, corruption := range map[string]struct{ count, offset int }{
 		"a salt": {1, 3}, "a length": {1, 9}, "a body": {1, 20}, "three records": {3, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRegion(t, 1, withMarkDir)
+			r := newRegion(t, 1, withWitnessDir)
 			leader, a, b, c, _ := r.settle()
 			leader.commitPayments(5)
 			r.run(100)
 			for _, n := range []*member{leader, a, b, c} {
 				n.cutPower()
-				n.rotLastWrites(rot.count, rot.offset)
+				n.corruptLastWrites(corruption.count, corruption.offset)
 			}
-			for range 2 { // The mended log must pass at the next start too.
+			for range 2 { // The repaired log must pass at the next start too.
 				for _, n := range []*member{leader, a, b, c} {
 					n.cutPower()
-					if n.start(); n.core.self.standing != Clean {
-						t.Fatalf("node %d is %v, because %s", n.id, n.core.self.standing, n.core.reason())
+					if n.start(); n.core.self.trust != Clean {
+						t.Fatalf("node %d is %v, because %s", n.id, n.core.self.trust, n.core.self.explain())
 					}
 				}
 			}
@@ -53,7 +53,7 @@ func TestAMarkStandsInForTheLastWritesWhereverTheyRot(t *testing.T) {
 }
 
 func TestFiveLogsThatRotInDifferentEntriesMendEachOtherThoughTheirLastWritesRotToo(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, _, _, _, _ := r.settle()
 	leader.commitPayments(30)
 	r.run(500)
@@ -61,9 +61,9 @@ func TestFiveLogsThatRotInDifferentEntriesMendEachOtherThoughTheirLastWritesRotT
 		n.cutPower()
 	}
 	for i, n := range r.nodes[1:] {
-		n.rotEntry(fmt.Sprintf("payment %02d", 5+5*i))
+		n.corruptEntry(fmt.Sprintf("payment %02d", 5+5*i))
 		if i > 0 {
-			n.rotLastWrites(1, 20)
+			n.corruptLastWrites(1, 20)
 		}
 	}
 	for _, n := range r.nodes[1:] {
@@ -73,21 +73,21 @@ func TestFiveLogsThatRotInDifferentEntriesMendEachOtherThoughTheirLastWritesRotT
 }
 
 func TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
-	leader, a, rotten, c, d := r.settle()
+	r := newRegion(t, 1, withWitnessDir)
+	leader, a, corrupted, c, d := r.settle()
 	r.run(500)
 	r.isolate(c, d)
 	leader.commit("on three disks")
-	for _, n := range []*member{leader, a, rotten} {
+	for _, n := range []*member{leader, a, corrupted} {
 		n.cutPower()
 	}
-	rotten.rotEntry("on three disks")
+	corrupted.corruptEntry("on three disks")
 	r.run(100)
 	r.heal()
 	for range 2 {
-		rotten.cutPower()
-		rotten.start()
-		if r.within(20_000, func() bool { return rotten.core.leader != 0 }) {
+		corrupted.cutPower()
+		corrupted.start()
+		if r.within(20_000, func() bool { return corrupted.core.leader != 0 }) {
 			t.Fatalf("a leader was elected without the line:\n%s", r)
 		}
 	}
@@ -99,7 +99,7 @@ func TestANodeWhoseLastWriteRottedElectsNobodyWhoLacksIt(t *testing.T) {
 }
 
 func TestANodeRemembersAVoteWhoseRecordRotted(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, n, _, _, _ := r.settle()
 	term := n.core.term
 	leader.kill()
@@ -109,34 +109,34 @@ func TestANodeRemembersAVoteWhoseRecordRotted(t *testing.T) {
 	})
 	voted := n.store.log.State()
 	n.cutPower()
-	n.rotLastWrites(1, 20)
-	if n.start(); n.core.self.standing != Clean || n.core.term != voted.Term || n.core.vote != voted.Vote {
-		t.Errorf("it is %v, with a vote for %d in term %d, and had %+v", n.core.self.standing, n.core.vote, n.core.term, voted)
+	n.corruptLastWrites(1, 20)
+	if n.start(); n.core.self.trust != Clean || n.core.term != voted.Term || n.core.vote != voted.Vote {
+		t.Errorf("it is %v, with a vote for %d in term %d, and had %+v", n.core.self.trust, n.core.vote, n.core.term, voted)
 	}
 }
 
 func TestAMarkStandsInForNothingIfALaterOneIsDamaged(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, n, _, _, _ := r.settle()
 	leader.commitPayments(5)
 	r.run(100)
 	n.cutPower()
-	n.damageMark(0)
-	n.rotLastWrites(2, 20)
-	if n.start(); n.core.self.standing == Clean {
-		t.Errorf("it is clean, because %s", n.core.reason())
+	n.damageWitness(0)
+	n.corruptLastWrites(2, 20)
+	if n.start(); n.core.self.trust == Clean {
+		t.Errorf("it is clean, because %s", n.core.self.explain())
 	}
 }
 
 // Two nodes are cut off while the rest go on. Some of the rest then lose their last writes, and join them.
 func TestAgreementSurvivesRotInTheLastWritesOfAnyNumberOfNodes(t *testing.T) {
 	for seed := range eachSeed {
-		if seed%5 != 0 { // Most stories fail if the floor is lost, so a few will do.
+		if seed%5 != 0 { // Most stories fail if the former end is lost, so a few will do.
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &storm{region: newRegion(t, seed, randomSettings, withMarkDir)}
+			s := &storm{region: newRegion(t, seed, randomSettings, withWitnessDir)}
 			s.found()
 			s.settle()
 			for range 3 {
@@ -147,7 +147,7 @@ func TestAgreementSurvivesRotInTheLastWritesOfAnyNumberOfNodes(t *testing.T) {
 				together := nodes[:3+s.rand.IntN(3)]
 				for _, n := range together[2:] {
 					n.cutPower()
-					n.rotLastWrites(1+s.rand.IntN(8), 20)
+					n.corruptLastWrites(1+s.rand.IntN(8), 20)
 					n.fuse = pick(s.region, 0, 0, 2+s.rand.IntN(40))
 					n.start()
 				}

@@ -14,13 +14,13 @@ import (
 // A NodeID names a node. It is never 0, and never reused for a replacement.
 type NodeID = uint64
 
-// A Machine is the state that the nodes agree on. Its methods are called from
+// A Machine is the replicated state machine. Its methods are called from
 // one goroutine at a time.
 type Machine interface {
-	// Bookmark returns the bookmark of the last Apply or snapshot, or nil.
-	Bookmark() []byte
+	// AppliedState returns the Run.AppliedState of the last Apply or snapshot, or nil.
+	AppliedState() []byte
 	// Apply applies the run's entries, of which there may be none, and records
-	// its index and bookmark atomically with their effects. It need not sync.
+	// its index and applied state atomically with their effects. It need not sync.
 	// It returns a result for each proposal, in order; the same proposal may
 	// come more than once. An error stops the node.
 	Apply(run Run) (results []any, err error)
@@ -41,10 +41,11 @@ type Machine interface {
 type Run struct {
 	Entries []Entry
 	// Index is where the run ends, which may be past its last entry. A run
-	// without entries may end where the Machine is, and change only the bookmark.
+	// without entries may end where the Machine is, and change only the applied state.
 	Index uint64
-	// Bookmark is a short note that is opaque to the Machine.
-	Bookmark []byte
+	// AppliedState is what consensus needs to resume from here, such as the term and
+	// the membership. It is opaque to the Machine.
+	AppliedState []byte
 }
 
 // An Entry is a group of proposals that were committed together. One that ends an outage may have none.
@@ -67,27 +68,27 @@ type Entry struct {
 	Prepared []any
 }
 
-// A bookmark is what consensus needs to resume from a Machine's state. It lives
+// An appliedState is the metadata that consensus needs to resume from a Machine's state. It lives
 // in the Machine so that no crash, snapshot or backup can part the two.
-type bookmark struct {
+type appliedState struct {
 	raftlog.Point
-	members *pb.ConfState
-	stamp   clock.Stamp // the newest up to that point
-	lineage Lineage
-	runs    []welcome // of each member, the latest
-	trail   trail
+	members   *pb.ConfState
+	stamp     clock.Stamp // the newest up to that point
+	clusterID ClusterID
+	runs      []rejoin // of each member, the latest
+	termChain termChain
 }
 
-const bookmarkVersion = 5
+const appliedStateVersion = 5
 
-func (b bookmark) sets() [4]*[]uint64 {
+func (b appliedState) sets() [4]*[]uint64 {
 	return [...]*[]uint64{&b.members.Voters, &b.members.VotersOutgoing, &b.members.Learners, &b.members.LearnersNext}
 }
 
-func (b bookmark) encode() []byte {
-	data := append(make([]byte, 0, 160), bookmarkVersion)
+func (b appliedState) encode() []byte {
+	data := append(make([]byte, 0, 160), appliedStateVersion)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, b.Index), b.Term)
-	data = binary.BigEndian.AppendUint64(data, uint64(b.lineage))
+	data = binary.BigEndian.AppendUint64(data, uint64(b.clusterID))
 	for _, set := range b.sets() {
 		data = binary.AppendUvarint(data, uint64(len(*set)))
 		for _, id := range *set {
@@ -95,35 +96,35 @@ func (b bookmark) encode() []byte {
 		}
 	}
 	data = appendRuns(data, b.runs)
-	data = b.trail.append(data)
+	data = b.termChain.append(data)
 	return b.stamp.Append(data)
 }
 
-func decodeBookmark(data []byte) (bookmark, error) {
-	b := bookmark{members: &pb.ConfState{AutoLeave: new(false)}}
+func decodeAppliedState(data []byte) (appliedState, error) {
+	b := appliedState{members: &pb.ConfState{AutoLeave: new(false)}}
 	if len(data) == 0 {
 		return b, nil
 	}
 	r := wire.NewReader(data)
-	if version := r.Byte(); version != bookmarkVersion {
+	if version := r.Byte(); version != appliedStateVersion {
 		r.Fail("unknown version %d", version)
 	}
 	b.Index, b.Term = r.Uvarint(), r.Uvarint()
-	b.lineage = Lineage(r.Uint64())
+	b.clusterID = ClusterID(r.Uint64())
 	for _, set := range b.sets() {
 		for range r.Count(maxMembers) {
 			*set = append(*set, r.Uvarint())
 		}
 	}
 	b.runs = readRuns(r)
-	b.trail = readTrail(r)
+	b.termChain = readTermChain(r)
 	b.stamp = clock.ReadStamp(r)
 	if err := r.Close(); err != nil {
-		return bookmark{}, fmt.Errorf("bookmark: %w", err)
+		return appliedState{}, fmt.Errorf("bookmark: %w", err)
 	}
 	return b, nil
 }
 
-func (b bookmark) snapshot() *pb.Snapshot {
+func (b appliedState) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(b.Index), Term: new(b.Term), ConfState: b.members}}
 }

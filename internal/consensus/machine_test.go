@@ -17,10 +17,10 @@ type diary struct {
 }
 
 type diaryState struct {
-	Lines    []string
-	Members  []NodeID
-	Index    uint64
-	Bookmark []byte
+	Lines        []string
+	Members      []NodeID
+	Index        uint64
+	AppliedState []byte
 }
 
 // reopened returns the diary as a restart would find it.
@@ -38,9 +38,9 @@ func (d *diary) lines() []string {
 	return d.state.Lines
 }
 
-func (d *diary) Bookmark() []byte  { return d.state.Bookmark }
-func (d *diary) Durable() uint64   { return d.flushed.Index }
-func (d *diary) Members() []NodeID { return d.state.Members }
+func (d *diary) AppliedState() []byte { return d.state.AppliedState }
+func (d *diary) Durable() uint64      { return d.flushed.Index }
+func (d *diary) Members() []NodeID    { return d.state.Members }
 
 // Successor takes it that each list's newcomers replace those that it leaves out, in order.
 func (d *diary) Successor(former NodeID) NodeID {
@@ -88,7 +88,7 @@ func (d *diary) Apply(run Run) (results []any, err error) {
 			}
 		}
 	}
-	d.state.Index, d.state.Bookmark = run.Index, run.Bookmark
+	d.state.Index, d.state.AppliedState = run.Index, run.AppliedState
 	return results, err
 }
 

@@ -41,9 +41,9 @@ func FuzzAMessageDecodesToWhatEncodesIt(f *testing.F) {
 
 func FuzzABookmarkDecodesToWhatEncodesIt(f *testing.F) {
 	leader, _, _, _, _ := newRegion(f, 1).settle()
-	f.Add(leader.diary.Bookmark())
+	f.Add(leader.diary.AppliedState())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if at, err := decodeBookmark(data); err == nil && len(data) > 0 && !bytes.Equal(data, at.encode()) {
+		if at, err := decodeAppliedState(data); err == nil && len(data) > 0 && !bytes.Equal(data, at.encode()) {
 			t.Fatalf("%x came back as %x", data, at.encode())
 		}
 	})

@@ -60,7 +60,7 @@ func TestOneWrongClockHidesNoOutage(t *testing.T) {
 	for name, skew := range map[string]int64{"stopped": 0, "slow": week - 3*hourMs, "wiped": -50 * yearMs, "fast": yearMs} {
 		t.Run(name, func(t *testing.T) {
 			for id := 1; id <= 5; id++ { // One of them will lead.
-				r := newRegion(t, 5, withMarkDir)
+				r := newRegion(t, 5, withWitnessDir)
 				r.settle()
 				r.switchOff()
 				r.nodes[id].skew = skew
@@ -73,7 +73,7 @@ func TestOneWrongClockHidesNoOutage(t *testing.T) {
 
 func TestAnOutageLastsUntilAMajorityIsBack(t *testing.T) {
 	t.Parallel()
-	r := newRegion(t, 5, withMarkDir)
+	r := newRegion(t, 5, withWitnessDir)
 	r.settle()
 	r.switchOff()
 	r.nodes[1].start()
@@ -90,7 +90,7 @@ func TestARegionThatKeepsRunningTellsOfNoOutage(t *testing.T) {
 	t.Parallel()
 	for name, skew := range map[string]int64{"wiped": -50 * yearMs, "fast": yearMs} {
 		t.Run(name, func(t *testing.T) {
-			r := newRegion(t, 5, withMarkDir, withShortLog)
+			r := newRegion(t, 5, withWitnessDir, withShortLog)
 			r.settle()
 			r.run(hourMs / 10)
 			for _, n := range r.nodes[1:] { // Each starts with a wrong clock, which is then set.
@@ -108,7 +108,7 @@ func TestARegionThatKeepsRunningTellsOfNoOutage(t *testing.T) {
 }
 
 func TestAnOutageIsToldByANodeThatRestartedBeforeItsEntryWasLost(t *testing.T) {
-	r := newRegion(t, 5, withMarkDir)
+	r := newRegion(t, 5, withWitnessDir)
 	r.settle()
 	r.switchOff()
 	r.tamper = func(_ NodeID, m *Message) bool { return len(m.raft.GetEntries()) == 0 }
@@ -136,7 +136,7 @@ func TestAnOutageIsToldByANodeThatRestartedBeforeItsEntryWasLost(t *testing.T) {
 
 // A leader sends what it alone had from before the outage, and dies before it sends any more.
 func TestALateStampFromBeforeAnOutageDoesNotHideIt(t *testing.T) {
-	r := newRegion(t, 5, withMarkDir)
+	r := newRegion(t, 5, withWitnessDir)
 	old, heir, _, _, _ := r.settle()
 	elect := func(n *member, deliver func(*Message) bool) {
 		r.tamper = func(from NodeID, m *Message) bool {

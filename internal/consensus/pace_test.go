@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 )
 
 // withProcessor gives a node two cores, of which its members keep so many busy. Each bulk
@@ -38,14 +40,25 @@ func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *test
 	t.Parallel()
 	for _, costMs := range []float64{1.5, 3, 8} {
 		r := newRegion(t, 18, quick)
+		r.applyMs = 1 // Of the cheapest entries, the follower can spare over 500 a second.
 		leader, a, b, _, _ := r.settle()
 		leader.withProcessor(0, costMs)
 		a.withProcessor(0.3, costMs)
 		b.withProcessor(1, costMs)
 		busy := (1 + a.bulkPerSecond(1500)*costMs/1000) / 2
-		if want := 1 - mostHeadroom; busy < want-0.03 || busy > want+0.03 {
+		if want := 1 - flow.MostHeadroom; busy < want-0.03 || busy > want+0.03 {
 			t.Errorf("at %v ms an entry the follower is %.2f busy, want %.2f", costMs, busy, want)
 		}
+	}
+}
+
+func TestBulkLeavesMoreHeadroomAmongPhones(t *testing.T) {
+	r := newRegion(t, 18, quick)
+	_, a, b, _, _ := r.settle()
+	b.withProcessor(1, 3)
+	b.core.config.Processor.Crowded = func() bool { return true }
+	if busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2; busy < 0.82 || busy > 0.88 {
+		t.Errorf("the follower is %.2f busy, want 0.85", busy)
 	}
 }
 
@@ -53,7 +66,7 @@ func TestAFloodIsPacedFromItsFirstSecond(t *testing.T) {
 	r := newRegion(t, 18, quick)
 	_, a, b, _, _ := r.settle()
 	b.withProcessor(0.8, 3)
-	if busy := (0.8 + a.bulkPerSecond(0)*3/1000) / 2; busy > 1.03-mostHeadroom {
+	if busy := (0.8 + a.bulkPerSecond(0)*3/1000) / 2; busy > 1.03-flow.MostHeadroom {
 		t.Errorf("the follower is %.2f busy", busy)
 	}
 }
@@ -62,7 +75,7 @@ func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
 	r := newRegion(t, 19, quick)
 	_, a, b, _, _ := r.settle()
 	b.withProcessor(2, 0)
-	if got, want := a.bulkPerSecond(500), float64(leastBulkPerSecond); got < want-2 || got > want+2 {
+	if got, want := a.bulkPerSecond(500), float64(flow.LeastBulkPerSecond); got < want-2 || got > want+2 {
 		t.Errorf("%v entries a second, want %v", got, want)
 	}
 }
@@ -78,11 +91,11 @@ func TestBulkGivesWayToMembersWhoWaitThoughTheCoresSeemIdle(t *testing.T) {
 		waiting, dead []int // 0 is the leader
 		want          float64
 	}{
-		"at one follower":                {waiting: []int{1}, want: leastBulkPerSecond},
-		"at two followers":               {waiting: []int{1, 2}, want: leastBulkPerSecond},
-		"at the leader":                  {waiting: []int{0}, want: tricklePerSecond},
-		"at three followers":             {waiting: []int{1, 2, 3}, want: tricklePerSecond},
-		"at two of three that are alive": {waiting: []int{1, 2}, dead: []int{3, 4}, want: tricklePerSecond},
+		"at one follower":                {waiting: []int{1}, want: flow.LeastBulkPerSecond},
+		"at two followers":               {waiting: []int{1, 2}, want: flow.LeastBulkPerSecond},
+		"at the leader":                  {waiting: []int{0}, want: flow.TricklePerSecond},
+		"at three followers":             {waiting: []int{1, 2, 3}, want: flow.TricklePerSecond},
+		"at two of three that are alive": {waiting: []int{1, 2}, dead: []int{3, 4}, want: flow.TricklePerSecond},
 	} {
 		leader, a, b, c, d := newRegion(t, 19, quick).settle()
 		nodes := []*member{leader, a, b, c, d}
@@ -104,7 +117,7 @@ func TestHeadroomGrowsWithTheMembersWait(t *testing.T) {
 	b.withProcessor(1, 3)
 	b.withWait(10 * time.Millisecond)
 	busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2
-	if want := 1 - mostHeadroom - math.Pow(0.010/longestWaitSeconds, 2); busy < want-0.03 || busy > want+0.03 {
+	if want := 1 - flow.MostHeadroom - math.Pow(0.010/flow.LongestWaitSeconds, 2); busy < want-0.03 || busy > want+0.03 {
 		t.Errorf("the follower is %.2f busy, want %.2f", busy, want)
 	}
 }
@@ -162,7 +175,7 @@ func TestAFollowerThatBulkHasLeftBehindSaysBusyAtOnce(t *testing.T) {
 		r := newRegion(t, 16)
 		_, a, b, slow, _ := r.settle()
 		slowDown(slow)
-		r.await("the flood to end", a.flood(2*laggardBulk).ok)
+		r.await("the flood to end", a.flood(2*flow.MaxLagBulk).ok)
 		if paid, read := slow.offer("too soon", Urgent), slow.read(); paid.err != ErrBusy || read.err != ErrBusy {
 			t.Errorf("%s: it answered %+v and %+v", name, paid, read)
 		}

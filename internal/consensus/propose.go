@@ -94,7 +94,7 @@ func (c *Core) Propose(data []byte, lane Lane, done func(result any, err error))
 }
 
 // canAsk reports whether requests may go to a leader.
-func (c *Core) canAsk() bool { return c.leader != 0 && c.self.standing == Clean }
+func (c *Core) canAsk() bool { return c.leader != 0 && c.self.trust == Clean }
 
 func (c *Core) caughtUp() bool { return c.canAsk() && !c.behind() && !c.savingRoom }
 

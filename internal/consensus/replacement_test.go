@@ -38,7 +38,7 @@ func (s *storm) wreckReplacement() {
 		leaver.retired, s.damaged[leaver], s.drowned = true, true, leaver
 	}
 	index := s.hamperStep(step)
-	for patience := 100; *index == 0 && patience > 0; patience-- {
+	for timeout := 100; *index == 0 && timeout > 0; timeout-- {
 		s.leader().offer(s.amendment(), Urgent)
 		s.within(200, func() bool { return *index > 0 })
 	}
@@ -261,7 +261,7 @@ func TestADismissedNodeThatWasOnlyCutOffSpeaksForItselfAgain(t *testing.T) {
 
 // A flood takes nodes 4 and 5. Both amendments come on one boat, but only one new machine.
 func TestASuccessorThatIsReadyVotesThoughAnotherIsLate(t *testing.T) {
-	r := newRegion(t, 1, withRunDir, withMarkDir)
+	r := newRegion(t, 1, withRunDir, withWitnessDir)
 	r.settle()
 	for _, drowned := range r.nodes[4:6] {
 		drowned.cutPower()
@@ -282,7 +282,7 @@ func TestASuccessorThatIsReadyVotesThoughAnotherIsLate(t *testing.T) {
 
 // Node 5 is dead and node 4 is only behind, so it is 5 whose vote the region can spare.
 func TestTheFirstSuccessorTakesTheVoteOfTheLeaverThatIsDead(t *testing.T) {
-	r := newRegion(t, 1, withRunDir, withMarkDir)
+	r := newRegion(t, 1, withRunDir, withWitnessDir)
 	r.settle()
 	behind, dead := r.nodes[4], r.nodes[5]
 	behind.kill()
@@ -308,7 +308,7 @@ func TestTheFirstSuccessorTakesTheVoteOfTheLeaverThatIsDead(t *testing.T) {
 
 // Both leavers are silent, and the one that is only restarting has been silent for longer.
 func TestASuccessorTakesTheVoteOfTheNodeThatItWasNamedToReplace(t *testing.T) {
-	r := newRegion(t, 1, withRunDir, withMarkDir)
+	r := newRegion(t, 1, withRunDir, withWitnessDir)
 	leader, a, b, restarting, dead := r.settle()
 	restarting.kill()
 	r.run(200)
@@ -336,7 +336,7 @@ func TestASuccessorTakesTheVoteOfTheNodeThatItWasNamedToReplace(t *testing.T) {
 // overlappingReplacements has node 6 succeed node 5, which drowned a minute ago. Node 4 is to
 // vote until node 7 comes, in some weeks.
 func overlappingReplacements(t *testing.T) (r *region, living, dead, six *member) {
-	r = newRegion(t, 1, withMarkDir)
+	r = newRegion(t, 1, withWitnessDir)
 	r.settle()
 	living, dead = r.nodes[4], r.nodes[5]
 	dead.cutPower()
@@ -422,7 +422,7 @@ func TestTheSuccessorOfALivingNodeTakesTheVoteOfADeadOne(t *testing.T) {
 
 // Both leavers are at work when the first successor catches up, as far as the leader knows.
 func TestASuccessorTakesTheVoteOfAnotherLeaverThatHasOnlyJustDied(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, a, b, living, dying := r.settle()
 	late := r.addNode()
 	prompt := r.addNode()
@@ -436,7 +436,7 @@ func TestASuccessorTakesTheVoteOfAnotherLeaverThatHasOnlyJustDied(t *testing.T) 
 
 // The leader still has a fresh answer from the successor's own leaver, and none from the other.
 func TestALeaverThatHasOnlyJustDiedIsNotTakenForALivingOne(t *testing.T) {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, a, b, restarting, dying := r.settle()
 	late := r.addNode()
 	prompt := r.addNode()

@@ -19,17 +19,17 @@ type Replayed struct {
 	// acknowledged entries are among them. So are any that a later leader overwrote.
 	Unconfirmed int
 	// Incomplete means that the log is damaged, has a gap, is missing or was still catching up,
-	// or is older than its mark, so the node may once have held more.
+	// or is older than its witness, so the node may once have held more.
 	Incomplete bool
-	// Unproved means that no mark shows the log to reach its node's last write. A log that has lost its end looks sound.
+	// Unproved means that no witness shows the log to reach its node's last write. A log that has lost its end looks sound.
 	Unproved bool
 }
 
 // Replay applies a stopped node's log to its Machine, with or without the
 // unconfirmed entries, and as far as any gap. Opening a log writes to it, so give this a copy of both.
 //
-// The Machine is left with a bookmark that names no members. It may hold what the
-// region never committed, so it can begin a new lineage, and must never join the old.
+// The Machine is left with an applied state that names no members. It may hold what the
+// region never committed, so it can begin a new cluster, and must never join the old.
 func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Replayed, err error) {
 	applier, err := NewApplier(machine)
 	if err != nil {
@@ -42,24 +42,24 @@ func Replay(config DiskConfig, machine Machine, unconfirmed bool) (replayed Repl
 	defer func() { err = errors.Join(err, log.Close()) }()
 
 	if first, _ := log.FirstIndex(); applier.at.Index+1 < first {
-		log.Hide(applier.at.Point) // See floor.go.
+		log.Hide(applier.at.Point) // See corruption.go.
 	}
 	replayed.Unconfirmed, err = replayEntries(log, applier, unconfirmed)
 	for err == nil && log.LeadsToHidden(applier.at.Point) && log.NextEntries(applier.at.Index) == applier.at.Index {
 		log.Uncover(applier.at.Point)
 		replayed.Unconfirmed, err = replayEntries(log, applier, unconfirmed)
 	}
-	standing := config.standingOf(log)
-	replayed.Incomplete = !isWhole(log) || standing == Lost
-	replayed.Unproved = standing != Clean
+	trust := config.trustOf(log)
+	replayed.Incomplete = !isWhole(log) || trust == Lost
+	replayed.Unproved = trust != Clean
 	return replayed, err
 }
 
-// standingOf judges a log by its mark, as a start would, and leaves the mark as it is.
-func (c DiskConfig) standingOf(log *raftlog.Log) Standing {
-	d := Disk{config: c, pin: Pin{Lineage: Lineage(log.State().Lineage)}, log: log}
-	standing, _ := d.judge(peekMark(c))
-	return standing
+// trustOf judges a log by its witness, as a start would, and leaves the witness as it is.
+func (c DiskConfig) trustOf(log *raftlog.Log) Trust {
+	d := Disk{config: c, pin: Pin{ClusterID: ClusterID(log.State().ClusterID)}, log: log}
+	trust, _ := d.judge(peekWitness(c))
+	return trust
 }
 
 // replayEntries applies those that follow from the Machine's state, and counts the unconfirmed.
@@ -86,7 +86,7 @@ func replayEntries(log *raftlog.Log, applier *Applier, unconfirmed bool) (count 
 			}
 			if e.Index <= state.Commit || unconfirmed {
 				e.members = &pb.ConfState{}
-				e.lineage = Lineage(state.Lineage)
+				e.clusterID = ClusterID(state.ClusterID)
 				job.add(&e)
 			}
 		}
@@ -99,26 +99,26 @@ func replayEntries(log *raftlog.Log, applier *Applier, unconfirmed bool) (count 
 
 // A Place says where in which log a Machine, a snapshot or a backup stands.
 type Place struct {
-	Lineage Lineage `json:"lineage"`
-	Term    uint64  `json:"term"`
-	Index   uint64  `json:"index"`
+	ClusterID ClusterID `json:"lineage"`
+	Term      uint64    `json:"term"`
+	Index     uint64    `json:"index"`
 	// Time is the region's date there, in Unix milliseconds.
 	Time int64 `json:"time"`
 	// Replayed means that Replay brought it there.
 	Replayed bool `json:"salvaged"`
 }
 
-// PlaceOf reads a Machine's bookmark.
-func PlaceOf(machineBookmark []byte) (Place, error) {
-	at, err := decodeBookmark(machineBookmark)
+// PlaceOf reads a Machine's applied state.
+func PlaceOf(machineState []byte) (Place, error) {
+	at, err := decodeAppliedState(machineState)
 	if err != nil {
 		return Place{}, fmt.Errorf("reading its place in the log: %w", err)
 	}
-	return Place{at.lineage, at.Term, at.Index, at.stamp.Date, at.Index > 0 && len(at.members.Voters) == 0}, nil
+	return Place{at.clusterID, at.Term, at.Index, at.stamp.Date, at.Index > 0 && len(at.members.Voters) == 0}, nil
 }
 
-// ElapsedAt returns Entry.Elapsed as of a Machine's bookmark.
-func ElapsedAt(machineBookmark []byte) (int64, error) {
-	at, err := decodeBookmark(machineBookmark)
+// ElapsedAt returns Entry.Elapsed as of a Machine's applied state.
+func ElapsedAt(machineState []byte) (int64, error) {
+	at, err := decodeAppliedState(machineState)
 	return at.stamp.Elapsed, err
 }

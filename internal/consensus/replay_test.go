@@ -20,7 +20,7 @@ func TestASalvageGivesThePaymentsBeforeARottenRecord(t *testing.T) {
 	leader.commitPayments(60)
 	r.run(500)
 	n.kill()
-	n.rotEntry("payment 55")
+	n.corruptEntry("payment 55")
 
 	salvaged, replayed := n.salvage()
 	lines := salvaged.lines()
@@ -39,9 +39,9 @@ func TestALogIsResumedFromEveryBackupOfItsOwnHistory(t *testing.T) {
 	var backups [][]byte
 	for range 4 {
 		leader, a, _, _, _ := r.settle()
-		backups = append(backups, a.diary.Bookmark())
+		backups = append(backups, a.diary.AppliedState())
 		leader.commitPayments(3)
-		backups = append(backups, leader.diary.Bookmark())
+		backups = append(backups, leader.diary.AppliedState())
 		leader.kill()
 		r.run(2000)
 		leader.start()
@@ -50,7 +50,7 @@ func TestALogIsResumedFromEveryBackupOfItsOwnHistory(t *testing.T) {
 	behind.kill()
 	r.run(2000)
 	r.nodes[2].commit("beyond its log")
-	for _, backup := range append(backups, r.nodes[2].diary.Bookmark()) {
+	for _, backup := range append(backups, r.nodes[2].diary.AppliedState()) {
 		r.check(behind.diskConfig().CheckResumable(backup))
 	}
 }
@@ -58,11 +58,11 @@ func TestALogIsResumedFromEveryBackupOfItsOwnHistory(t *testing.T) {
 func TestALogIsNotResumedFromABackupOfAnotherHistory(t *testing.T) {
 	for _, fresh := range []int{2, 100} {
 		_, old, survivor := twoHistories(t, 40, fresh)
-		other := old[0].diary.Bookmark()
+		other := old[0].diary.AppliedState()
 		if survivor.diskConfig().CheckResumable(other) == nil {
 			t.Errorf("a backup with %d other payments is taken, and the next start would discard the log", fresh)
 		}
-		survivor.check(survivor.diskConfig().CheckResumable(survivor.diary.Bookmark()))
+		survivor.check(survivor.diskConfig().CheckResumable(survivor.diary.AppliedState()))
 	}
 }
 

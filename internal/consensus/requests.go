@@ -162,9 +162,9 @@ func (r *Runner) HandOver(ctx context.Context) error {
 	return r.await(ctx, func(c *Core) bool { return c.leader != 0 && c.leading == nil })
 }
 
-// SetHandicap is as in Core.
-func (r *Runner) SetHandicap(handicap Handicap) {
-	r.step(func(c *Core) { c.SetHandicap(handicap) })
+// SetPenalty is as in Core.
+func (r *Runner) SetPenalty(penalty Penalty) {
+	r.step(func(c *Core) { c.SetPenalty(penalty) })
 }
 
 // SetDiskHealth is as in Core.

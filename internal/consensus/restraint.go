@@ -9,8 +9,8 @@ import "slices"
 // RunStride makes Machines comparable however busy they are: every node ends a Run at each multiple of it.
 const RunStride = 32
 
-// barred is the gravest Handicap. It tells the others not to hand this node the lead.
-const barred Handicap = 1 << 7
+// barred is the highest Penalty. It tells the others not to hand this node the lead.
+const barred Penalty = 1 << 7
 
 // A Restraint is what a node must not do, because Machines differ.
 type Restraint struct {
@@ -32,7 +32,7 @@ func (r Restraint) Equal(other Restraint) bool {
 // Following reports whether the node takes its log from another. One that does not may
 // have committed another history, and hold what the others lack.
 func (s Status) Following() bool {
-	return s.Leader != 0 && s.Leader != s.ID && len(s.OtherHistories) == 0
+	return s.Leader != 0 && s.Leader != s.ID && len(s.DivergedPeers) == 0
 }
 
 // Restrain replaces the last Restraint.
@@ -41,18 +41,18 @@ func (c *Core) Restrain(restraint Restraint) {
 		c.effects.Answers = c.Abandon()
 	}
 	c.restraint = restraint
-	c.SetHandicap(c.self.handicap &^ barred)
+	c.SetPenalty(c.self.penalty &^ barred)
 	if slices.Contains(restraint.Shunned, c.leader) {
 		c.lose(c.leader)
 	}
 }
 
 // frozen makes way for a node that needs a snapshot anyway, which must first apply what it has.
-func (c *Core) frozen() bool { return c.restraint.Frozen && !c.stranded() && !c.belowFloor() }
+func (c *Core) frozen() bool { return c.restraint.Frozen && !c.needsSnapshot() && !c.missingTail() }
 
 // leaveIfBarred reports whether the leader is, and passes the lead on as soon as it can.
 func (c *Core) leaveIfBarred() bool {
-	mayLead := func(p *peer) bool { return p.standing == Clean && p.handicap < barred }
+	mayLead := func(p *peer) bool { return p.trust == Clean && p.penalty < barred }
 	if l := c.leading; c.restraint.Barred && c.now >= l.retryAt && c.handOverAmong(mayLead) {
 		l.retryAt = c.now + 2*quorumTicks
 	}
@@ -60,14 +60,14 @@ func (c *Core) leaveIfBarred() bool {
 }
 
 // Replace is Restore for a Machine that is wrong, and so also takes a snapshot that is no newer.
-func (a *Applier) Replace(bookmark []byte, install func() error) (Restored, error) {
-	return a.restore(bookmark, a.at.Index, install)
+func (a *Applier) Replace(snapshotState []byte, install func() error) (Restored, error) {
+	return a.restore(snapshotState, a.at.Index, install)
 }
 
 // Restrain is as in Core.
 func (r *Runner) Restrain(restraint Restraint) { r.step(func(c *Core) { c.Restrain(restraint) }) }
 
 // Replace is as in Applier, and otherwise like Restore.
-func (r *Runner) Replace(bookmark []byte, install func() error) error {
-	return r.restore(r.applier.Replace, bookmark, install)
+func (r *Runner) Replace(snapshotState []byte, install func() error) error {
+	return r.restore(r.applier.Replace, snapshotState, install)
 }

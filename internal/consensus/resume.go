@@ -9,8 +9,8 @@ import (
 
 // CheckResumable returns an error unless the log has all that its node promised, and leaves
 // no gap after a Machine, nor contradicts it. Opening a log writes to it, so give this a copy.
-func (c DiskConfig) CheckResumable(machineBookmark []byte) (err error) {
-	at, err := decodeBookmark(machineBookmark)
+func (c DiskConfig) CheckResumable(machineState []byte) (err error) {
+	at, err := decodeAppliedState(machineState)
 	if err != nil {
 		return err
 	}
@@ -42,5 +42,5 @@ func (c DiskConfig) KeepLog() error {
 // isWhole reports whether a log, as far as it can tell, reaches all that its node acknowledged.
 func isWhole(log *raftlog.Log) bool {
 	newest, _ := log.Stamps()
-	return !log.Damaged() && newest.Sequence > 0 && !log.State().Lost && log.Floor() == raftlog.Point{}
+	return !log.Damaged() && newest.Sequence > 0 && !log.State().Lost && log.FormerEnd() == raftlog.Point{}
 }

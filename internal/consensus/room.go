@@ -1,5 +1,11 @@
 package consensus
 
+import (
+	"encoding/binary"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
 // A region's disks fill together, since all hold the same history. Each node tells
 // the others how much room it has, so that the region can take less before any
 // disk refuses a write. None of this bears on safety.
@@ -25,6 +31,28 @@ type DiskHealth struct {
 	SpareBytes uint64
 	// Damaged means that the Machine works, but some of it cannot be read.
 	Damaged bool
+}
+
+// A diskReport is what every message says of its sender's storage, and of what keeps it from leading.
+type diskReport struct {
+	// missingTail is set on a node whose vote may count as Lost: see corruption.go.
+	missingTail bool
+	// stalled is set on a node that takes no entries for now, whatever its room.
+	stalled    bool
+	spareBytes uint64
+	room       Room
+	penalty    Penalty
+}
+
+func (d diskReport) append(data []byte) []byte {
+	data = wire.AppendBool(data, d.missingTail)
+	data = wire.AppendBool(data, d.stalled)
+	data = binary.AppendUvarint(data, d.spareBytes)
+	return append(data, byte(d.room), byte(d.penalty))
+}
+
+func readDiskReport(r *wire.Reader) diskReport {
+	return diskReport{missingTail: r.Bool(), stalled: r.Bool(), spareBytes: r.Uvarint(), room: Room(r.Byte()), penalty: Penalty(r.Byte())}
 }
 
 // SetDiskHealth takes the latest news of this node's disk.
@@ -65,20 +93,20 @@ func (c *Core) hasQuorumWith(least Room) bool {
 
 // hasQuorumOfDisks counts only the nodes that can put their room to use.
 func (c *Core) hasQuorumOfDisks(roomy func(*peer) bool) bool {
-	return c.isQuorum(func(p *peer) Standing {
+	return c.isQuorum(func(p *peer) Trust {
 		if !roomy(p) || p.stalled {
 			return unheard
 		}
 		if c.now <= presentTicks {
 			return Clean // A node that has just started may not have heard from it yet.
 		}
-		return c.standingIfPresent(p)
+		return c.trustIfPresent(p)
 	})
 }
 
 // tickRoom decides whether this node saves its last room, which one that has just
 // started does until it has heard from the others.
 func (c *Core) tickRoom() {
-	c.self.stalled = c.stranded() || c.heldBack() || c.writingFor(hungTicks)
+	c.self.stalled = c.needsSnapshot() || c.heldBack() || c.writingFor(hungTicks)
 	c.savingRoom = c.self.room == Exhausted && (c.now <= presentTicks || c.hasQuorumWith(Full))
 }

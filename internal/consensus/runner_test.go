@@ -167,9 +167,9 @@ func TestAnEmptiedNodeRejoinsFromASnapshot(t *testing.T) {
 	f.check(f.runners[5].Close())
 	f.configs[5].Machine, f.configs[5].Disk.Dir = &diary{}, t.TempDir()
 	f.start(5)
-	f.check(f.runners[5].await(t.Context(), func(c *Core) bool { return c.stranded() && len(c.Need().Donors) > 0 }))
+	f.check(f.runners[5].await(t.Context(), func(c *Core) bool { return c.needsSnapshot() && len(c.Need().Donors) > 0 }))
 	state := f.configs[f.runners[5].Need().Donors[0]].Machine.(*diary).snapshot()
-	f.check(f.runners[5].Restore(state.Bookmark, f.configs[5].Machine.(*diary).installer(state)))
+	f.check(f.runners[5].Restore(state.AppliedState, f.configs[5].Machine.(*diary).installer(state)))
 	if !slices.Equal(f.read(5)[:60], f.read(1)[:60]) || f.runners[5].Status().SnapshotsReceived == 0 {
 		t.Fatalf("it did not catch up by a snapshot: %+v", f.runners[5].Status())
 	}

@@ -11,14 +11,14 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A node is stranded when the entries that it needs have left the leader's log. It must
-// then get a snapshot of some other node's Machine. A snapshot is committed state, so
+// When the entries that a node needs have been compacted from the leader's log, it must
+// get a snapshot of some other node's Machine. A snapshot is committed state, so
 // it is as good from one node as from another, and no election makes it worse.
 //
-// The leader therefore sends none. It only tells the node that it is stranded, and the
+// The leader therefore sends none. It only tells the node how far its log is compacted, and the
 // Machine's owner fetches one in its own way: see [Runner.Need] and [Runner.Restore].
 
-// A Need is what a stranded node must fetch.
+// A Need is the snapshot that a node must fetch.
 type Need struct {
 	// Index is the least that the snapshot must have applied, or zero if none is needed.
 	Index uint64
@@ -33,27 +33,27 @@ type Need struct {
 // ampleDonors are the rest of a region of five.
 const ampleDonors = 4
 
-// strand answers raft's wish to send a snapshot. Told that it has arrived, raft probes the
+// sendCompacted answers raft's wish to send a snapshot. Told that it has arrived, raft probes the
 // node's log again at the next heartbeat, and either finds its place or comes back here.
-func (c *Core) strand(snapshot *pb.Message) {
+func (c *Core) sendCompacted(snapshot *pb.Message) {
 	first, _ := c.storage.FirstIndex()
-	notice := c.envelope(strandedMessage, snapshot.GetTo())
+	notice := c.envelope(compactedMessage, snapshot.GetTo())
 	notice.dropped = first - 1
 	c.send(notice)
 	c.raft.ReportSnapshot(snapshot.GetTo(), raft.SnapshotFinish)
 }
 
-func (c *Core) stranded() bool { return c.commit < c.needed }
+func (c *Core) needsSnapshot() bool { return c.commit < c.needed }
 
 // Need says whether this node needs a snapshot. The leader is the last donor, since
 // every payment passes through it, and a majority hides a follower that is busy.
 func (c *Core) Need() Need {
 	var need Need
 	switch {
-	case c.mending.fetched != nil:
-	case c.mending.wanted != 0 && len(c.donors(c.mending.wanted)) > 0:
-		need.Index = c.mending.wanted
-	case c.stranded():
+	case c.gapRepair.fetched != nil:
+	case c.gapRepair.wanted != 0 && len(c.donors(c.gapRepair.wanted)) > 0:
+		need.Index = c.gapRepair.wanted
+	case c.needsSnapshot():
 		need.Index = c.needed
 	}
 	need.Donors = c.donors(need.Index)
@@ -82,7 +82,7 @@ func (c *Core) burden(id NodeID) int {
 	switch {
 	case id == c.leader:
 		return 2
-	case c.peer(id).unfit:
+	case c.peer(id).Unfit:
 		return 1
 	}
 	return 0
@@ -98,7 +98,7 @@ func (c *Core) wantedByPeers() uint64 {
 		case p == c.self || !c.isMember(p.id):
 		case p.boot == 0 && c.now <= presentTicks && c.self.room == Ample:
 			return 0 // This node has just started, and the peer has yet to report.
-		case !c.heardWithin(p, absentTicks) && (!p.stalled || c.now > p.awaitedUntil):
+		case !c.heardWithin(p, absentTicks) && c.now > p.awaitedUntil:
 		case c.leading != nil:
 			wanted = min(wanted, p.acked)
 		case c.self.room == Ample:
@@ -109,51 +109,51 @@ func (c *Core) wantedByPeers() uint64 {
 }
 
 // MayRejoin says that whatever history the Machine lacks is safe on other nodes. Until then a
-// node that started Incomplete takes no entries, and so is not welcomed, unless it is clean already.
+// node that started Incomplete takes no entries, and so does not rejoin, unless it is clean already.
 // A Suspect's disk may have gone back to before it fetched what others count on it to have.
 func (c *Core) MayRejoin() { c.incomplete = false }
 
-func (c *Core) heldBack() bool { return c.incomplete && c.self.standing != Clean }
+func (c *Core) heldBack() bool { return c.incomplete && c.self.trust != Clean }
 
-// CheckSnapshot refuses the bookmark of a snapshot of another lineage, or of another history than
+// CheckSnapshot refuses the applied state of a snapshot of another cluster, or of another history than
 // the log has committed beyond a gap. It may run beside writes.
-func (d *Disk) CheckSnapshot(bookmark []byte) error {
-	at, err := decodeBookmark(bookmark)
+func (d *Disk) CheckSnapshot(snapshotState []byte) error {
+	at, err := decodeAppliedState(snapshotState)
 	if err != nil {
 		return err
 	}
-	if err := (Pin{Lineage: d.lineage()}).Check("a snapshot", at.lineage); err != nil {
+	if err := (Pin{ClusterID: d.clusterID()}).Check("a snapshot", at.clusterID); err != nil {
 		return err
 	}
-	// Further rot in the hidden entries must not keep the node from being mended.
-	if hidden := d.log.Hidden(); hidden != nil && errors.Is(checkOneHistory(hidden, at), errOtherLog) {
-		return errOtherLog
+	// Further corruption in the hidden entries must not keep the node from being repaired.
+	if hidden := d.log.Hidden(); hidden != nil && errors.Is(checkOneHistory(hidden, at), errDivergedLog) {
+		return errDivergedLog
 	}
 	return nil
 }
 
 // Restored is where a snapshot has left the Machine.
-type Restored struct{ at bookmark }
+type Restored struct{ at appliedState }
 
-// Restore has install replace the Machine's state by the snapshot with this bookmark, unless
+// Restore has install replace the Machine's state by the snapshot with this applied state, unless
 // the Machine has all that it holds. Install must be atomic and durable, and leave the old
 // state if it fails. Disk.CheckSnapshot is due before, and Core.Restored after.
-func (a *Applier) Restore(bookmark []byte, install func() error) (Restored, error) {
-	return a.restore(bookmark, a.at.Index+1, install)
+func (a *Applier) Restore(snapshotState []byte, install func() error) (Restored, error) {
+	return a.restore(snapshotState, a.at.Index+1, install)
 }
 
-func (a *Applier) restore(bookmark []byte, least uint64, install func() error) (Restored, error) {
-	offered, err := decodeBookmark(bookmark)
+func (a *Applier) restore(snapshotState []byte, least uint64, install func() error) (Restored, error) {
+	offered, err := decodeAppliedState(snapshotState)
 	if err != nil || offered.Index < least {
 		return Restored{a.at}, err
 	}
-	if err := a.at.checkSequel(offered); err != nil {
+	if err := a.at.checkContinuedBy(offered); err != nil {
 		return Restored{}, err
 	}
 	if err := install(); err != nil {
 		return Restored{}, err
 	}
-	a.at, err = decodeBookmark(a.machine.Bookmark())
+	a.at, err = decodeAppliedState(a.machine.AppliedState())
 	if err != nil || a.at.Point != offered.Point {
 		panic(fmt.Sprintf("consensus: a snapshot of %v restored the machine to %v (%v)", offered.Point, a.at.Point, err))
 	}
@@ -164,7 +164,7 @@ func (a *Applier) restore(bookmark []byte, least uint64, install func() error) (
 func (c *Core) Restored(restored Restored) {
 	c.drain()
 	if at := restored.at; at.Index > c.commit && c.mayCrossTo(at) {
-		c.mending.fetched = &at // Raft would discard the hidden entries: see floor.go.
+		c.gapRepair.fetched = &at // Raft would discard the hidden entries: see corruption.go.
 		return
 	}
 	c.showSnapshot(restored.at)
@@ -175,7 +175,7 @@ func (c *Core) Restored(restored Restored) {
 // That leader may have been deposed, and may take the acknowledgement for one of entries
 // that it alone holds. It still cannot commit them: they were overwritten only if a
 // quorum without them moved on to a later term, and none of those will answer it.
-func (c *Core) showSnapshot(at bookmark) {
+func (c *Core) showSnapshot(at appliedState) {
 	commit := c.commit
 	if at.Index <= commit {
 		return
@@ -195,12 +195,12 @@ func (c *Core) showSnapshot(at bookmark) {
 }
 
 // adopt runs when raft replaces its log by a snapshot, which the Machine has.
-func (c *Core) adopt(at bookmark) {
+func (c *Core) adopt(at appliedState) {
 	c.last = at.Index
 	c.setMembers(at.members)
-	c.resetWelcomes(at.runs)
+	c.resetRejoins(at.runs)
 	c.noteCommitted(at.Point)
-	c.trail = at.trail
+	c.termChain = at.termChain
 	c.advance(at)
 }
 
@@ -215,30 +215,30 @@ func (r *Runner) Need() Need {
 func (r *Runner) MayRejoin() { r.step((*Core).MayRejoin) }
 
 // CheckSnapshot is as in Disk. It also refuses what Restore would, to spare fetching it.
-func (r *Runner) CheckSnapshot(bookmark []byte) error {
-	if err := r.disk.CheckSnapshot(bookmark); err != nil {
+func (r *Runner) CheckSnapshot(snapshotState []byte) error {
+	if err := r.disk.CheckSnapshot(snapshotState); err != nil {
 		return err
 	}
-	offered, err := decodeBookmark(bookmark)
+	offered, err := decodeAppliedState(snapshotState)
 	if err != nil {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.core.applying.at.checkSequel(offered)
+	return r.core.applying.at.checkContinuedBy(offered)
 }
 
 // Restore is as in Applier, and install runs between two calls of Machine.Apply.
-func (r *Runner) Restore(bookmark []byte, install func() error) error {
-	return r.restore(r.applier.Restore, bookmark, install)
+func (r *Runner) Restore(snapshotState []byte, install func() error) error {
+	return r.restore(r.applier.Restore, snapshotState, install)
 }
 
-func (r *Runner) restore(by func([]byte, func() error) (Restored, error), bookmark []byte, install func() error) error {
-	if err := r.CheckSnapshot(bookmark); err != nil {
+func (r *Runner) restore(by func([]byte, func() error) (Restored, error), snapshotState []byte, install func() error) error {
+	if err := r.CheckSnapshot(snapshotState); err != nil {
 		return err
 	}
 	r.machineMu.Lock()
-	restored, err := by(bookmark, install)
+	restored, err := by(snapshotState, install)
 	r.machineMu.Unlock()
 	if err == nil {
 		r.step(func(c *Core) { c.Restored(restored) })

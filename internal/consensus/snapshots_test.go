@@ -6,9 +6,9 @@ import (
 	"testing"
 )
 
-// strandedRegion has one node that was emptied after the log had moved on, and whose
+// regionNeedingSnapshot has one node that was emptied after the log had moved on, and whose
 // snapshots take fetchMs to come.
-func strandedRegion(t *testing.T, fetchMs int64) (r *region, emptied *member) {
+func regionNeedingSnapshot(t *testing.T, fetchMs int64) (r *region, emptied *member) {
 	r = newRegion(t, 1, withShortLog, func(r *region) { r.disk.KeepBytes = 4 << 10 })
 	leader, emptied, _, _, _ := r.settle()
 	emptied.swapDisk(emptyDisk)
@@ -23,7 +23,7 @@ func strandedRegion(t *testing.T, fetchMs int64) (r *region, emptied *member) {
 
 func TestOneSnapshotIsEnoughThoughTheLogMovesOnAndTheLeaderChanges(t *testing.T) {
 	t.Parallel()
-	r, emptied := strandedRegion(t, 4000)
+	r, emptied := regionNeedingSnapshot(t, 4000)
 	r.run(1100)
 	for i := range 150 {
 		r.leader().commit(fmt.Sprint("meanwhile ", i))
@@ -38,7 +38,7 @@ func TestOneSnapshotIsEnoughThoughTheLogMovesOnAndTheLeaderChanges(t *testing.T)
 
 func TestTheLeaderIsTheLastNodeAskedForASnapshot(t *testing.T) {
 	t.Parallel()
-	r, emptied := strandedRegion(t, 10_000)
+	r, emptied := regionNeedingSnapshot(t, 10_000)
 	for range 5 {
 		r.leader().step(func(c *Core) { c.HandOver() })
 		r.run(1500)
@@ -49,7 +49,7 @@ func TestTheLeaderIsTheLastNodeAskedForASnapshot(t *testing.T) {
 }
 
 func TestANodeThatNeedsASnapshotSaysBusyAtOnce(t *testing.T) {
-	r, emptied := strandedRegion(t, 10_000)
+	r, emptied := regionNeedingSnapshot(t, 10_000)
 	for _, n := range r.nodes[1:] {
 		if n != emptied {
 			n.kill()
@@ -71,7 +71,7 @@ func TestALostNodeThatLacksHistoryCountsForNothingUntilItMayRejoin(t *testing.T)
 	restored.start()
 	leader.commit("meanwhile")
 	r.run(10_000)
-	if status := restored.core.Status(); status.Standing != Lost || !strings.Contains(status.Waiting, "history") {
+	if status := restored.core.Status(); status.Trust != Lost || !strings.Contains(status.Waiting, "history") {
 		t.Fatalf("it says %+v", status)
 	}
 	restored.step((*Core).MayRejoin)
@@ -164,6 +164,53 @@ func TestALongCopyOutlastsItsNodesConnectionsBreakingForAMoment(t *testing.T) {
 	r.wantOneSnapshotToBeEnough(payer, emptied)
 }
 
+// A node that needs a snapshot needs room for a second ledger, which its disk may not have.
+func TestANodeThatIsKilledForAMomentNeedsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	for _, leads := range []bool{false, true} {
+		r, payer, killed := regionWithAKilledNode(t, leads)
+		killed.start()
+		for _, line := range []string{"a snapshot may hold this", "but not this"} {
+			payer.commit(line)
+			r.await("it to follow", func() bool { return ready(killed) && killed.has(line) })
+		}
+		if got := killed.core.counts.SnapshotsReceived; got > 0 {
+			t.Errorf("it took %d snapshots, and it led: %v", got, leads)
+		}
+	}
+}
+
+func TestTheLogIsNotKeptForANodeThatStaysDead(t *testing.T) {
+	t.Parallel()
+	r, payer, killed := regionWithAKilledNode(t, false)
+	r.run(absentTicks * TickInterval.Milliseconds())
+	payer.commit("afterwards")
+	r.run(100)
+	killed.start()
+	r.await("it to take a snapshot", func() bool { return killed.core.counts.SnapshotsReceived == 1 })
+}
+
+// regionWithAKilledNode has written three times what its log keeps, since it lost the node a moment ago.
+func regionWithAKilledNode(t *testing.T, leads bool) (r *region, payer, killed *member) {
+	const keepBytes = 48 << 10
+	r = newRegion(t, 1, withRunDir, func(r *region) {
+		r.disk.SegmentBytes = keepBytes / 4
+		r.disk.KeepBytes = keepBytes
+		r.tuning.FlushBytes = keepBytes / 4
+	})
+	leader, payer, _, _, killed := r.settle()
+	if leads {
+		killed = leader
+	}
+	killed.kill()
+	r.run(1000)
+	for range 12 {
+		payer.commit(strings.Repeat("x", keepBytes/4))
+		r.run(100)
+	}
+	return r, payer, killed
+}
+
 func TestADiskThatMayHaveGoneBackIsNotWelcomedWhileItLacksScarceHistory(t *testing.T) {
 	r := newRegion(t, 1)
 	leader, n, _, _, _ := r.settle()
@@ -173,7 +220,7 @@ func TestADiskThatMayHaveGoneBackIsNotWelcomedWhileItLacksScarceHistory(t *testi
 	n.incomplete = true
 	n.start()
 	r.run(10_000)
-	if status := n.core.Status(); status.Standing == Clean || !strings.Contains(status.Waiting, "history") {
+	if status := n.core.Status(); status.Trust == Clean || !strings.Contains(status.Waiting, "history") {
 		t.Fatalf("it says %+v", status)
 	}
 	n.step((*Core).MayRejoin)
@@ -191,7 +238,7 @@ func straddleASnapshot(t *testing.T) {
 	state := leader.diary.snapshot()
 	leader.commit("after the snapshot")
 	r.await("a job with both", func() bool { return slow.core.applying.running > 1 })
-	_, err := slow.applier.Restore(state.Bookmark, slow.diary.installer(state))
+	_, err := slow.applier.Restore(state.AppliedState, slow.diary.installer(state))
 	r.check(err)
 	r.await("the job to end", func() bool { return slow.has("after the snapshot") })
 	if lines := slow.diary.lines(); len(lines) != 3 {

@@ -8,15 +8,16 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 )
 
 // storage is the log as raft sees it.
 type storage struct {
 	*raftlog.Log
-	applied *bookmark
+	applied *appliedState
 	pin     *Pin
-	ration  int   // the bytes of arrears that may be sent; one entry can overdraw it
+	catchUp flow.CatchUpLimit
 	err     error // why the node must stop
 }
 
@@ -27,7 +28,7 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 
 // Snapshot only describes one: see snapshots.go. A founder's first state is none until it is relabelled.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
-	if s.applied.Index == 0 || s.applied.lineage != s.pin.Lineage {
+	if s.applied.Index == 0 || s.applied.clusterID != s.pin.ClusterID {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return s.applied.snapshot(), nil
@@ -36,11 +37,25 @@ func (s *storage) Snapshot() (*pb.Snapshot, error) {
 // Entries turns a failed read, at which raft would panic, into an orderly stop.
 // Raft gets a blank entry, and no effect of it leaves the Core.
 func (s *storage) Entries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
-	entries, err := s.rationed(from, to, maxBytes)
+	entries, err := s.limitedEntries(from, to, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		s.err = err
 		return []*pb.Entry{{Index: &from}}, nil
 	}
+	return entries, err
+}
+
+// limitedEntries applies the catch-up limit. Entries that this node has applied can only be for a
+// follower's backlog. Given none, raft sends an empty append, and asks again with the next.
+func (s *storage) limitedEntries(from, to, maxBytes uint64) ([]*pb.Entry, error) {
+	if from > s.applied.Index {
+		return s.Log.Entries(from, to, maxBytes)
+	}
+	if s.catchUp.Allowance() <= 0 {
+		return nil, nil
+	}
+	entries, err := s.Log.Entries(from, to, min(maxBytes, uint64(s.catchUp.Allowance())))
+	s.catchUp.Spend(sizeOf(entries))
 	return entries, err
 }
 
@@ -96,7 +111,7 @@ func (c *Core) queueWrite(m *pb.Message) {
 			c.election.matched = max(c.election.matched, reply.GetIndex())
 		}
 		switch {
-		case reply.GetTo() == raft.None: // It answers learnCommit or takeSequel.
+		case reply.GetTo() == raft.None: // It answers learnCommit or takeTail.
 		case reply.GetType() == pb.MsgAppResp && c.writer.silent:
 		case reply.GetType() == pb.MsgPreVoteResp: // It promises nothing.
 			c.release(c.envelop(reply))
@@ -120,13 +135,14 @@ func (c *Core) startWrite() {
 	w.current, w.next = w.next, pendingWrite{replies: w.current.replies[:0]}
 	w.busy = true
 	w.since = c.now
-	c.gauge.writes.start(c.config.Steady())
+	c.latency.Writes.Start(c.config.Steady())
+	run, incarnation := c.self.toResume()
 	state := raftlog.State{
-		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.standing == Lost,
-		Welcomed: c.self.claim.welcomed, Stint: c.stintToResume(), Lineage: uint64(c.pin.Lineage),
-		MarkPlace: c.config.Disk.markPlace(c.markLeft),
+		Term: c.term, Vote: c.vote, Commit: c.commit, Lost: c.self.trust == Lost,
+		RejoinIndex: c.self.claim.rejoinIndex, Incarnation: incarnation, ClusterID: uint64(c.pin.ClusterID),
+		WitnessPlace: c.config.Disk.witnessPlace(c.self.staleWitnessPossible),
 	}
-	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: c.runToResume(), log: raftlog.Write{
+	c.effects.Write = &Write{clean: c.self.claimed == Clean, run: run, log: raftlog.Write{
 		State: state,
 		Reset: w.current.reset, Entries: w.current.entries,
 		Durable: min(c.applying.durable, c.applying.at.Index), Wanted: c.wantedByPeers(),
@@ -136,8 +152,8 @@ func (c *Core) startWrite() {
 // Persisted tells the Core that its Write is durable.
 func (c *Core) Persisted() {
 	c.writer.busy = false
-	c.noteWritten()
-	c.gauge.writes.stop(c.config.Steady())
+	c.self.noteWritten(c.storage.Log)
+	c.latency.Writes.Stop(c.config.Steady())
 	for _, reply := range c.writer.current.replies {
 		c.release(reply)
 	}

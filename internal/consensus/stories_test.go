@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 )
 
 // The times here are the fake clock's: they count ticks and round trips.
@@ -144,7 +146,7 @@ func TestTheLogIsKeptUntilTheMachineIsDurable(t *testing.T) {
 		n.commit(fmt.Sprint(i))
 	}
 	n.kill()
-	if n.start(); n.core.self.standing != Clean {
+	if n.start(); n.core.self.trust != Clean {
 		t.Fatal(n.store.reason)
 	}
 	before := leader.core.Status().LogBytes
@@ -237,7 +239,7 @@ func TestANodeThatIsFarBehindSaysBusyAtOnce(t *testing.T) {
 	r := newRegion(t, 11, withRunDir)
 	leader, n, _, _, _ := r.settle()
 	n.kill()
-	for i := range 2 * laggardEntries {
+	for i := range 2 * flow.MaxLagEntries {
 		leader.commit(fmt.Sprint(i))
 	}
 	n.start()
@@ -275,7 +277,7 @@ func TestANodeThatIsFarBehindDoesNotKeepTheLead(t *testing.T) {
 	n.kill()
 	n.start()
 	n.extraApplyMs = 200
-	for i := range 2 * laggardEntries {
+	for i := range 2 * flow.MaxLagEntries {
 		leader.commit(fmt.Sprint(i))
 	}
 	leader.kill()
@@ -291,7 +293,7 @@ func TestANodeThatIsFarBehindDoesNotKeepTheLead(t *testing.T) {
 
 // Three of the new voters survive, but only two of the old.
 func TestAFinishedReplacementIsNotUndoneByABlackout(t *testing.T) {
-	r := newRegion(t, 14, withMarkDir)
+	r := newRegion(t, 14, withWitnessDir)
 	leader, a, b, c, replaced := r.settle()
 	newcomer := r.addNode()
 	newcomer.start()
@@ -314,7 +316,7 @@ func TestANewcomerWithNoLeaderOffersToBeVouchedFor(t *testing.T) {
 	newcomer := r.addNode()
 	newcomer.start()
 	leader.commit(fmt.Sprintf("[%d,%d,%d,%d,%d]", leader.id, a.id, b.id, c.id, newcomer.id))
-	r.await("the newcomer to learn", func() bool { return newcomer.core.self.standing == Clean })
+	r.await("the newcomer to learn", func() bool { return newcomer.core.self.trust == Clean })
 	for _, n := range []*member{leader, a, b, c} {
 		n.kill()
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 // A succession is a region that is replacing two nodes, of which one is dead and the other is
@@ -18,7 +18,7 @@ type succession struct {
 }
 
 func newSuccession(t *testing.T, deadMs int64) succession {
-	r := newRegion(t, 1, withMarkDir)
+	r := newRegion(t, 1, withWitnessDir)
 	leader, a, b, living, dead := r.settle()
 	successor := r.addNode()
 	late := r.addNode()

@@ -134,7 +134,7 @@ func (c *Core) hearStamp(from NodeID, stamp clock.Stamp, age int64) {
 // reading only as far as it proves, or entries would be dated before the pause.
 func (c *Core) hearClock(p *peer, m *Message, steady int64) {
 	earliest := m.clock - steady
-	if late := m.timestamps.roundTrip(steady); m.toBoot == c.self.boot && late > strayMs {
+	if late := m.timestamps.RoundTripMs(steady); m.toBoot == c.self.boot && late > strayMs {
 		p.clock = min(max(p.clock, earliest), earliest+late)
 		return
 	}

@@ -9,8 +9,10 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // A way is how cargo reached this node.
@@ -35,9 +37,9 @@ type arrival struct {
 	// newest is closed when the parcel that was started last, of each stream, is done. Only take uses it.
 	newest map[certificate.Stream]chan struct{}
 	// unkept has the control for other regions that found no room. Only take uses it.
-	unkept map[lot]bool
+	unkept map[spool.Lot]bool
 	// offered is all the control for other regions that has come, and crowded has the sources that have been
-	// short of room meanwhile. informed is set while the hold has the newest statements. Only take uses them.
+	// short of room meanwhile. informed is set while the spool has the newest statements. Only take uses them.
 	offered  cargo.Spans
 	crowded  map[charter.RegionID]bool
 	informed bool
@@ -52,7 +54,7 @@ type arrival struct {
 func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.newest = make(map[certificate.Stream]chan struct{})
-	a.unkept = make(map[lot]bool)
+	a.unkept = make(map[spool.Lot]bool)
 	a.offered = cargo.Spans{}
 	a.crowded = make(map[charter.RegionID]bool)
 	a.unamended = make(map[certificate.Stream]bool)
@@ -121,7 +123,7 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		report(skipped, nil)
 		return
 	}
-	release, err := a.intake.admit(a.ctx, len(slice))
+	release, err := a.intake.admit(a.ctx, len(slice), piece.Parcel.Records)
 	if err != nil {
 		return
 	}
@@ -161,7 +163,7 @@ func (a *arrival) catchUpFor(parcel *cargo.Parcel) error {
 
 // mayPassAtAnyMoment reports whether what kept one parcel out may let the next one in.
 func mayPassAtAnyMoment(err error) bool {
-	return errors.Is(err, node.ErrDiskFull) || errors.Is(err, node.ErrPeerOverBudget) ||
+	return errors.Is(err, ingress.ErrDiskFull) || errors.Is(err, ingress.ErrPeerOverBudget) ||
 		errors.Is(err, ledger.ErrFenced) || errors.Is(err, ledger.ErrAwaitsStatement) || errors.Is(err, ledger.ErrAwaitsGap)
 }
 
@@ -192,7 +194,7 @@ func (a *arrival) lacksControl(source charter.RegionID) (lacks bool) {
 	if !lacks {
 		return false
 	}
-	_ = a.node.Glance(func(view ledger.View) error { // If it cannot be read, they are still lacking.
+	_ = a.node.ViewStale(func(view ledger.View) error { // If it cannot be read, they are still lacking.
 		received := view.Received(control.Stream)
 		lacks = !received.Covers(control.Records)
 		return nil
@@ -227,20 +229,20 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 	switch {
 	case err == nil:
 		return applied, nil
-	case errors.Is(err, node.ErrAwaitsHistory):
+	case errors.Is(err, ingress.ErrAwaitsHistory):
 		applied.Early, applied.Unanswered = 1, 1
 		return applied, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
 	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap), errors.Is(err, ledger.ErrNotVouched):
 		return cargo.Delivery{Early: 1}, nil
-	case errors.Is(err, node.ErrDiskFull), errors.Is(err, node.ErrTooManyStatements), errors.Is(err, node.ErrPeerOverBudget):
+	case errors.Is(err, ingress.ErrDiskFull), errors.Is(err, ingress.ErrTooManyStatements), errors.Is(err, ingress.ErrPeerOverBudget):
 		return cargo.Delivery{OverQuota: 1}, nil
 	case errors.Is(err, certificate.ErrNewerFormat):
 		return cargo.Delivery{TooNew: 1}, nil
 	case errors.Is(err, certificate.ErrOlderFormat):
 		return cargo.Delivery{TooOld: 1}, nil
-	case errors.Is(err, node.ErrBadCargo):
+	case errors.Is(err, replica.ErrBadCargo):
 		return cargo.Delivery{Forged: 1}, nil
 	default:
 		return cargo.Delivery{}, err

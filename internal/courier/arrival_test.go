@@ -8,14 +8,14 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestControlThatAwaitsOnlyALostVolumeIsSkippedAndToldFromOtherSkips(t *testing.T) {
 	want := cargo.Delivery{Parcels: 1, Controls: 2, Early: 1, Unanswered: 1}
-	if got, err := judge(cargo.Delivery{Parcels: 1, Controls: 2}, node.ErrAwaitsHistory); got != want || err != nil {
+	if got, err := judge(cargo.Delivery{Parcels: 1, Controls: 2}, ingress.ErrAwaitsHistory); got != want || err != nil {
 		t.Errorf("it is judged %+v (%v)", got, err)
 	}
 	for _, sent := range []cargo.Delivery{want, {Early: 1}} {
@@ -36,7 +36,7 @@ func (n forgetfulNode) Import(ctx context.Context, slice []byte) (ledger.Counts,
 	header, _ := certificate.Peek(slice)
 	if header.Checkpoint.Stream.Kind == certificate.Controls && n.lost.Load() {
 		n.leftOut.Add(1)
-		return ledger.Counts{}, node.ErrAwaitsHistory
+		return ledger.Counts{}, ingress.ErrAwaitsHistory
 	}
 	return n.Node.Import(ctx, slice)
 }

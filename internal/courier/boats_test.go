@@ -13,6 +13,8 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/courier/spool/spooltest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -72,9 +74,9 @@ func TestEveryNodeOfAHarbourRemembersTheBoatThroughARestart(t *testing.T) {
 // No receipt comes back from a drive, so the harbour must see this for itself.
 func TestAHoldForgetsAParcelOnceNoNodeIsLeftToOpenIt(t *testing.T) {
 	network := chartertest.New("replaced", 3)
-	hold, err := OpenHold(vfs.NewMem(), "hold", 1<<20)
+	hold, err := spool.Open(vfs.NewMem(), "hold", 1<<20)
 	check(t, err)
-	piece := parcelOf(t, network, 1, certificate.Exports, 0)
+	piece := spooltest.Parcel(t, network, 1, certificate.Exports, 0)
 	amended := network.Charter
 	for place := range charter.RegionSize {
 		if hold.DropUseless(amended); place > 0 && len(hold.Spans()) != 1 || hold.Keep(amended, 2, piece).Relayed != 1 {
@@ -87,7 +89,7 @@ func TestAHoldForgetsAParcelOnceNoNodeIsLeftToOpenIt(t *testing.T) {
 		check(t, err)
 	}
 	hold.DropUseless(amended)
-	if again := hold.Keep(amended, 2, piece); again.Unopened != 1 || len(hold.heldFor(1, []charter.RegionID{3})) > 0 {
+	if again := hold.Keep(amended, 2, piece); again.Unopened != 1 || len(hold.HeldFor(1, []charter.RegionID{3})) > 0 {
 		t.Errorf("its source is told that it is held (%+v)", again)
 	}
 }

@@ -29,7 +29,8 @@ func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	defer p.keeper.Unlock()
 	p.last = lastCall{}
 	var (
-		search       = search{probedAt: time.Now()}
+		// The neighbours get a head start. If they answer, no other peer need be tried.
+		search       = search{probedAt: time.Now().Add(min(dialTime, c.probeInterval()))}
 		redirected   bool
 		failingSince = time.Now()
 	)
@@ -142,9 +143,12 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 		p.answers.Store(false)
 		return false, err
 	}
+	if p.waiting.Load() > 0 && p.signAt[p.region].IsZero() {
+		c.bookTurn(time.Now(), p, p.region) // The wait passes during the handshake.
+	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	c.running.Go(func() { watchForOutage(ctx, conn, end) })
+	c.running.Go(func() { watchForOutage(ctx, func() silence { return silenceOf(conn) }, end) })
 	// A peer that is slow to answer keeps its call, but not its place.
 	defer time.AfterFunc(dialTime, opened).Stop()
 	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}
@@ -160,6 +164,9 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	err = cmp.Or(context.Cause(ctx), err)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
 		p.patience = min(2*p.patience, mostPatience)
+	}
+	if errors.Is(err, errOutage) {
+		search.misses++ // So the next call begins as a window does.
 	}
 	p.hungUp = errors.Is(err, errNoNeed)
 	if s.welcomed {

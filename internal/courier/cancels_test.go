@@ -12,9 +12,11 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -29,7 +31,7 @@ func (n crowdedNode) Import(ctx context.Context, slice []byte) (ledger.Counts, e
 	header, _ := certificate.Peek(slice)
 	if header.Checkpoint.Stream.Kind == certificate.Controls && n.full.Load() {
 		n.turnedAway.Add(1)
-		return ledger.Counts{}, node.ErrDiskFull
+		return ledger.Counts{}, ingress.ErrDiskFull
 	}
 	return n.Node.Import(ctx, slice)
 }
@@ -70,7 +72,7 @@ type fussyNode struct {
 
 func (n fussyNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
 	if header, _ := certificate.Peek(slice); header.Checkpoint.Stream.Kind == certificate.Controls {
-		return ledger.Counts{}, fmt.Errorf("%w: %w", node.ErrBadCargo, <-n.reasons)
+		return ledger.Counts{}, fmt.Errorf("%w: %w", replica.ErrBadCargo, <-n.reasons)
 	}
 	return ledger.Counts{Credited: 1}, nil
 }
@@ -147,9 +149,9 @@ func TestACallerSendsNoExportsWhileTheirControlRests(t *testing.T) {
 	}
 
 	relay := afterASkip(middle.leader())
-	relay.forwardingOf(heldSpan{control.Parcel.Span, sealerOf(control.Parcel)}).setback.until = now.Add(time.Hour)
+	relay.forwardingOf(spool.HeldSpan{Span: control.Parcel.Span, Sealer: spool.SealerOf(control.Parcel)}).setback.until = now.Add(time.Hour)
 	for _, piece := range []cargo.Piece{control, exports} {
-		if kept := relay.hold.Keep(relay.node.Charter(), middle.ID, piece); kept.Relayed != 1 {
+		if kept := relay.spool.Keep(relay.node.Charter(), middle.ID, piece); kept.Relayed != 1 {
 			t.Fatalf("the relay did not keep a parcel: %+v", kept)
 		}
 	}
@@ -177,8 +179,8 @@ func TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed(t *testing.T) {
 	control, err = cargo.Parse(frame)
 	check(t, err)
 	relay := middle.leader()
-	relay.hold.store(control)
-	relay.hold.store(exports)
+	put(relay.spool, control)
+	put(relay.spool, exports)
 
 	window(true, middle, east)
 	nodetest.Eventually(t, "the relay to try the cancel twice", func(context.Context) bool { return turnedAway.Load() >= 2 })
@@ -216,12 +218,12 @@ func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
 	leader := middle.leader().node.ID()
 	followers := []charter.NodeID{leader%5 + 1, (leader+1)%5 + 1}
 	for _, id := range followers {
-		middle.couriers[id].hold.store(control)
-		middle.couriers[id].hold.store(exports)
+		put(middle.couriers[id].spool, control)
+		put(middle.couriers[id].spool, exports)
 	}
 	nodetest.Eventually(t, "parcels to be handed on", func(context.Context) bool { return handed.Load() >= 2 })
 	for id, relay := range middle.couriers {
-		if held := relay.hold.Spans(); !slices.Contains(followers, id) && slices.Contains(held, exports.Parcel.Span) {
+		if held := relay.spool.Spans(); !slices.Contains(followers, id) && slices.Contains(held, exports.Parcel.Span) {
 			t.Errorf("the leader was first handed %v", held)
 		}
 	}
@@ -241,24 +243,24 @@ func TestARelayHandsACancelToEachLeaderThatItHandsItsExport(t *testing.T) {
 	islands := archipelago(t, 3, 3, Config{})
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, exports := west.cancelAndExports(east)
-	var first atomic.Pointer[Hold]
+	var first atomic.Pointer[spool.Spool]
 	leader := func(self charter.NodeID) charter.NodeID {
 		switch {
 		case self != 1 || first.Load() == nil:
 			return 0
-		case first.Load().bytes() == 0:
+		case first.Load().Bytes() == 0:
 			return 2
 		default:
 			return 3
 		}
 	}
 	middle.reopenCouriers(func(n Node) Node { return misledNode{n, leader} })
-	follower, second := middle.couriers[1].hold, middle.couriers[3].hold
-	follower.store(control)
-	follower.store(exports)
-	first.Store(middle.couriers[2].hold)
+	follower, second := middle.couriers[1].spool, middle.couriers[3].spool
+	put(follower, control)
+	put(follower, exports)
+	first.Store(middle.couriers[2].spool)
 
-	nodetest.Eventually(t, "all to be handed on", func(context.Context) bool { return follower.bytes() == 0 })
+	nodetest.Eventually(t, "all to be handed on", func(context.Context) bool { return follower.Bytes() == 0 })
 	if held := second.Spans(); len(held) != 2 {
 		t.Errorf("the second leader was handed %v", held)
 	}

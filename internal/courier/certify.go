@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -87,7 +88,7 @@ func (s *session) hurryCancels(exports cargo.Span, own map[certificate.Stream]ce
 	if exports.Stream == control.Stream || control.Records.Empty() {
 		return false, nil
 	}
-	err = s.node.Glance(func(view ledger.View) error {
+	err = s.node.ViewStale(func(view ledger.View) error {
 		hurried = view.AsksToCancel(control.Stream.Destination, control.Records, exports.Records)
 		return nil
 	})
@@ -111,12 +112,12 @@ func (s *session) renewCheckpoints(spans ...cargo.Span) error {
 
 func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, error) {
 	own := make(map[certificate.Stream]certificate.Interval)
-	return own, s.node.Glance(func(view ledger.View) error {
+	return own, s.node.ViewStale(func(view ledger.View) error {
 		for region, to := range s.destinations {
 			if !to.open {
 				continue
 			}
-			for _, kind := range controlFirst {
+			for _, kind := range spool.ControlFirst {
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
 				lacking := s.sent.Lacking(unsettled)
@@ -150,7 +151,7 @@ func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 		if !s.reached(now, to.signedAt.Add(gap)) {
 			return false
 		}
-		booked[region] = now.Add(s.signing.book(now))
+		s.bookTurn(now, s.peer, region)
 	}
 	if !s.reached(now, booked[region]) {
 		return false
@@ -158,4 +159,9 @@ func (s *session) mayCertify(now time.Time, region charter.RegionID) bool {
 	to.signedAt = now
 	delete(booked, region)
 	return true
+}
+
+// bookTurn may be called only by the peer's keeper.
+func (c *Courier) bookTurn(now time.Time, p *peer, destination charter.RegionID) {
+	p.signAt[destination] = now.Add(c.signing.book(now))
 }

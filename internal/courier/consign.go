@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -22,9 +23,9 @@ type consignments struct {
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
 	setbacks      map[certificate.Stream]setback
 	partlyTaken   map[certificate.Stream]setback // when to offer again what the peer took only in part
-	turns         [len(controlFirst)]int         // by kind
+	turns         [len(spool.ControlFirst)]int   // by kind
 	flows         map[charter.RegionID]*flow     // by source
-	forwarded     map[lot]*forwarding
+	forwarded     map[spool.Lot]*forwarding
 	sentBytes     int // of parcels
 	share         linkShare
 	sources       fairQueue
@@ -36,7 +37,8 @@ type destination struct {
 	role
 
 	signedAt time.Time
-	askedAt  time.Time
+	// servedAt is when cargo first had its turn after the peer's last answer, or zero if it has yet to.
+	servedAt time.Time
 }
 
 // A setback rests a stream whose parcel the peer skipped, for longer each time.
@@ -63,7 +65,7 @@ func newConsignments(now time.Time) consignments {
 		setbacks:    make(map[certificate.Stream]setback),
 		partlyTaken: make(map[certificate.Stream]setback),
 		flows:       make(map[charter.RegionID]*flow),
-		forwarded:   make(map[lot]*forwarding),
+		forwarded:   make(map[spool.Lot]*forwarding),
 		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
 	}
 }
@@ -82,7 +84,7 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 	}
 	maps.DeleteFunc(s.cleared, superseded)
 	maps.DeleteFunc(s.sent, superseded)
-	return s.node.Glance(func(view ledger.View) error {
+	return s.node.ViewStale(func(view ledger.View) error {
 		for _, span := range have {
 			// The newest unsettled record goes whatever the peer says. If this region
 			// has forked, the peer has other records there, and must be shown.
@@ -104,6 +106,7 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 	if busy, err := s.consignResealed(); busy || err != nil {
 		return busy, err
 	}
+	s.noteServed(now)
 	s.offerUnansweredAgain(now)
 	own, err := s.ownLacking(now)
 	if err != nil {
@@ -177,7 +180,7 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 
 // sendParcel is given what has been sent of the parcel's stream, which must stay small.
 func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then func(cargo.Delivery)) error {
-	if sent.Len() > maxScattered {
+	if sent.Len() > spool.MaxScattered {
 		return errors.New("the call has too much to remember, and starts afresh")
 	}
 	s.sentBytes += len(parcel.frame)

@@ -14,7 +14,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/drill/sky"
+	"kestrelsound.coop/islandline/internal/lab/drill/sky"
 )
 
 // BenchmarkOneAmongMany runs one real region under the sky. Its 199 peers are light: each shakes hands,

@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -23,7 +24,7 @@ type crowding struct {
 
 func newCrowding(t *testing.T) crowding {
 	t.Parallel()
-	islands := archipelago(t, 3, 4, Config{RelayQuota: crowdedBlocks * blockBytes})
+	islands := archipelago(t, 3, 4, Config{RelayQuota: crowdedBlocks * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, export := west.cancelAndExports(east)
 	control.Parcel = sealedByAnother(t, west, east, control, export.Parcel.Signer)
@@ -36,7 +37,7 @@ func newCrowding(t *testing.T) crowding {
 
 // swollen relies on a relay's seeing only a parcel's label and its length.
 func swollen(piece cargo.Piece, blocks int) cargo.Piece {
-	piece.Frame = make([]byte, blocks*blockBytes)
+	piece.Frame = make([]byte, blocks*spool.BlockBytes)
 	return piece
 }
 
@@ -50,8 +51,8 @@ func (c crowding) offer(node charter.NodeID, way way, pieces ...cargo.Piece) (co
 	}
 	check(c.t, arrival.finish())
 	holds := func(piece cargo.Piece) bool {
-		want := heldSpan{piece.Parcel.Span, sealerOf(piece.Parcel)}
-		return relay.hold.has(want.Stream, func(held heldSpan) bool { return held == want })
+		want := spool.HeldSpan{Span: piece.Parcel.Span, Sealer: spool.SealerOf(piece.Parcel)}
+		return relay.spool.Has(want.Stream, func(held spool.HeldSpan) bool { return held == want })
 	}
 	return holds(c.control), holds(c.export)
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -97,8 +98,8 @@ func (s *session) isStanding() bool {
 
 // recordsFor counts what waits for a region. Each source whose cargo is held for it counts as one.
 func (c *Courier) recordsFor(region charter.RegionID, cleared cargo.Spans) (records uint64) {
-	_ = c.node.Glance(func(view ledger.View) error { // A node that cannot read has stopped, and says why.
-		for _, kind := range controlFirst {
+	_ = c.node.ViewStale(func(view ledger.View) error { // A node that cannot read has stopped, and says why.
+		for _, kind := range spool.ControlFirst {
 			stream := certificate.Stream{Source: c.node.Region(), Destination: region, Kind: kind}
 			for _, span := range cleared.Lacking(unsettledIn(view, stream)) {
 				records += span.Records.Len()
@@ -106,7 +107,7 @@ func (c *Courier) recordsFor(region charter.RegionID, cleared cargo.Spans) (reco
 		}
 		return nil
 	})
-	return records + uint64(len(c.hold.sourcesFor(region)))
+	return records + uint64(len(c.spool.SourcesFor(region)))
 }
 
 // isSpent reports whether the call has long carried nothing, and has no other use.

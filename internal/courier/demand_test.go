@@ -198,5 +198,5 @@ func TestALargeNetworkAsksForARelayOnlyOnceCargoWaits(t *testing.T) {
 		return c.routes.connected[relay.ID] && c.routes.closed(time.Now(), dark) && !c.mayNeedRelay(dark)
 	})
 	home.export(dark, 1, noMemo)
-	nodetest.Eventually(t, "the relay to hold it", func(context.Context) bool { return relay.leader().hold.hasFrom(home.ID) })
+	nodetest.Eventually(t, "the relay to hold it", func(context.Context) bool { return relay.leader().spool.HasFrom(home.ID) })
 }

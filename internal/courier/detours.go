@@ -121,8 +121,8 @@ func (r *routes) detourTo(now time.Time, destination charter.RegionID, relays []
 // watchWaiting keeps the detours informed.
 func (c *Courier) watchWaiting() {
 	c.whileLeading(func() time.Duration {
-		spans := c.hold.Spans()
-		err := c.node.Glance(func(view ledger.View) error {
+		spans := c.spool.Spans()
+		err := c.node.ViewStale(func(view ledger.View) error {
 			spans = append(spans, Unsettled(view, c.node.Charter(), c.node.Region())...)
 			return nil
 		})

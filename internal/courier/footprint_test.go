@@ -10,13 +10,13 @@ import (
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
-// runbookBytes returns a figure from the runbook's table for sizing a disk.
-func runbookBytes(t *testing.T, row string) int64 {
-	runbook, err := os.ReadFile("../../docs/runbook.md")
+// documentedBytes returns a figure from the manual's table for sizing a disk.
+func documentedBytes(t *testing.T, row string) int64 {
+	manual, err := os.ReadFile("../../docs/install.md")
 	check(t, err)
-	found := regexp.MustCompile(`(?m)^\| ` + regexp.QuoteMeta(row) + ` \| (\d+) \|$`).FindSubmatch(runbook)
+	found := regexp.MustCompile(`(?m)^\| ` + regexp.QuoteMeta(row) + ` \| (\d+) \|$`).FindSubmatch(manual)
 	if found == nil {
-		t.Fatalf("the runbook has no figure for %q", row)
+		t.Fatalf("the manual has no figure for %q", row)
 	}
 	bytes, err := strconv.ParseInt(string(found[1]), 10, 64)
 	check(t, err)
@@ -36,7 +36,7 @@ func (i *island) storedBytes(t *testing.T) int64 {
 
 // While a link is up, ordinary trade crosses one payment to a parcel, and each end keeps every
 // slice for ever, with its checkpoint and its proof.
-func TestTradeOnALiveLinkTakesNoMoreDiskThanTheRunbookSays(t *testing.T) {
+func TestTradeOnALiveLinkTakesNoMoreDiskThanTheManualSays(t *testing.T) {
 	const payments = 20
 	// A stream of a million records has proofs that are so much longer than this one's.
 	const longerProofBytes = 220
@@ -57,10 +57,10 @@ func TestTradeOnALiveLinkTakesNoMoreDiskThanTheRunbookSays(t *testing.T) {
 		"An export that crosses alone, once settled": home.storedBytes(t) - exporter,
 		"An import that crosses alone":               away.storedBytes(t) - importer,
 	} {
-		each, said := grown/payments+longerProofBytes, runbookBytes(t, row)
+		each, said := grown/payments+longerProofBytes, documentedBytes(t, row)
 		t.Logf("%s: %d bytes", row, each)
 		if each > said {
-			t.Errorf("%s keeps %d bytes, and the runbook says %d", row, each, said)
+			t.Errorf("%s keeps %d bytes, and the manual says %d", row, each, said)
 		}
 	}
 }

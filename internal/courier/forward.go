@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 )
 
 const firstHeldWindow = 8
@@ -29,21 +30,14 @@ func (f *flow) receipted(result cargo.Delivery) {
 	}
 }
 
-// A lot is what one key has sealed of a stream. Each is forwarded by itself, so that
-// junk neither passes for another key's cargo nor makes it rest.
-type lot struct {
-	stream certificate.Stream
-	sealer sealer
-}
-
 // A forwarding is how far a call has got with a lot. Its fields are as in consignments.
 type forwarding struct {
 	cleared, sent certificate.Intervals
 	setback       setback
 }
 
-func (s *session) forwardingOf(span heldSpan) *forwarding {
-	of := lot{span.Stream, span.sealer}
+func (s *session) forwardingOf(span spool.HeldSpan) *forwarding {
+	of := spool.Lot{Stream: span.Stream, Sealer: span.Sealer}
 	if s.forwarded[of] == nil {
 		s.forwarded[of] = new(forwarding)
 	}
@@ -52,16 +46,16 @@ func (s *session) forwardingOf(span heldSpan) *forwarding {
 
 // noteHeld takes the peer's word on what it holds for some destinations, in place of all before.
 // It returns what this node sealed itself, under its present key.
-func (s *session) noteHeld(asked []charter.RegionID, held []heldSpan) (own []cargo.Span) {
-	maps.DeleteFunc(s.forwarded, func(of lot, _ *forwarding) bool { return slices.Contains(asked, of.stream.Destination) })
-	self := sealer{s.home().Epoch, s.node.ID()}
+func (s *session) noteHeld(asked []charter.RegionID, held []spool.HeldSpan) (own []cargo.Span) {
+	maps.DeleteFunc(s.forwarded, func(of spool.Lot, _ *forwarding) bool { return slices.Contains(asked, of.Stream.Destination) })
+	self := spool.Sealer{Epoch: s.home().Epoch, Node: s.node.ID()}
 	for _, span := range held {
 		switch {
 		case !slices.Contains(asked, span.Stream.Destination) || span.Records.Empty():
 		case span.Stream.Source != s.node.Region():
 			s.forwardingOf(span).cleared.Add(span.Records)
 			s.forwardingOf(span).sent.Add(span.Records)
-		case span.sealer == self:
+		case span.Sealer == self:
 			own = append(own, span.Span)
 		}
 	}
@@ -73,7 +67,7 @@ func (s *session) heldFor() map[charter.RegionID][]charter.RegionID {
 	held := make(map[charter.RegionID][]charter.RegionID)
 	for _, region := range slices.Sorted(maps.Keys(s.destinations)) {
 		if to := s.destinations[region]; to.open && to.held {
-			for _, source := range s.hold.sourcesFor(region) {
+			for _, source := range s.spool.SourcesFor(region) {
 				held[source] = append(held[source], region)
 			}
 		}
@@ -112,43 +106,43 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 
 // nextHeld returns no frame if a pair has nothing ready. A relay cannot read which exports have
 // been cancelled, so they go after all the control of their pair, and wait for their own key's.
-func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (heldSpan, []byte) {
+func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (spool.HeldSpan, []byte) {
 	exports := certificate.Stream{Source: source, Destination: destination, Kind: certificate.Exports}
-	resting := map[sealer]bool{}
+	resting := map[spool.Sealer]bool{}
 	if span, frame := s.nextReady(now, controlOf(exports), resting); frame != nil {
 		return span, frame
 	}
 	span, frame := s.nextReady(now, exports, resting)
 	if frame == nil {
-		return heldSpan{}, nil
+		return spool.HeldSpan{}, nil
 	}
 	// The export and its cancel may both have come since control was looked for.
-	if control, frame := s.nextReady(now, controlOf(exports), map[sealer]bool{}); frame != nil {
+	if control, frame := s.nextReady(now, controlOf(exports), map[spool.Sealer]bool{}); frame != nil {
 		return control, frame
 	}
 	return span, frame
 }
 
 // nextReady adds the keys whose lots of a stream are resting to those given, and passes over them all.
-func (s *session) nextReady(now time.Time, stream certificate.Stream, resting map[sealer]bool) (heldSpan, []byte) {
-	unsent := func(held heldSpan) bool {
+func (s *session) nextReady(now time.Time, stream certificate.Stream, resting map[spool.Sealer]bool) (spool.HeldSpan, []byte) {
+	unsent := func(held spool.HeldSpan) bool {
 		return !s.sent.Covers(held.Span) && !s.forwardingOf(held).sent.Covers(held.Records)
 	}
-	oldest := s.hold.oldest(stream)
+	oldest := s.spool.Oldest(stream)
 	for by := range oldest {
-		rests := !s.reached(now, s.forwardingOf(heldSpan{cargo.Span{Stream: stream}, by}).setback.until)
-		if rests && s.hold.has(stream, func(held heldSpan) bool { return held.sealer == by && unsent(held) }) {
+		rests := !s.reached(now, s.forwardingOf(spool.HeldSpan{Span: cargo.Span{Stream: stream}, Sealer: by}).setback.until)
+		if rests && s.spool.Has(stream, func(held spool.HeldSpan) bool { return held.Sealer == by && unsent(held) }) {
 			resting[by] = true
 		}
 	}
-	return s.hold.next(stream, func(held heldSpan) bool {
-		beyondSample := s.destinations[stream.Destination].sample && held.Records.First >= oldest[held.sealer]+sampleRecords
-		return !resting[held.sealer] && !beyondSample && unsent(held)
+	return s.spool.NextWanted(stream, func(held spool.HeldSpan) bool {
+		beyondSample := s.destinations[stream.Destination].sample && held.Records.First >= oldest[held.Sealer]+sampleRecords
+		return !resting[held.Sealer] && !beyondSample && unsent(held)
 	})
 }
 
 // heldReceipted acts on what the peer did with another region's parcel.
-func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
+func (s *session) heldReceipted(span spool.HeldSpan, result cargo.Delivery) {
 	s.flows[span.Stream.Source].receipted(result)
 	f := s.forwardingOf(span)
 	handedOver := span.Stream.Destination == s.peer.region
@@ -156,12 +150,12 @@ func (s *session) heldReceipted(span heldSpan, result cargo.Delivery) {
 		f.cleared.Add(span.Records)
 		f.sent.Add(span.Records)
 		if handedOver && result.Unanswered == 0 { // Or else it is kept for the next call.
-			s.hold.noteReceipt(span.Span)
+			s.spool.NoteReceipt(span.Span)
 		}
 		return
 	}
 	if handedOver && result.Postponed() == 0 {
-		s.hold.drop(span) // Only its source can seal it afresh.
+		s.spool.Drop(span) // Only its source can seal it afresh.
 	}
 	if f.setback.lengthen(time.Now(), s.config.firstRest) {
 		s.warnOfSkip(span.Stream, result, f.setback)

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -96,7 +97,7 @@ func (s *session) consignEarly(allowed bool) (sent []cargo.Span, err error) {
 			s.sent.Add(parcel.Span)
 		}
 	}
-	for range controlFirst {
+	for range spool.ControlFirst {
 		s.peer.parcelRecords = firstParcelRecords
 		if busy, err := s.consign(time.Now()); !busy || err != nil {
 			return sent, err
@@ -194,7 +195,7 @@ func (s *session) offers(all bool) (notices []ledger.Notice, urgent bool) {
 // bearing returns the regions whose statements bear on this link: this one, those whose cargo the
 // peer is to take, and the peer itself, since if it lacks its own, it has been rolled back.
 func (s *session) bearing() []charter.RegionID {
-	return slices.AppendSeq(append(s.hold.sourcesFor(s.peer.region), s.node.Region(), s.peer.region), maps.Keys(s.heldFor()))
+	return slices.AppendSeq(append(s.spool.SourcesFor(s.peer.region), s.node.Region(), s.peer.region), maps.Keys(s.heldFor()))
 }
 
 // isUrgent reports whether a new statement of one of those is worth a hello of its own.

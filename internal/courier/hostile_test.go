@@ -11,14 +11,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -46,18 +44,6 @@ func TestFalseOffersCannotKeepAThirdRegionsStatementOut(t *testing.T) {
 	}
 	if got := board.consider(start.Add(claimTime), numbered(5), false); got != sendIt {
 		t.Errorf("the true statement gets %d", got)
-	}
-}
-
-func TestAStreamThatIsRelayedInCrumbsIsNotRememberedForEver(t *testing.T) {
-	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
-	check(t, err)
-	stream := certificate.Stream{Source: 1, Destination: 2}
-	for i := range uint64(maxScattered + 10) {
-		hold.noteArrived(cargo.Span{Stream: stream, Records: certificate.Interval{First: 2 * i, End: 2*i + 1}})
-	}
-	if kept := hold.arrived[stream].Len(); kept > maxScattered {
-		t.Errorf("%d intervals are kept", kept)
 	}
 }
 
@@ -125,7 +111,7 @@ func TestAskingAboutOneRegionManyTimesCostsNoMoreThanOnce(t *testing.T) {
 	victim, a := besieged(t)
 	victim.setPaused(false)
 	for _, c := range victim.couriers {
-		c.hold.noteArrived(cargo.Span{Stream: certificate.Stream{Source: a.self, Destination: 3}, Records: certificate.Interval{End: 9}})
+		c.spool.NoteArrived(cargo.Span{Stream: certificate.Stream{Source: a.self, Destination: 3}, Records: certificate.Interval{End: 9}})
 	}
 	if _, reply := a.welcomed(victim, hello{asks: []charter.RegionID{3, 3, 3}}); len(reply.have) != 1 {
 		t.Errorf("the answer lists %v", reply.have)
@@ -159,7 +145,7 @@ func TestARegionsStatementsAreTakenOnlySoFastAndHoldUpNoOthers(t *testing.T) {
 		return victim.Nodes[1].Notice(nodetest.Patience(t), statement.Seal(certificatetest.Sign(a.network, region, statement)))
 	}
 	var err error
-	for number := uint64(1); !errors.Is(err, node.ErrTooManyStatements); number++ {
+	for number := uint64(1); !errors.Is(err, ingress.ErrTooManyStatements); number++ {
 		if number == 100 {
 			t.Fatal("a hundred large statements were taken in a row")
 		}
@@ -168,20 +154,7 @@ func TestARegionsStatementsAreTakenOnlySoFastAndHoldUpNoOthers(t *testing.T) {
 	if counted, err := judge(cargo.Delivery{}, err); err != nil || counted.OverQuota != 1 {
 		t.Errorf("the link that brought it counts %+v, and fails with %v", counted, err)
 	}
-	if err := state(3, 1); errors.Is(err, node.ErrTooManyStatements) {
+	if err := state(3, 1); errors.Is(err, ingress.ErrTooManyStatements) {
 		t.Error("another region's statement is turned away")
-	}
-}
-
-func TestAReceiptOutlivesOneStatementAndNoMore(t *testing.T) {
-	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
-	check(t, err)
-	span := cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 9}}
-	hold.noteReceipt(span)
-	for _, believed := range []bool{true, false} {
-		hold.NoteStatement(&certificate.Statement{Region: 2})
-		if hold.arrived.Covers(span) != believed {
-			t.Errorf("believing the receipt should be %t", believed)
-		}
 	}
 }

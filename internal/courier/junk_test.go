@@ -13,19 +13,18 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/courier/spool/spooltest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
-
-func TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay(t *testing.T) { wantHeldBesideJunk(t, 2) }
 
 // The thief has one node's key, and that node's courier is the one that sends. The relay holds his junk for
 // the very records that are to come, and is full of it.
 func TestJunkUnderTheSendersOwnKeyDoesNotKeepItsCargoOffARelay(t *testing.T) {
 	t.Parallel()
 	const junk = 16
-	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * blockBytes})
+	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	stolen := west.leader().node.ID()
 	source := certificatetest.NewSource(west.Network, west.ID, east.ID, certificate.Exports)
@@ -41,81 +40,23 @@ func TestJunkUnderTheSendersOwnKeyDoesNotKeepItsCargoOffARelay(t *testing.T) {
 	west.export(east.ID, 3, noMemo)
 	window(true, west, middle)
 	nodetest.Eventually(t, "the relay to hold the true parcel", func(context.Context) bool {
-		return middle.leader().hold.has(source.Stream, func(held heldSpan) bool { return held.Records.Len() == 3 })
+		return middle.leader().spool.Has(source.Stream, func(held spool.HeldSpan) bool { return held.Records.Len() == 3 })
 	})
 	window(false, west, middle)
 	window(true, middle, east)
 	east.awaitBalance(purse + 3)
 }
 
-func TestAHoldIsBoundedAsAWholeAndItsLargestSourceGivesWay(t *testing.T) {
-	const sources, blocks, destination = 3 * mostQuotas, 8, 1000
-	hold, err := OpenHold(vfs.NewMem(), "hold", blocks*blockBytes)
-	check(t, err)
-	store := func(source charter.RegionID, kind certificate.Kind, index uint64) bool {
-		stream := certificate.Stream{Source: source, Destination: destination, Kind: kind}
-		label := cargo.Label{Span: cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, Signer: 1}
-		return hold.store(cargo.Piece{Parcel: &cargo.Parcel{Label: label}, Frame: []byte{0}})
-	}
-	for source := range charter.RegionID(sources) {
-		if !store(source+1, certificate.Controls, 0) || !store(source+1, certificate.Exports, 0) {
-			t.Fatalf("source %d found no room beside larger ones", source+1)
-		}
-		for index := range uint64(blocks) {
-			store(source+1, certificate.Exports, index+1)
-		}
-		if hold.bytes() > mostQuotas*blocks*blockBytes {
-			t.Fatalf("%d sources have %d bytes held", source+1, hold.bytes())
-		}
-	}
-	for source := range charter.RegionID(sources) {
-		exports := certificate.Stream{Source: source + 1, Destination: destination, Kind: certificate.Exports}
-		if len(hold.parcels[controlOf(exports)]) != 1 || len(hold.parcels[exports]) == 0 || hold.parcels[exports][0].Records.First != 0 {
-			t.Errorf("source %d has lost its control or its oldest export", source+1)
-		}
-	}
-}
-
-func wantHeldBesideJunk(t *testing.T, sender charter.NodeID) {
-	network := chartertest.New("junk", 3)
-	source := certificatetest.NewSource(network, 1, 3, certificate.Exports)
-	source.Export(certificate.Export{Payer: 1, Payee: 2, Amount: 5})
-	frame, err := cargo.Seal(network.Charter, sender, network.Regions[1].Nodes[sender], source.Slice(0, 1))
-	check(t, err)
-	genuine, err := cargo.Parse(frame)
-	check(t, err)
-
-	// Node 1 labels the junk. A relay cannot see what is in it.
-	for name, junk := range map[string]certificate.Interval{
-		"fills the quota":    {First: 1, End: 9},
-		"has the same range": {First: 0, End: 1},
-	} {
-		hold, err := OpenHold(vfs.NewMem(), "hold", 8*blockBytes)
-		check(t, err)
-		for index := junk.First; index < junk.End; index++ {
-			hold.Keep(network.Charter, 2, parcelOf(t, network, 1, certificate.Exports, index))
-		}
-		hold.Keep(network.Charter, 2, genuine)
-		held := false
-		for _, parcel := range hold.parcels[source.Stream] {
-			held = held || bytes.Equal(hold.read(parcel), frame)
-		}
-		if !held {
-			t.Errorf("beside junk that %s, the true parcel is not held", name)
-		}
-	}
-}
-
 // Each relay holds junk for the very records that are to come, and more than it could pass on between rests.
 func TestTrueCargoPassesTwoRelaysThatAreFullOfJunk(t *testing.T) {
 	t.Parallel()
 	const junk = 64
-	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * blockBytes})
+	islands := archipelago(t, 4, 4, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: junk * spool.BlockBytes})
 	west, east, network := islands[0], islands[3], islands[0].Network
 	// The thief has the key of a node that is down, and so does not lead.
 	const stolen = 5
 	west.stop(stolen)
-	for _, kind := range controlFirst {
+	for _, kind := range spool.ControlFirst {
 		source := certificatetest.NewSource(network, west.ID, east.ID, kind)
 		for index := range uint64(junk / 2) {
 			if kind == certificate.Exports {
@@ -157,12 +98,12 @@ func TestAParcelOfAFormatToComeDoesNotKeepTrueCargoOffARelay(t *testing.T) {
 	t.Parallel()
 	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond})
 	west, middle, east := islands[0], islands[1], islands[2]
-	junk := parcelOf(t, west.Network, west.ID, certificate.Exports, 0)
+	junk := spooltest.Parcel(t, west.Network, west.ID, certificate.Exports, 0)
 	slice, err := junk.Parcel.Open(east.Configs[1].Keys.CargoSecrets())
 	check(t, err)
 	east.reopenCouriers(func(n Node) Node { return dubiousNode{n, slice} })
 	for _, relay := range middle.couriers {
-		relay.hold.store(junk)
+		put(relay.spool, junk)
 	}
 	window(true, middle, east)
 	nodetest.Eventually(t, "the junk to be turned away", func(context.Context) bool { return east.taken().TooNew > 0 })
@@ -175,16 +116,16 @@ func TestAParcelOfAFormatToComeDoesNotKeepTrueCargoOffARelay(t *testing.T) {
 // What an answer leaves out is sent again at every review, and on a slow link nothing behind it ever leaves.
 func TestAnAnswerThatIsCutShortStillTellsACallerWhatIsHeldOfItsCargo(t *testing.T) {
 	const caller, destination = 1, 3
-	hold, err := OpenHold(vfs.NewMem(), "hold", 1<<30)
+	hold, err := spool.Open(vfs.NewMem(), "hold", 1<<30)
 	check(t, err)
-	enter := func(source charter.RegionID, by sealer, index uint64) heldSpan {
+	enter := func(source charter.RegionID, by spool.Sealer, index uint64) spool.HeldSpan {
 		stream := certificate.Stream{Source: source, Destination: destination, Kind: certificate.Exports}
-		span := heldSpan{cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, by}
-		hold.enter(heldParcel{heldSpan: span})
+		span := spool.HeldSpan{Span: cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, Sealer: by}
+		put(hold, cargo.Piece{Parcel: &cargo.Parcel{Label: cargo.Label{Span: span.Span, Epoch: by.Epoch, Signer: by.Node}}, Frame: []byte{0}})
 		return span
 	}
-	wantListed := func(beside string, spans ...heldSpan) {
-		reply, err := parseAnswer(answer{held: hold.heldFor(caller, []charter.RegionID{destination})}.encode())
+	wantListed := func(beside string, spans ...spool.HeldSpan) {
+		reply, err := parseAnswer(answer{held: hold.HeldFor(caller, []charter.RegionID{destination})}.encode())
 		check(t, err)
 		for _, span := range spans {
 			if !slices.Contains(reply.held, span) {
@@ -192,16 +133,16 @@ func TestAnAnswerThatIsCutShortStillTellsACallerWhatIsHeldOfItsCargo(t *testing.
 			}
 		}
 	}
-	own := enter(caller, sealer{node: 5}, 0)
-	forwarded := enter(9, sealer{node: 5}, 0)
+	own := enter(caller, spool.Sealer{Node: 5}, 0)
+	forwarded := enter(9, spool.Sealer{Node: 5}, 0)
 
 	for index := range uint64(maxListed) {
-		enter(caller, sealer{node: 1}, 2*index)
+		enter(caller, spool.Sealer{Node: 1}, 2*index)
 	}
 	wantListed("a stolen key's scattered junk", own, forwarded)
 
 	for source := range charter.RegionID(maxListed) {
-		enter(10+source, sealer{node: 2}, 0)
+		enter(10+source, spool.Sealer{Node: 2}, 0)
 	}
 	wantListed("many other streams", own)
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
@@ -61,9 +61,9 @@ func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(
 	if c.config.isThin() || meter.peer != nil && meter.peer.thin.Load() {
 		config.CurvePreferences, wait = []tls.CurveID{tls.X25519}, max(wait, thinPatience)
 	}
-	ration := lobby.NewRation(meter)
-	l.Conn = side(ration, config)
-	l.data = ration.Renewing(l.Conn)
+	bounded := fair.NewReadLimit(meter)
+	l.Conn = side(bounded, config)
+	l.data = bounded.Renewing(l.Conn)
 	limit := time.AfterFunc(wait, l.hangUp)
 	defer limit.Stop()
 	err := l.Handshake()

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -18,9 +19,9 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 		return cargo.Manifest{}, err
 	}
 	network := c.node.Charter()
-	err = c.node.Glance(func(view ledger.View) error {
+	err = c.node.ViewStale(func(view ledger.View) error {
 		unsettled := Unsettled(view, network, c.node.Region())
-		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.hold.Spans()}
+		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.spool.Spans()}
 		return nil
 	})
 	return manifest, err
@@ -68,10 +69,10 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 func (c *Courier) loadRelayed(to io.Writer, wanted cargo.Wanted, relayed []cargo.Span) error {
 	except := cargo.Spans{}
 	except.Add(wanted.Except...)
-	written := map[heldSpan]bool{}
+	written := map[spool.HeldSpan]bool{}
 	for _, lacking := range wanted.Of(relayed) {
 		for {
-			span, frame := c.hold.next(lacking.Stream, func(held heldSpan) bool { return !written[held] && !except.Covers(held.Span) })
+			span, frame := c.spool.NextWanted(lacking.Stream, func(held spool.HeldSpan) bool { return !written[held] && !except.Covers(held.Span) })
 			if frame == nil {
 				break
 			}

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -87,8 +88,8 @@ type answer struct {
 	charter   uint64 // amendments applied
 	branch    uint64 // see branchOf
 	interests []interest
-	have      []cargo.Span // at their destination
-	held      []heldSpan   // on their way there
+	have      []cargo.Span     // at their destination
+	held      []spool.HeldSpan // on their way there
 	reach     []reach
 	begun     beginning
 }
@@ -149,9 +150,9 @@ func (a answer) encode() []byte {
 	body = binary.AppendUvarint(body, a.branch)
 	body = appendList(body, a.interests, func(to []byte, i interest) []byte { return append(to, byte(i)) })
 	body = appendList(body, a.have, appendSpan)
-	body = appendList(body, a.held, func(to []byte, span heldSpan) []byte {
-		to = binary.AppendUvarint(appendSpan(to, span.Span), uint64(span.sealer.epoch))
-		return binary.AppendUvarint(to, uint64(span.sealer.node))
+	body = appendList(body, a.held, func(to []byte, span spool.HeldSpan) []byte {
+		to = binary.AppendUvarint(appendSpan(to, span.Span), uint64(span.Sealer.Epoch))
+		return binary.AppendUvarint(to, uint64(span.Sealer.Node))
 	})
 	body = appendList(body, a.reach, func(to []byte, r reach) []byte {
 		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
@@ -167,8 +168,8 @@ func parseAnswer(body []byte) (a answer, err error) {
 	a.branch = r.Uvarint()
 	a.interests = readList(r, func() interest { return readChoice(r, haveIt, askAgain) })
 	a.have = readList(r, func() cargo.Span { return readSpan(r) })
-	a.held = readList(r, func() heldSpan {
-		return heldSpan{readSpan(r), sealer{uint32(readAtMost(r, math.MaxUint32)), charter.NodeID(r.Uvarint())}}
+	a.held = readList(r, func() spool.HeldSpan {
+		return spool.HeldSpan{Span: readSpan(r), Sealer: spool.Sealer{Epoch: uint32(readAtMost(r, math.MaxUint32)), Node: charter.NodeID(r.Uvarint())}}
 	})
 	a.reach = readList(r, func() reach {
 		return reach{readRegion(r), time.Duration(readAtMost(r, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond}

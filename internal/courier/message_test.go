@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -17,7 +18,7 @@ var (
 	sampleAnswer = answer{
 		welcome, 4, 7, 9, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
-		[]heldSpan{{cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 3}, Records: certificate.Interval{End: 5}}, sealer{2, 4}}},
+		[]spool.HeldSpan{{Span: cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 3}, Records: certificate.Interval{End: 5}}, Sealer: spool.Sealer{Epoch: 2, Node: 4}}},
 		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304},
 	}
 	sampleReceipt = cargo.Delivery{Parcels: 1, Credited: 200, Refused: 2}

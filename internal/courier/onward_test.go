@@ -10,7 +10,8 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -35,21 +36,21 @@ func (n shortNode) HasSpareRoom() bool {
 func TestALeaderThatIsShortOfDiskStillRelaysWhatItsSiblingsHold(t *testing.T) {
 	t.Parallel()
 	// Its share of this quota has room for one parcel of exports, or two of control.
-	islands := archipelago(t, 3, 3, Config{RelayQuota: 16 * blockBytes})
+	islands := archipelago(t, 3, 3, Config{RelayQuota: 16 * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, exports := west.cancelAndExports(east)
 	var handed atomic.Int64
 	middle.reopenCouriers(func(n Node) Node { return shortNode{n, &handed} })
-	follower, leader := middle.couriers[1].hold, middle.couriers[2].hold
-	follower.store(control)
-	follower.store(exports)
+	follower, leader := middle.couriers[1].spool, middle.couriers[2].spool
+	put(follower, control)
+	put(follower, exports)
 
-	nodetest.Eventually(t, "a second offer", func(context.Context) bool { return handed.Load() >= 3 || follower.bytes() == 0 })
+	nodetest.Eventually(t, "a second offer", func(context.Context) bool { return handed.Load() >= 3 || follower.Bytes() == 0 })
 	if kept, taken := follower.Spans(), leader.Spans(); len(kept) != 2 || !slices.Equal(taken, []cargo.Span{control.Parcel.Span}) {
 		t.Fatalf("the follower has %v, and the leader %v", kept, taken)
 	}
-	leader.noteReceipt(control.Parcel.Span)
-	nodetest.Eventually(t, "the rest to be handed on", func(context.Context) bool { return follower.bytes() == 0 })
+	leader.NoteReceipt(control.Parcel.Span)
+	nodetest.Eventually(t, "the rest to be handed on", func(context.Context) bool { return follower.Bytes() == 0 })
 	if taken := leader.Spans(); !slices.Equal(taken, []cargo.Span{exports.Parcel.Span}) {
 		t.Errorf("the leader has %v", taken)
 	}
@@ -97,11 +98,11 @@ func TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement(
 	if knownbug.StillFails(t, "a-damaged-cancel-that-no-statement-counts-is-passed", `the export is kept without its cancel`) {
 		return
 	}
-	islands := archipelago(t, 3, 3, Config{RelayQuota: 2 * blockBytes})
+	islands := archipelago(t, 3, 3, Config{RelayQuota: 2 * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, exports := west.cancelAndExports(east)
 	// A relay sees only a parcel's label and its length.
-	control.Parcel, control.Frame = sealedByAnother(t, west, east, control, exports.Parcel.Signer), make([]byte, 3*blockBytes)
+	control.Parcel, control.Frame = sealedByAnother(t, west, east, control, exports.Parcel.Signer), make([]byte, 3*spool.BlockBytes)
 	middle.reopenCouriers(patient)
 	arrival := middle.couriers[1].newArrival(nodetest.Patience(t), byDrive)
 	var got cargo.Delivery
@@ -126,10 +127,10 @@ func sealedByAnother(t *testing.T, from, to *island, piece cargo.Piece, than cha
 
 func TestALeaderThatIsShortOfDiskTakesAParcelLargerThanItsShare(t *testing.T) {
 	t.Parallel()
-	islands := archipelago(t, 3, 3, Config{RelayQuota: 16 * blockBytes})
+	islands := archipelago(t, 3, 3, Config{RelayQuota: 16 * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	_, exports := west.cancelAndExports(east)
-	exports.Frame = make([]byte, 5*blockBytes) // A relay sees only a parcel's label and its length.
+	exports.Frame = make([]byte, 5*spool.BlockBytes) // A relay sees only a parcel's label and its length.
 	middle.reopenCouriers(func(n Node) Node { return shortNode{n, new(atomic.Int64)} })
 	got, err := middle.couriers[2].newArrival(nodetest.Patience(t), bySibling).keepBehindControl(exports)
 	if err != nil || got.Relayed != 1 {

@@ -10,11 +10,15 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/cadence"
 )
 
 // hellosPerSecond is ten times what an honest peer sends. A few bytes of hello
 // cost a read of all that has been received.
 const hellosPerSecond = 20
+
+// superviseEvery is how soon the links follow a change of leader.
+const superviseEvery = 200 * time.Millisecond
 
 // A peer is another region, as the terminal sees it.
 type peer struct {
@@ -107,7 +111,7 @@ func (p *peer) worth() worth {
 func (p *peer) heard(now charter.Time) { p.lastHeard.Store(int64(now)) }
 
 func (c *Courier) superviseLinks() {
-	for alive := true; alive; alive = rest(c.ctx, 200*time.Millisecond) {
+	for alive := true; alive; alive = rest(c.ctx, cadence.Next(superviseEvery)) {
 		c.mu.Lock()
 		c.arrangeLinks()
 		c.mu.Unlock()

@@ -8,15 +8,12 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // The decisions in this file touch no socket, clock or goroutine, so the
 // simulation makes them just as a running node does.
-
-// controlFirst is the order in which a pair's streams travel and are taken in.
-// A cancel behind its export would always lose. On a link, other exports may overtake.
-var controlFirst = [...]certificate.Kind{certificate.Controls, certificate.Exports}
 
 // controlOf returns the stream that holds the cancels of a stream of exports.
 func controlOf(exports certificate.Stream) certificate.Stream {
@@ -27,7 +24,7 @@ func controlOf(exports certificate.Stream) certificate.Stream {
 // Unsettled returns every record of home's that its destination has not
 // certified receiving, control first.
 func Unsettled(view ledger.View, network *charter.Charter, home charter.RegionID) (spans []cargo.Span) {
-	for _, kind := range controlFirst {
+	for _, kind := range spool.ControlFirst {
 		for _, region := range network.Regions {
 			if region.ID != home {
 				spans = append(spans, unsettledIn(view, certificate.Stream{Source: home, Destination: region.ID, Kind: kind})...)
@@ -75,7 +72,7 @@ func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.Pri
 		return nil, cargo.Delivery{Misaddressed: 1}
 	}
 	if err := parcel.Verify(network); err != nil {
-		return nil, unverified(parcel, err)
+		return nil, spool.Unverified(parcel, err)
 	}
 	slice, err := parcel.Open(secrets)
 	switch {
@@ -90,13 +87,4 @@ func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.Pri
 	default:
 		return nil, cargo.Delivery{Forged: 1}
 	}
-}
-
-// unverified counts a parcel whose label did not verify. One by void keys comes on
-// every late drive, and its closed generation is as good as received.
-func unverified(parcel *cargo.Parcel, why error) cargo.Delivery {
-	if errors.Is(why, certificate.ErrVoidKeys) {
-		return cargo.Delivery{Parcels: 1, Duplicates: parcel.Records.Len()}
-	}
-	return cargo.Delivery{Forged: 1}
 }

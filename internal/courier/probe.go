@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/cadence"
 )
 
 // A window opens and closes without a word: no reset, no route that changes. So a region
@@ -28,8 +29,8 @@ const (
 	probeTime = 1900 * time.Millisecond
 	// keepAliveAfter costs a thin terminal little even when forty peers use it.
 	keepAliveAfter = 30 * time.Second
-	// outageAfter is how long retransmissions may go unanswered. TCP would go on for
-	// minutes, at such intervals that a whole window could pass between two of them.
+	// outageAfter is how long a packet may go unacknowledged. TCP would resend it for
+	// minutes, at such intervals that a whole window could pass between two tries.
 	outageAfter = 6 * time.Second
 	// firstParcelRecords lets a window's first credits through in about a second on the
 	// thinnest link, where a full parcel can take half of the window.
@@ -176,15 +177,22 @@ func (c *Courier) probeAll() {
 	}
 }
 
+// A silence is what the kernel says of a connection.
+type silence struct {
+	awaiting bool          // something has yet to be acknowledged
+	retrying bool          // and has timed out
+	unheard  time.Duration // since anything was
+}
+
 // watchForOutage asks the kernel, which can tell a dead link from a peer that is slow to
 // read or to reply: that one's kernel still acknowledges.
-func watchForOutage(ctx context.Context, conn net.Conn, end context.CancelCauseFunc) {
-	for healthy := time.Now(); rest(ctx, outageAfter/6); {
-		retrying, unheard := silence(conn)
-		if !retrying {
+func watchForOutage(ctx context.Context, look func() silence, end context.CancelCauseFunc) {
+	for healthy := time.Now(); rest(ctx, cadence.Next(outageAfter/6)); {
+		now := look()
+		if !now.awaiting {
 			healthy = time.Now()
 		}
-		if min(time.Since(healthy), unheard) >= outageAfter {
+		if now.retrying && min(time.Since(healthy), now.unheard) >= outageAfter {
 			end(errOutage)
 		}
 	}

@@ -1,9 +1,12 @@
 package courier
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
@@ -46,5 +49,22 @@ func TestACallThatSaysNothingIsNotTakenForTheLeaders(t *testing.T) {
 	defer called.mu.Unlock()
 	if called.peers[2].hangUp != nil {
 		t.Error("it was given its region's place at the terminal")
+	}
+}
+
+func TestAnOutageIsTimedFromTheFirstPacketThatGoesUnacknowledged(t *testing.T) {
+	const sentAt = time.Minute + time.Millisecond
+	for timeout, want := range map[time.Duration]time.Duration{4 * time.Second: outageAfter, 9 * time.Second: 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, end := context.WithCancelCause(t.Context())
+			began := time.Now()
+			watchForOutage(ctx, func() silence {
+				age := time.Since(began)
+				return silence{awaiting: age >= sentAt, retrying: age >= sentAt+timeout, unheard: age}
+			}, end)
+			if took := time.Since(began) - sentAt; (took - want).Abs() > time.Second {
+				t.Errorf("with a timeout of %v the call ended after %v, want %v", timeout, took, want)
+			}
+		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/cadence"
 )
 
 // Only the leader keeps links, so a leader with a bad route or firewall cuts its whole
@@ -24,7 +25,7 @@ const (
 
 // reportReach keeps the node informed, well within the time that a new leader is given.
 func (c *Courier) reportReach() {
-	for rest(c.ctx, 200*time.Millisecond) {
+	for rest(c.ctx, cadence.Next(superviseEvery)) {
 		leader := c.node.Leader()
 		if leader == c.node.ID() {
 			c.node.SetLinked(c.anyPeerAnswers())

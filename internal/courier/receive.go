@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -114,7 +115,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 		c.mu.Unlock()
 	}
 	if slices.Contains(greeting.asks, home) {
-		err = c.node.Glance(func(view ledger.View) error {
+		err = c.node.ViewStale(func(view ledger.View) error {
 			reply.have = received(view, network, home, from, greeting.offers)
 			return nil
 		})
@@ -126,8 +127,8 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 			relayed = append(relayed, region.ID)
 		}
 	}
-	reply.have = append(reply.have, c.hold.arrivedFrom(from, relayed)...)
-	reply.held = c.hold.heldFor(from, relayed)
+	reply.have = append(reply.have, c.spool.ArrivedFrom(from, relayed)...)
+	reply.held = c.spool.HeldFor(from, relayed)
 	return reply.encode(), err
 }
 
@@ -143,7 +144,7 @@ func received(view ledger.View, network *charter.Charter, home, caller charter.R
 		}
 	}
 	for _, source := range sources {
-		for _, kind := range controlFirst {
+		for _, kind := range spool.ControlFirst {
 			stream := certificate.Stream{Source: source, Destination: home, Kind: kind}
 			indexes := view.Received(stream)
 			for records := range indexes.All() {

@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 )
 
 // sampleRecords is the most of a stream that goes to a relay which is only being tried: half
@@ -72,16 +73,27 @@ func (s *session) reviewRelaying(now time.Time) (regions []charter.RegionID) {
 			delete(s.destinations, region.ID)
 			continue
 		}
-		if s.destinations[region.ID] == nil {
+		isNew := s.destinations[region.ID] == nil
+		if isNew {
 			s.destinations[region.ID] = new(destination)
 		}
 		to := s.destinations[region.ID]
-		if now.Sub(to.askedAt) >= 3*s.config.RelayAfter {
-			regions, to.askedAt, to.open = append(regions, region.ID), now, false
+		if isNew || !to.servedAt.IsZero() && now.Sub(to.servedAt) >= 3*s.config.RelayAfter {
+			regions, to.servedAt, to.open = append(regions, region.ID), time.Time{}, false
 		}
 		to.role = role
 	}
 	return regions
+}
+
+// noteServed starts the wait before the peer is next asked. A question holds cargo back,
+// so if the wait ran from the last one, a slow peer would be sent nothing but questions.
+func (s *session) noteServed(now time.Time) {
+	for _, to := range s.destinations {
+		if to.open && to.servedAt.IsZero() {
+			to.servedAt = now
+		}
+	}
 }
 
 // mayNeedRelay reports whether to look for a relay to a region. A large network does so only once
@@ -105,27 +117,24 @@ const crampedShare = 8
 
 // crampedQuota is stretched to twice a large parcel, which would otherwise never fit. Exports may not use all of a quota.
 func crampedQuota(quota int64, piece cargo.Piece) int64 {
-	return min(quota, max(quota/crampedShare, 2*inBlocks(int64(len(piece.Frame)))))
+	return min(quota, max(quota/crampedShare, 2*spool.InBlocks(int64(len(piece.Frame)))))
 }
 
 // mostOffered bounds the intervals that an arrival remembers of one stream. An honest one has a few.
 const mostOffered = 64
 
-// anyKey stands in a lot for every key of its source. No node has the number zero.
-var anyKey sealer
-
-// keepBehindControl puts a parcel for another region in the hold, unless it is exports whose control has
+// keepBehindControl puts a parcel for another region in the spool, unless it is exports whose control has
 // just been turned away. A full quota may be one key's junk, so that stops another key's exports
-// only if the hold lacks control which their source's statement counts.
+// only if the spool lacks control which their source's statement counts.
 func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if err := a.catchUpFor(piece.Parcel); err != nil {
 		return cargo.Delivery{}, err
 	}
-	if a.way == byDrive && a.hold.quota < 0 {
+	if a.way == byDrive && a.spool.Quota() < 0 {
 		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
 	}
-	control, by := controlOf(piece.Parcel.Stream), sealerOf(piece.Parcel)
-	if rank(piece) == rankExports && (a.unkept[lot{control, by}] || a.unkept[lot{control, anyKey}]) {
+	control, by := controlOf(piece.Parcel.Stream), spool.SealerOf(piece.Parcel)
+	if rank(piece) == rankExports && (a.unkept[spool.Lot{Stream: control, Sealer: by}] || a.unkept[spool.Lot{Stream: control, Sealer: spool.AnyKey}]) {
 		return cargo.Delivery{OverQuota: 1}, nil
 	}
 	if rank(piece) == rankExports && a.unamended[control] {
@@ -135,14 +144,14 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if err := a.noteCrowding(quota, piece); err != nil {
 		return cargo.Delivery{}, err
 	}
-	if rank(piece) == rankExports && a.crowded[control.Source] && a.hold.lacksAnyCounted(spansOf(a.offered, control)) {
+	if rank(piece) == rankExports && a.crowded[control.Source] && a.spool.LacksAnyCounted(spool.SpansOf(a.offered, control)) {
 		return cargo.Delivery{OverQuota: 1}, nil
 	}
 	result := cargo.Delivery{OverQuota: 1}
 	if hasDisk {
 		result = a.keepWithin(quota, piece)
 	} else {
-		by = anyKey
+		by = spool.AnyKey
 	}
 	if rank(piece) != rankControl {
 		return result, nil
@@ -155,7 +164,7 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 		return result, nil
 	}
 	if result.OverQuota > 0 {
-		a.unkept[lot{control, by}] = true
+		a.unkept[spool.Lot{Stream: control, Sealer: by}] = true
 	}
 	if result.Forged > 0 && a.lacksKeysOf(piece.Parcel) {
 		a.unamended[control] = true
@@ -166,16 +175,16 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 // quotaFor returns the quota within which a parcel is to be kept, unless the disk has no room for it.
 func (a *arrival) quotaFor(piece cargo.Piece) (quota int64, hasDisk bool) {
 	if a.node.HasSpareRoom() {
-		return a.hold.quota, true
+		return a.spool.Quota(), true
 	}
-	return crampedQuota(a.hold.quota, piece), a.way == bySibling
+	return crampedQuota(a.spool.Quota(), piece), a.way == bySibling
 }
 
-// noteCrowding gives the hold the newest statements once a source is short of room, since they
+// noteCrowding gives the spool the newest statements once a source is short of room, since they
 // tell its cancels from junk. A drive's may have come in through another node.
 func (a *arrival) noteCrowding(quota int64, piece cargo.Piece) error {
 	source := piece.Parcel.Stream.Source
-	if a.node.Charter().Region(source) != nil && a.hold.isCrowded(quota, piece) {
+	if a.node.Charter().Region(source) != nil && a.spool.IsCrowded(quota, piece) {
 		a.crowded[source] = true
 	}
 	if !a.crowded[source] || a.informed {
@@ -193,7 +202,7 @@ func (a *arrival) noteCrowding(quota int64, piece cargo.Piece) error {
 // noteOffered bounds what is remembered by joining a stream's spans into one.
 func (a *arrival) noteOffered(control cargo.Span) {
 	a.offered.Add(control)
-	if spans := spansOf(a.offered, control.Stream); len(spans) > mostOffered {
+	if spans := spool.SpansOf(a.offered, control.Stream); len(spans) > mostOffered {
 		control.Records = certificate.Interval{First: spans[0].Records.First, End: spans[len(spans)-1].Records.End}
 		a.offered.Add(control)
 	}
@@ -206,9 +215,9 @@ func (c *Courier) lacksKeysOf(parcel *cargo.Parcel) bool {
 	return source != nil && parcel.Epoch > source.Epoch
 }
 
-// keepWithin puts a parcel for another region in the hold.
+// keepWithin puts a parcel for another region in the spool.
 func (c *Courier) keepWithin(quota int64, piece cargo.Piece) cargo.Delivery {
-	result := c.hold.keepWithin(quota, c.node.Charter(), c.node.Region(), piece)
+	result := c.spool.KeepWithin(quota, c.node.Charter(), c.node.Region(), piece)
 	if result.Relayed > 0 {
 		c.wake(piece.Parcel.Stream.Destination)
 	}

@@ -2,18 +2,14 @@ package courier
 
 import (
 	"context"
-	"os"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/store"
@@ -25,7 +21,7 @@ func (i *island) awaitHeld(stream certificate.Stream, index uint64) {
 	i.t.Helper()
 	nodetest.Eventually(i.t, "the relay to hold "+stream.String(), func(context.Context) bool {
 		held := cargo.Spans{}
-		held.Add(i.leader().hold.Spans()...)
+		held.Add(i.leader().spool.Spans()...)
 		return held.Covers(cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}})
 	})
 }
@@ -49,7 +45,7 @@ func TestRegionsWhoseWindowsNeverOverlapSettleThroughARelay(t *testing.T) {
 	holder := middle.leader()
 	nodetest.Eventually(t, "another leader", func(ctx context.Context) bool {
 		middle.Nodes[holder.node.ID()].HandOver(ctx)
-		return middle.leader() != holder && holder.hold.bytes() == 0
+		return middle.leader() != holder && holder.spool.Bytes() == 0
 	})
 
 	window(true, middle, east)
@@ -87,9 +83,9 @@ func TestWhatARelayLosesIsSentAgainOnTheSameLink(t *testing.T) {
 	window(true, west, middle)
 	only := cargo.Span{Stream: certificate.Stream{Source: west.ID, Destination: 3}, Records: certificate.Interval{End: 1}}
 	middle.awaitHeld(only.Stream, 0)
-	hold := middle.leader().hold
-	for _, held := range hold.heldFor(west.ID, []charter.RegionID{3}) {
-		hold.drop(held)
+	hold := middle.leader().spool
+	for _, held := range hold.HeldFor(west.ID, []charter.RegionID{3}) {
+		hold.Drop(held)
 	}
 	middle.awaitHeld(only.Stream, 0)
 }
@@ -105,8 +101,8 @@ func TestARelayLetsGoAtTheDestinationsReceiptWithoutAStatement(t *testing.T) {
 
 	call := &session{Courier: middle.leader(), peer: &peer{region: 3}, consignments: newConsignments(time.Now())}
 	call.flows[west.ID] = new(flow)
-	call.heldReceipted(heldSpan{Span: only}, cargo.Delivery{})
-	if held := call.hold.Spans(); len(held) > 0 {
+	call.heldReceipted(spool.HeldSpan{Span: only}, cargo.Delivery{})
+	if held := call.spool.Spans(); len(held) > 0 {
 		t.Errorf("it still holds %v", held)
 	}
 }
@@ -141,65 +137,6 @@ func TestARelayGivesUpAWayThatHasClosedForOneThatIsOpen(t *testing.T) {
 	window(false, west, east)
 	west.export(east.ID, 10, noMemo)
 	west.awaitSettled()
-}
-
-// parcelOf seals an export from one region to region 3.
-func parcelOf(t *testing.T, network *chartertest.Network, from charter.RegionID, kind certificate.Kind, index uint64) cargo.Piece {
-	source := certificatetest.NewSource(network, from, 3, kind)
-	for range index + 1 {
-		if kind == certificate.Exports {
-			source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1})
-		} else {
-			source.Control(certificate.CancelRequest{Amount: 1})
-		}
-	}
-	frame, err := cargo.Seal(network.Charter, 1, network.Regions[from].Nodes[1], source.Slice(index, index+1))
-	check(t, err)
-	piece, err := cargo.Parse(frame)
-	check(t, err)
-	return piece
-}
-
-func TestEachSourceHasItsOwnQuotaWithRoomKeptForControl(t *testing.T) {
-	network := chartertest.New("quota", 3)
-	hold, err := OpenHold(vfs.Default, t.TempDir(), 8*blockBytes)
-	check(t, err)
-	for index := range uint64(9) {
-		if kept := hold.store(parcelOf(t, network, 1, certificate.Exports, index)); kept != (index < 7) {
-			t.Errorf("parcel %d kept: %v", index, kept)
-		}
-	}
-	if !hold.store(parcelOf(t, network, 1, certificate.Exports, 2)) || hold.bytes() != 7*blockBytes {
-		t.Errorf("a second copy left %d bytes held", hold.bytes())
-	}
-	if !hold.store(parcelOf(t, network, 1, certificate.Controls, 0)) || !hold.store(parcelOf(t, network, 2, certificate.Exports, 0)) {
-		t.Error("one source's exports crowded out its control, or another source")
-	}
-}
-
-func TestAHoldOutlastsARestartDropsWhatIsSpoiledAndLetsGoOnAStatement(t *testing.T) {
-	network, dir := chartertest.New("hold", 3), t.TempDir()
-	hold, err := OpenHold(vfs.Default, dir, 1<<20)
-	check(t, err)
-	var spans []cargo.Span
-	for index := range uint64(4) {
-		piece := parcelOf(t, network, 1, certificate.Exports, index)
-		hold.store(piece)
-		spans = append(spans, piece.Parcel.Span)
-	}
-	check(t, os.Truncate(hold.path(hold.parcels[spans[2].Stream][2]), 100))
-
-	hold, err = OpenHold(vfs.Default, dir, 1<<20)
-	check(t, err)
-	statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
-	statement.Pairs[0].ExportsReceived.Add(certificate.Interval{End: 2})
-	hold.NoteStatement(statement)
-	hold.store(parcelOf(t, network, 1, certificate.Exports, 0))
-
-	next, _ := hold.Next(spans[0].Stream, nil)
-	if files, _ := os.ReadDir(dir); next != spans[3] || len(files) != 1 || hold.bytes() != blockBytes {
-		t.Errorf("next is %v, among %d files and %d bytes", next, len(files), hold.bytes())
-	}
 }
 
 func TestRelaysAreFewAndOnlyThoseBetterPlaced(t *testing.T) {
@@ -294,10 +231,10 @@ func TestAStatementIsAskedOfOnePeerAtATimeAndAlwaysOfItsAuthor(t *testing.T) {
 	}
 }
 
-// store puts a parcel in the hold unverified.
-func (h *Hold) store(piece cargo.Piece) bool { return h.storeWithin(h.quota, piece) }
-
-// keepForRelay puts a parcel for another region in the hold.
+// keepForRelay puts a parcel for another region in the spool.
 func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
-	return c.keepWithin(c.hold.quota, piece)
+	return c.keepWithin(c.spool.Quota(), piece)
 }
+
+// put stores a parcel in a spool unverified.
+func put(in *spool.Spool, piece cargo.Piece) bool { return in.Store(in.Quota(), piece) }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -29,14 +30,14 @@ var (
 
 // noteOverdue takes the relay's answer about some destinations. Those whose cargo is overdue are
 // to be resealed, unless it already holds their oldest records under a sibling's key.
-func (s *session) noteOverdue(asked []charter.RegionID, held []heldSpan) {
+func (s *session) noteOverdue(asked []charter.RegionID, held []spool.HeldSpan) {
 	if !s.node.Charter().Switched() {
 		return
 	}
 	home := s.home()
 	bySiblings := cargo.Spans{}
 	for _, span := range held {
-		if span.sealer.epoch == home.Epoch && span.sealer.node != s.node.ID() {
+		if span.Sealer.Epoch == home.Epoch && span.Sealer.Node != s.node.ID() {
 			bySiblings.Add(span.Span)
 		}
 	}
@@ -124,7 +125,7 @@ func (c *Courier) reseal(line *line) error {
 	}
 	network := c.node.Charter()
 	var spans []cargo.Span
-	if err := c.node.Glance(func(view ledger.View) error {
+	if err := c.node.ViewStale(func(view ledger.View) error {
 		spans = slices.DeleteFunc(Unsettled(view, network, c.node.Region()), func(span cargo.Span) bool { return span.Stream.Destination != destination })
 		return nil
 	}); err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -22,7 +22,7 @@ func (n crampedNode) HasSpareRoom() bool { return !n.full.Load() }
 
 func (n crampedNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
 	if n.full.Load() {
-		return ledger.Counts{}, node.ErrDiskFull
+		return ledger.Counts{}, ingress.ErrDiskFull
 	}
 	return n.Node.Import(ctx, slice)
 }
@@ -40,7 +40,7 @@ func TestCargoThatFindsNoRoomComesAgainOverALinkThatStaysUp(t *testing.T) {
 	nodetest.Eventually(t, "both parcels to be turned away twice", func(context.Context) bool {
 		return middle.leader().Status().Taken.OverQuota >= 4
 	})
-	if held := middle.leader().hold.bytes(); held > 0 {
+	if held := middle.leader().spool.Bytes(); held > 0 {
 		t.Errorf("it keeps %d bytes for another region", held)
 	}
 	middle.export(west.ID, 3, noMemo)

@@ -3,6 +3,7 @@ package courier
 import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -28,7 +29,7 @@ func (s *linkShare) kinds() [2]certificate.Kind {
 	if s.owed > 0 {
 		return [...]certificate.Kind{certificate.Exports, certificate.Controls}
 	}
-	return controlFirst
+	return spool.ControlFirst
 }
 
 func (s *linkShare) note(parcel sealed) {

@@ -7,6 +7,8 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/cadence"
+	"kestrelsound.coop/islandline/internal/courier/spool"
 )
 
 // askSiblingsToOpen hands a parcel to the region's other nodes in turn. A node
@@ -31,8 +33,8 @@ func (c *Courier) askSiblingsToOpen(ctx context.Context, frame []byte) cargo.Del
 
 // passHoldToLeader moves relayed cargo to whichever node now has the terminal.
 func (c *Courier) passHoldToLeader() {
-	for rest(c.ctx, time.Second) {
-		if leader := c.home().Node(c.node.Leader()); leader != nil && !c.leads() && c.hold.bytes() > 0 {
+	for rest(c.ctx, cadence.Next(time.Second)) {
+		if leader := c.home().Node(c.node.Leader()); leader != nil && !c.leads() && c.spool.Bytes() > 0 {
 			if err := c.passHold(*leader); err != nil {
 				c.config.Log.Debug("passing relayed cargo to the leader", "why", err)
 			}
@@ -46,11 +48,13 @@ func (c *Courier) passHold(leader charter.Node) error {
 		return err
 	}
 	defer line.hangUp()
-	handed := map[heldSpan]bool{}
+	handed := map[spool.HeldSpan]bool{}
 	// What the leader has no room for stays here, and is offered again. It takes no exports ahead of such control.
-	refused := map[lot]bool{}
-	unhanded := func(held heldSpan) bool { return !handed[held] && !refused[lot{held.Stream, held.sealer}] }
-	for _, stream := range c.hold.streams() {
+	refused := map[spool.Lot]bool{}
+	unhanded := func(held spool.HeldSpan) bool {
+		return !handed[held] && !refused[spool.Lot{Stream: held.Stream, Sealer: held.Sealer}]
+	}
+	for _, stream := range c.spool.Streams() {
 		for c.node.Leader() == leader.ID {
 			span, frame := c.nextToHand(stream, unhanded)
 			if frame == nil {
@@ -61,9 +65,9 @@ func (c *Courier) passHold(leader charter.Node) error {
 			case err != nil:
 				return err
 			case result.Postponed() > 0:
-				refused[lot{span.Stream, span.sealer}] = true
+				refused[spool.Lot{Stream: span.Stream, Sealer: span.Sealer}] = true
 			case span.Stream.Kind == certificate.Exports:
-				c.hold.drop(span)
+				c.spool.Drop(span)
 			default:
 				handed[span] = true
 			}
@@ -76,25 +80,25 @@ func (c *Courier) passHold(leader charter.Node) error {
 }
 
 // nextToHand looks for control last, since an export and its cancel may come at any moment.
-func (c *Courier) nextToHand(stream certificate.Stream, unhanded func(heldSpan) bool) (heldSpan, []byte) {
-	span, frame := c.hold.next(stream, unhanded)
-	if frame != nil && stream.Kind == certificate.Exports && c.hold.has(controlOf(stream), unhanded) {
-		return c.hold.next(controlOf(stream), unhanded)
+func (c *Courier) nextToHand(stream certificate.Stream, unhanded func(spool.HeldSpan) bool) (spool.HeldSpan, []byte) {
+	span, frame := c.spool.NextWanted(stream, unhanded)
+	if frame != nil && stream.Kind == certificate.Exports && c.spool.Has(controlOf(stream), unhanded) {
+		return c.spool.NextWanted(controlOf(stream), unhanded)
 	}
 	return span, frame
 }
 
 // dropHandedControl keeps control for as long as exports of its pair are here, or may be
 // about to come in an unload. Those may go to another leader, who must be given it too.
-func (c *Courier) dropHandedControl(control heldSpan) {
+func (c *Courier) dropHandedControl(control spool.HeldSpan) {
 	if !c.intake.unloads.TryAcquire(maxUnloads) {
 		return
 	}
 	defer c.intake.unloads.Release(maxUnloads)
 	exports := control.Stream
 	exports.Kind = certificate.Exports
-	if !c.hold.has(exports, func(heldSpan) bool { return true }) {
-		c.hold.drop(control)
+	if !c.spool.Has(exports, func(spool.HeldSpan) bool { return true }) {
+		c.spool.Drop(control)
 	}
 }
 

@@ -49,18 +49,29 @@ func CheckBBR() error {
 	return nil
 }
 
-// silence reports whether the kernel is sending something again, and how long ago the
-// other end last acknowledged anything.
-func silence(conn net.Conn) (retrying bool, unheard time.Duration) {
-	socket, err := conn.(syscall.Conn).SyscallConn()
+func silenceOf(conn net.Conn) silence {
+	info := infoOf(conn)
+	retrying := info.Retransmits > 0 || info.Probes > 0
+	return silence{awaiting: retrying || info.Unacked > 0, retrying: retrying, unheard: time.Duration(info.Last_ack_recv) * time.Millisecond}
+}
+
+// retransmitted returns how many bytes the kernel has sent again.
+func retransmitted(conn net.Conn) uint64 { return infoOf(conn).Bytes_retrans }
+
+// infoOf returns zeros for anything but an open socket.
+func infoOf(conn net.Conn) (info unix.TCPInfo) {
+	tcp, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return info
+	}
+	socket, err := tcp.SyscallConn()
 	if err != nil {
-		return false, 0
+		return info
 	}
 	_ = socket.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			retrying = info.Retransmits > 0 || info.Probes > 0
-			unheard = time.Duration(info.Last_ack_recv) * time.Millisecond
+		if read, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *read
 		}
 	})
-	return retrying, unheard
+	return info
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-	"time"
 )
 
 func tuneForSatellite(_, _ string, _ syscall.RawConn) error { return nil }
@@ -15,4 +14,6 @@ func renewPacing(syscall.RawConn) {}
 
 func CheckBBR() error { return errors.New("only Linux has BBR") }
 
-func silence(net.Conn) (retrying bool, unheard time.Duration) { return false, 0 }
+func silenceOf(net.Conn) silence { return silence{} }
+
+func retransmitted(net.Conn) uint64 { return 0 }

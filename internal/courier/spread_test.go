@@ -37,7 +37,7 @@ func TestEveryRegionsStatementGetsItsTurnInAShortBudget(t *testing.T) {
 	config := Config{BitsPerSecond: 128_000, standing: standingLinks}
 	running := archipelago(t, 1, regions, config)[0].leader()
 	bare := func() *Courier {
-		return &Courier{node: running.node, hold: running.hold, config: config, board: newBoard(), routes: newRoutes(time.Minute), statements: newStatementBudget(config)}
+		return &Courier{node: running.node, spool: running.spool, config: config, board: newBoard(), routes: newRoutes(time.Minute), statements: newStatementBudget(config)}
 	}
 	statements := func(number uint64) (all []ledger.Notice) {
 		for region := charter.RegionID(3); region <= regions; region++ {

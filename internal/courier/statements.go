@@ -51,7 +51,7 @@ func (c *Courier) affords(now time.Time, o offer, caller charter.RegionID, relay
 		return true
 	case o.epoch != held.Epoch: // It limits the old keys.
 		return true
-	case o.region == caller && relaying, c.hold.hasFrom(o.region): // It tells cancels from junk.
+	case o.region == caller && relaying, c.spool.HasFrom(o.region): // It tells cancels from junk.
 		return true
 	case !c.getsLinesFrom(o.region, caller) && c.recordsFor(o.region, nil) > 0:
 		return true

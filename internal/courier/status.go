@@ -35,7 +35,7 @@ type PeerStatus struct {
 // Status returns the state of the links and the relay.
 func (c *Courier) Status() Status {
 	pauses := c.node.Pauses()
-	status := Status{Paused: pauses.All, HeldBytes: c.hold.bytes(), NoBBR: CheckBBR()}
+	status := Status{Paused: pauses.All, HeldBytes: c.spool.Bytes(), NoBBR: CheckBBR()}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status.Taken = c.taken

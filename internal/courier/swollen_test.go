@@ -6,13 +6,13 @@ import (
 	"net"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/lobby/lobbytest"
+	"kestrelsound.coop/islandline/internal/limit/fair/fairtest"
 )
 
 func TestAStrangerWithASwollenCertificateIsNotReadToItsEnd(t *testing.T) {
 	victim, _ := besieged(t)
 	victim.setPaused(false)
-	config := lobbytest.Swollen(t, 250<<10)
+	config := fairtest.Swollen(t, 250<<10)
 	config.NextProtos = []string{linkProtocol}
 	socket, err := net.Dial("tcp", victim.Network.Charter.Region(1).Nodes[0].Link)
 	check(t, err)

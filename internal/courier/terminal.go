@@ -56,6 +56,8 @@ type meteredConn struct {
 	// patience bounds each turn of a write, not counting the wait for that turn.
 	patience  time.Duration
 	renewedAt time.Time
+	// retransmitted counts the bytes that were sent again, and have been paid for.
+	retransmitted uint64
 	// ahead is how many more bytes are paid for without queueing. A call's first words
 	// would otherwise wait a round of every busy link at each step.
 	ahead atomic.Int64
@@ -81,9 +83,20 @@ func (m *meteredConn) pay(meter *rate.Limiter, bytes int) error {
 	return nil
 }
 
+// payForRetransmissions keeps them under the cap too. Above it they would fill the dish's queue,
+// which then drops more, and doubles the time that each takes.
+func (m *meteredConn) payForRetransmissions(totalBytes uint64) {
+	for m.retransmitted < totalBytes {
+		packet := min(totalBytes-m.retransmitted, packetBytes)
+		m.terminal.up.ReserveN(time.Now(), withHeaders(int(packet)))
+		m.retransmitted += packet
+	}
+}
+
 func (m *meteredConn) Write(data []byte) (written int, err error) {
 	for turn := range slices.Chunk(data, turnBytes) {
 		if m.terminal != nil {
+			m.payForRetransmissions(retransmitted(m.Conn))
 			if err := m.pay(m.terminal.up, len(turn)); err != nil {
 				return written, err
 			}

@@ -66,3 +66,18 @@ func TestAnIdleTerminalSavesUpAQuarterOfASecondAndNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestRetransmissionsCountTowardsTheCapOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const packetsPerSecond = 10
+		conn := &meteredConn{ctx: t.Context(), terminal: newTerminal(packetsPerSecond * 8 * (packetBytes + headerBytes))}
+		start := time.Now()
+		for _, packets := range []uint64{9, 19, 19, 0} { // A socket that has closed says zero.
+			conn.payForRetransmissions(packets * packetBytes)
+		}
+		check(t, conn.pay(conn.terminal.up, packetBytes))
+		if waited := time.Since(start).Round(time.Millisecond); waited != 2*time.Second {
+			t.Errorf("the twentieth packet waited %v, want 2s", waited)
+		}
+	})
+}

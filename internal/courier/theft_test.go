@@ -12,6 +12,8 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/courier/spool/spooltest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
@@ -94,25 +96,12 @@ func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 	east.awaitBalance(purse + 10)
 }
 
-func TestARelayRemembersOnlyADestinationsNewestStatement(t *testing.T) {
-	hold, err := OpenHold(vfs.Default, t.TempDir(), 1<<20)
-	check(t, err)
-	for round := range uint64(20) {
-		statement := &certificate.Statement{Region: 3, Pairs: []certificate.Pair{{Peer: 1}}}
-		statement.Pairs[0].ExportsReceived.Add(certificate.Interval{First: 2 * round, End: 2*round + 1})
-		hold.NoteStatement(statement)
-	}
-	if remembered := hold.arrived.List(); len(remembered) != 1 {
-		t.Errorf("it remembers %v", remembered)
-	}
-}
-
 func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	network, dir := chartertest.New("void", 3), t.TempDir()
-	hold, err := OpenHold(vfs.Default, dir, 1<<20)
+	hold, err := spool.Open(vfs.Default, dir, 1<<20)
 	check(t, err)
-	piece := parcelOf(t, network, 1, certificate.Exports, 0)
-	hold.store(piece)
+	piece := spooltest.Parcel(t, network, 1, certificate.Exports, 0)
+	put(hold, piece)
 
 	entry := *network.Charter.Region(1)
 	entry.Nodes = append([]charter.Node{}, entry.Nodes...)
@@ -123,8 +112,8 @@ func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
 	check(t, err)
 	hold.DropUseless(cured)
-	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.bytes() > 0 {
-		t.Errorf("%d files and %d bytes are still held", len(files), hold.bytes())
+	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.Bytes() > 0 {
+		t.Errorf("%d files and %d bytes are still held", len(files), hold.Bytes())
 	}
 	if slice, _ := Unpack(cured, 3, network.Regions[3].Nodes[1].CargoSecrets(), piece.Parcel); slice != nil {
 		t.Error("a parcel under a void key was opened")

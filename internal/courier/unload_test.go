@@ -14,8 +14,8 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -107,7 +107,7 @@ func TestAnUnloadThatFindsNoLeaderSaysSoAndCreditsOnceWhenSentAgain(t *testing.T
 		return home.Nodes[1].Leader() == 0 && home.Nodes[2].Leader() == 0
 	})
 	got, err := home.couriers[1].Unload(nodetest.Patience(t), bytes.NewReader(frame))
-	if !errors.Is(err, node.ErrUnknown) || got.Parcels+got.Skipped() > 0 {
+	if !errors.Is(err, replica.ErrUnknown) || got.Parcels+got.Skipped() > 0 {
 		t.Fatalf("with no leader, unloading gave %+v, %v", got, err)
 	}
 

@@ -16,7 +16,7 @@ func Clock(now time.Time, told []time.Time) Finding {
 	ahead := now.Sub(slices.SortedFunc(slices.Values(told), time.Time.Compare)[len(told)/2]).Round(time.Second)
 	if ahead.Abs() > clockTolerance {
 		return clock.is(Fault, "it says %s, and the region's time is %s", now.Format(time.RFC3339), now.Add(-ahead).Format(time.RFC3339)).
-			then(`Set it. If it is the region that is wrong, see "ClockWrong" in the runbook.`)
+			then(`Set it. If it is the region that is wrong, see "Clocks" in docs/operate.md.`)
 	}
 	return clock.is(OK, "it is within %v of the region's time", ahead.Abs()+time.Second)
 }

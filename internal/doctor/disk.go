@@ -22,7 +22,7 @@ type Storage struct {
 }
 
 const (
-	// roomToCatchUp is what the runbook has an operator add to the size of a disk.
+	// roomToCatchUp is what the manual has an operator add to the size of a disk.
 	roomToCatchUp = 20e9
 	// slowSync is several times what an SSD takes. Every payment waits for a sync.
 	slowSync  = 10 * time.Millisecond
@@ -37,7 +37,7 @@ func Disk(s Storage) []Finding {
 		return append(found, disk.is(Fault, "%s is in memory, so a reboot would empty it", s.Dir).then("Put the home and data_dir on an SSD."))
 	case !s.Encrypted:
 		return append(found, disk.is(Warning, "%s is not on a disk that Linux encrypts, so a thief could read the whole history", s.Dir).
-			then(`See "Encrypting the disks" in the runbook.`))
+			then(`See "Encrypting the disks" in docs/install.md.`))
 	}
 	return append(found, disk.is(OK, "it is encrypted"))
 }

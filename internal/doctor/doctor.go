@@ -1,5 +1,3 @@
-// Package doctor checks a machine's disk, clock, ports, names and devices, and packs what support needs to know.
-// It changes nothing, so it may run beside a node.
 package doctor
 
 import "fmt"

@@ -49,17 +49,17 @@ func mayImport(papers *Papers, config node.Config) error {
 		return err
 	case isSuccessor(papers.Current, config.Region, config.ID):
 		return ErrSuccessor
-	case pin.Lineage == 0:
-		if !config.StartedEmpty() { // As after a power cut during an import.
+	case pin.ClusterID == 0:
+		if !config.Dir().StartedEmpty() { // As after a power cut during an import.
 			return nil
 		}
 	case !pin.Unsettled() || pin.Founding.Restored:
 		return ErrFounded
 	}
-	if !config.HoldsLedger() {
+	if !config.Dir().HoldsLedger() {
 		return nil
 	}
-	_, err := config.SetAside()
+	_, err := config.Quarantine()
 	return err
 }
 

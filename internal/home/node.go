@@ -38,9 +38,10 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	return node.Config{
 		Departed: departed,
 		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
-		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), MarkDir: h.MarkDir(),
+		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), WitnessDir: h.MarkDir(),
 		GenerationFile: h.generationFile(),
 		Listen:         h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
+		Archive: h.archive(), ArchiveAnywhere: h.Config.Rehearsal,
 		FloorBytes:  h.Config.DiskFloorMiB << 20,
 		BudgetBytes: h.Config.BudgetMiB << 20,
 		VolumeBytes: int64(h.Config.VolumeKiB) << 10,
@@ -84,7 +85,7 @@ func (h *Home) Found(absent ...charter.NodeID) error {
 		return nil // The same founding is asked for again, and nothing is written.
 	}
 	// A pin that is still unsettled, in a home with no such mark, is of a founding that was cut short.
-	if _, err := os.Lstat(h.path(foundedFile)); err == nil || pin.Lineage != 0 && !pin.Unsettled() {
+	if _, err := os.Lstat(h.path(foundedFile)); err == nil || pin.ClusterID != 0 && !pin.Unsettled() {
 		return ErrFounded
 	}
 	if err := node.Found(config, absent...); err != nil {

@@ -6,12 +6,13 @@ import (
 	"sort"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
-	// A dial is fresh while it can still be answered before its wallet hedges, at 100 ms.
-	freshFor = 60 * time.Millisecond
+	// A dial is fresh while its member can still have a receipt within 300 ms. That outlasts the backlog
+	// of a garbage collection. One that is passed over waits until the node has caught up with all the rest.
+	freshFor = 200 * time.Millisecond
 	// headStart puts a hedge before first dials, since its wallet hedges again after only 55 ms.
 	headStart = 40 * time.Millisecond
 	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
@@ -23,17 +24,18 @@ const (
 
 // A dial is a connection that waits to be let in.
 type dial struct {
-	host lobby.Host
-	// came is when its hello did, by the door's clock, less any head start.
+	host fair.Host
+	// came is when its hello did, by admission's clock, less any head start.
 	came     time.Duration
 	admitted chan struct{} // made only if it has to wait
 	line     *line         // nil unless it waits
+	isKept   bool          // as a last resort
 }
 
 func (d *dial) isStale(now time.Duration) bool { return now-d.came > staleAfter }
 
 // A line is an adaptive LIFO queue. Fresh dials go first, in the order that they came. The others
-// have hedged already, and go newest first, so that a backlog delays nobody who came after it.
+// are late already, and go newest first, so that a backlog makes nobody late who came after it.
 // Stale ones go last, and oldest first, since those are the nearest to giving up.
 type line struct {
 	dials []*dial // oldest first
@@ -81,7 +83,10 @@ func (l *line) next(now time.Duration, evenIfStale bool) *dial {
 // gains little by dialling without end, and the phones behind one address are never shut out.
 type backlog struct {
 	common line
-	hosts  map[lobby.Host]*hostDials
+	// kept is a second common line, for hedges at their last resort. They are part of the usual
+	// load, so they are not paced as stale dials are, and have all the time that those leave.
+	kept  line
+	hosts map[fair.Host]*hostDials
 	// crowded are the hosts whose own lines have dials, with the next to go first.
 	crowded list.List
 	size    int
@@ -91,31 +96,40 @@ type backlog struct {
 type hostDials struct {
 	own     line
 	waiting int
+	hasKept bool
 	place   *list.Element // in crowded
 }
 
 func (b *backlog) add(d *dial) {
 	if b.hosts == nil {
-		b.hosts = map[lobby.Host]*hostDials{}
+		b.hosts = map[fair.Host]*hostDials{}
 	}
 	b.size++
 	h := b.hosts[d.host]
 	if h == nil {
-		b.hosts[d.host] = &hostDials{waiting: 1}
-		b.common.add(d)
-		return
+		h = new(hostDials)
+		b.hosts[d.host] = h
 	}
 	h.waiting++
-	h.own.add(d)
-	if h.place == nil {
-		h.place = b.crowded.PushBack(h)
+	switch {
+	case d.isKept && !h.hasKept:
+		h.hasKept = true
+		b.kept.add(d)
+	case h.waiting == 1:
+		b.common.add(d)
+	default:
+		h.own.add(d)
+		if h.place == nil {
+			h.place = b.crowded.PushBack(h)
+		}
 	}
 }
 
 func (b *backlog) remove(d *dial) {
+	h := b.hosts[d.host]
+	h.hasKept = h.hasKept && d.line != &b.kept
 	d.line.remove(d)
 	b.size--
-	h := b.hosts[d.host]
 	if h.place != nil && len(h.own.dials) == 0 {
 		b.crowded.Remove(h.place)
 		h.place = nil
@@ -133,6 +147,9 @@ func (b *backlog) take(now time.Duration, evenIfStale bool) *dial {
 	}
 	if d == nil {
 		d = b.common.next(now, evenIfStale)
+	}
+	if d == nil {
+		d = b.kept.next(now, true)
 	}
 	if d == nil {
 		d = b.nextOfCrowded(now, evenIfStale)
@@ -154,8 +171,8 @@ func (b *backlog) nextOfCrowded(now time.Duration, evenIfStale bool) (d *dial) {
 
 // rivals returns about how many dials would go before all of a host's had gone. Those of
 // another host that dials without end do not count.
-func (b *backlog) rivals(host lobby.Host) int {
-	rivals := len(b.common.dials)
+func (b *backlog) rivals(host fair.Host) int {
+	rivals := len(b.common.dials) + len(b.kept.dials)
 	if h := b.hosts[host]; h != nil {
 		rivals += len(h.own.dials) * b.crowded.Len()
 	}

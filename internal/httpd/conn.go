@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/httpd/poller"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // A conn is one client's connection. As a net.Conn it is the socket, beneath TLS.
@@ -18,44 +18,45 @@ type conn struct {
 	parker poller.Parker // the socket again, if it is one
 	server *Server
 	tls    session
-	host   lobby.Host
-	seat   *lobby.Seat[lobby.Host]
+	host   fair.Host
+	permit *fair.Permit[fair.Host]
 
-	// ctx ends when the connection does, and leads back to it.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// ignoreShutdown stops Shutdown from interrupting reads.
-	ignoreShutdown func() bool
-	closed         atomic.Bool
+	lifetime lifetime
+	closed   atomic.Bool
 
-	// owed is how much of its allowance it has used: see tolls.go.
+	// owed is how much of its allowance it has used: see yield.go.
 	owed      atomic.Int64
 	exempt    atomic.Bool
 	urgencies atomic.Int64 // claimed
 
-	footprint footprint
-	greeting  greeting
-	visit     visit   // if it speaks HTTP/1.1
-	frames    *frames // if it speaks HTTP/2
+	footprint   footprint
+	keyExchange keyExchange
+	visit       visit   // if it speaks HTTP/1.1
+	frames      *frames // if it speaks HTTP/2
 }
 
-type connKey struct{}
-
-func (s *Server) newConn(socket net.Conn, host lobby.Host) *conn {
+// newConn needs the Server's lock.
+func (s *Server) newConn(socket net.Conn, host fair.Host) *conn {
 	c := &conn{Conn: socket, server: s, host: host}
 	c.parker, _ = socket.(poller.Parker)
 	c.tls = c.newSession()
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
-	c.seat = s.connections.Enter(c.host, 1, c.drop)
-	c.ignoreShutdown = context.AfterFunc(s.closing, func() { socket.SetReadDeadline(longAgo) })
+	c.permit = s.connections.Enter(c.host, 1, c.drop)
+	s.interruptible[c] = struct{}{}
 	s.open.Add(1)
 	return c
 }
 
 var longAgo = time.Unix(1, 0)
 
+// ignoreShutdown stops Shutdown from interrupting reads.
+func (c *conn) ignoreShutdown() {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	delete(c.server.interruptible, c)
+}
+
 // HostOf returns the host that a request's context came from.
-func HostOf(ctx context.Context) (host lobby.Host) {
+func HostOf(ctx context.Context) (host fair.Host) {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
 		host = c.host
 	}
@@ -64,7 +65,7 @@ func HostOf(ctx context.Context) (host lobby.Host) {
 
 // touch makes the connection the last of its host's to be evicted.
 func (c *conn) touch() {
-	c.server.connections.Touch(c.seat)
+	c.server.connections.Touch(c.permit)
 	c.footprint.mu.Lock()
 	defer c.footprint.mu.Unlock()
 	c.weigh()
@@ -75,7 +76,7 @@ func (c *conn) touch() {
 // takes a write, which the client need never read.
 func (c *conn) drop() {
 	c.Conn.Close()
-	c.cancel()
+	c.lifetime.end()
 }
 
 // Close may be called more than once.
@@ -84,7 +85,7 @@ func (c *conn) Close() error {
 		c.drop()
 		c.ignoreShutdown()
 		c.hold(0)
-		c.server.connections.Leave(c.seat)
+		c.server.connections.Leave(c.permit)
 		c.server.open.Done()
 	}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"io"
 	"sync"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // What a client can make each thing hold, in buffers, tables and stacks.
@@ -38,7 +38,7 @@ type footprint struct {
 	// is what it has read since it last gave anything out, and is gathering into a record or a message.
 	widest, withheld, mostWithheld int
 
-	seat *lobby.Seat[lobby.Host]
+	permit *fair.Permit[fair.Host]
 }
 
 // hold says how much the connection's protocol holds from now on.
@@ -87,12 +87,12 @@ func (c *conn) weigh() {
 	}
 	busy := c.server.busy
 	switch wanted := bytes > 0 && !c.closed.Load(); {
-	case wanted && f.seat == nil:
-		f.seat = busy.Enter(c.host, bytes, c.drop)
+	case wanted && f.permit == nil:
+		f.permit = busy.Enter(c.host, bytes, c.drop)
 	case wanted:
-		busy.Resize(f.seat, bytes)
-	case f.seat != nil:
-		busy.Leave(f.seat)
-		f.seat = nil
+		busy.Resize(f.permit, bytes)
+	case f.permit != nil:
+		busy.Leave(f.permit)
+		f.permit = nil
 	}
 }

@@ -24,7 +24,7 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // adjust changes a Server that has yet to accept anything.
@@ -105,7 +105,7 @@ func TestBusyConnectionsShareTheirRoomAndEvictNoIdlePhone(t *testing.T) {
 	const fitting = 4
 	const room = fitting * (http2Bytes + streamBytes)
 	p := serve(t, 0, echo)
-	p.adjust(func() { p.busy = lobby.New[lobby.Host](room, room) })
+	p.adjust(func() { p.busy = fair.New[fair.Host](room, room) })
 	idle := p.dial(p.ours)
 	idle.ask("/")
 	eventually(t, "the phone to be parked", func() bool { return p.busy.Held() == 0 })
@@ -132,12 +132,12 @@ func TestBusyConnectionsShareTheirRoomAndEvictNoIdlePhone(t *testing.T) {
 
 func TestBusyConnectionsHave320MiBByDefault(t *testing.T) {
 	p := serve(t, 0, echo)
-	p.busy.Enter(lobby.Host{}, 319<<20, func() {})
+	p.busy.Enter(fair.Host{}, 319<<20, func() {})
 	p.dialHTTP2().ping()
 	if p.Usage().Evictions > 0 {
 		t.Fatal("they have less")
 	}
-	p.busy.Enter(lobby.Host{}, 1<<20, func() {})
+	p.busy.Enter(fair.Host{}, 1<<20, func() {})
 	if p.Usage().Evictions == 0 {
 		t.Error("they have more")
 	}

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // From RFC 9113.
@@ -74,7 +74,7 @@ type frames struct {
 	// mostStreams and mostReplies are what its maps and queues have grown to.
 	mostStreams, mostReplies int64
 
-	unread *lobby.Seat[lobby.Host]
+	unread *fair.Permit[fair.Host]
 	closed bool
 }
 
@@ -156,7 +156,7 @@ func (f *frames) moveReplies(by int64) {
 	f.count()
 }
 
-// count takes a seat for what net/http now holds of the connection's bodies, replies and queues.
+// count takes a permit for what net/http now holds of the connection's bodies, replies and queues.
 func (f *frames) count() {
 	f.releaseUnread()
 	// A frame may claim more than the window, but net/http then keeps none of it.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 // A recording is a client that has said all that it will, and hears nothing.

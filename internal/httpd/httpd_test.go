@@ -16,8 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
+
+const hedgeName = "node3.skerry.test"
 
 // A pair is one handler behind a Server and behind net/http.
 type pair struct {
@@ -32,7 +34,7 @@ func serve(t testing.TB, connections int, handler http.HandlerFunc) pair {
 	standard.StartTLS()
 	t.Cleanup(standard.Close)
 	s := New(Config{
-		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, HedgeName: "node3.skerry.test",
+		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, HedgeName: hedgeName,
 		Certificate: func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil },
 	})
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
@@ -123,7 +125,7 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	case "/panic":
 		panic("a bug")
 	case "/feed/panic":
-		Detach(w, r, func(context.Context, func([]byte, time.Duration) error) { panic("a bug") })
+		Detach(w, r, func(context.Context, Send) Pause { panic("a bug") })
 		return
 	}
 	body, err := io.ReadAll(r.Body)
@@ -226,10 +228,11 @@ func TestAFullServerDropsPhonesThatAreDoneAndKeepsFeeds(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
+		Detach(w, r, func(ctx context.Context, send Send) Pause {
 			for range beats {
 				_ = send([]byte("beat\n"), Stall) // The test reads each one.
 			}
+			return nil
 		})
 	})
 	till, thinking := p.dial(p.ours), p.dial(p.ours)
@@ -305,10 +308,11 @@ func TestIdleConnectionsEvictNoFeedOfAHostThatHasMany(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
+		Detach(w, r, func(ctx context.Context, send Send) Pause {
 			_ = send(nil, Stall) // The test reads both.
 			<-beat
 			_ = send([]byte("beat"), Stall)
+			return nil
 		})
 	})
 	var feeds []io.Reader

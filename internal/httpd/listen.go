@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelsound.coop/islandline/internal/httpd/poller"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // queues are listeners that share one address. Only Serve accepts from them all.
@@ -44,18 +44,22 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // Serve adds TLS to a listener and serves it. It returns nil after Shutdown.
 func (s *Server) Serve(listener net.Listener) error {
-	defer context.AfterFunc(s.closing, func() { listener.Close() })()
+	s.mu.Lock()
+	if s.closing.Err() == nil {
+		s.open.Add(1)
+		defer s.open.Done()
+	}
+	s.mu.Unlock()
 	all := []net.Listener{listener}
 	if q, ok := listener.(queues); ok {
 		all = q.all
 	}
-	var accepting errgroup.Group
+	accepting, serving := errgroup.WithContext(s.closing)
 	for _, queue := range all {
-		accepting.Go(func() error {
-			defer listener.Close()
-			return s.acceptFrom(queue)
-		})
+		accepting.Go(func() error { return s.acceptFrom(queue) })
 	}
+	<-serving.Done()
+	listener.Close()
 	return accepting.Wait()
 }
 
@@ -78,19 +82,22 @@ func (s *Server) acceptFrom(listener net.Listener) error {
 
 var hellos = sync.Pool{New: func() any { return new([ordinaryHelloBytes]byte) }}
 
-// accept judges a dial by what the kernel knows of it, before anything is spent on it. It does
-// not parse the hello. Whoever hides that it is hedging gains only what any first dial has.
 func (s *Server) accept(socket net.Conn) {
 	room := hellos.Get().(*[ordinaryHelloBytes]byte)
 	defer hellos.Put(room)
 	hello, waited := peek(socket, room[:])
-	host := lobby.HostOf(socket)
-	if name := s.config.HedgeName; name != "" && bytes.Contains(hello, []byte(name)) {
-		if s.door.refusesHedge(host, waited) {
-			socket.Close() // With its hello unread that is a reset, which leaves the kernel nothing to keep.
-			return
-		}
-		waited += headStart
+	s.acceptPeeked(socket, hello, waited)
+}
+
+// acceptPeeked judges a dial by what the kernel knows of it, before anything is spent on it. It does
+// not parse the hello. Whoever hides that it is hedging gains only what any first dial has.
+func (s *Server) acceptPeeked(socket net.Conn, hello []byte, waited time.Duration) {
+	host := fair.HostOf(socket)
+	dial := dial{host: host, came: s.admission.now() - waited}
+	isHedge := s.config.HedgeName != "" && bytes.Contains(hello, []byte(s.config.HedgeName))
+	if isHedge && !s.admission.keepsHedge(&dial, s.config.Cover(host)) {
+		socket.Close() // With its hello unread that is a reset, which leaves the kernel nothing to keep.
+		return
 	}
 	s.mu.Lock()
 	if s.closing.Err() != nil {
@@ -100,8 +107,8 @@ func (s *Server) accept(socket net.Conn) {
 	}
 	c := s.newConn(socket, host)
 	s.mu.Unlock()
-	s.connections.Sideline(c.seat) // until its turn, so that a backlog displaces nobody who is paying
-	c.greeting.arrived = len(hello)
-	c.greeting.dial = dial{host: host, came: s.door.now() - waited}
-	s.workers.run(c.greet)
+	s.connections.Sideline(c.permit) // until its turn, so that a backlog displaces nobody who is paying
+	c.keyExchange.arrived = len(hello)
+	c.keyExchange.dial = dial
+	s.workers.run(c.start)
 }

@@ -96,7 +96,7 @@ type plainSession struct {
 
 // Handshake has nothing to compute. It still takes its turn, which is how newcomers are admitted.
 func (s plainSession) Handshake() error {
-	s.greeting.over = true
+	s.keyExchange.over = true
 	return s.awaitCore()
 }
 

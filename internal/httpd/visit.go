@@ -7,18 +7,23 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"kestrelsound.coop/islandline/internal/httpd/poller"
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
 	// A connection that has brought this many requests is a program's, and not a
 	// phone's. It keeps its buffers between them.
 	regular = 8
+	// A request leaves with the end of its handshake. firstCall allows for a lost packet.
+	firstCall = 2 * time.Second
+	// thinking is longer than most members take between a scan and a tap.
+	thinking = 15 * time.Second
 	// lastCall is how long a connection is kept after ExpectNoMore.
 	lastCall = 5 * time.Second
 	// parting is how long a client has to read an answer to a request that it is still sending.
@@ -39,10 +44,12 @@ type visit struct {
 	idle     bool // between requests
 	finished bool // ExpectNoMore was called during the last request
 	parked   bool
+	// ifNone follows a wait that no request has ended.
+	ifNone func(*conn)
 	// stream is set once an answer has been written past fasthttp, whose own is then dropped.
 	stream *stream
 	// answer counts a large one for as long as fasthttp holds it.
-	answer *lobby.Seat[lobby.Host]
+	answer *fair.Permit[fair.Host]
 }
 
 func (s *Server) newHTTP1() *fasthttp.Server {
@@ -80,19 +87,40 @@ func (c *conn) serveHTTP1() {
 	case v.parked:
 		c.park()
 	case v.stream != nil && v.stream.detached != nil:
-		go v.stream.follow()
+		v.stream.detach()
 	default:
 		go c.part()
 	}
 }
 
-// park waits for another request. If that takes a goroutine it is a new one, whose stack is still small.
+// park waits for a request. A browser never closes an idle connection, so one that brings none soon
+// has most likely been abandoned. It then gives way, or such connections would leave dials no room to wait.
 func (c *conn) park() {
-	wait := Stall
-	if c.visit.finished {
-		wait = lastCall
-		c.server.connections.Retire(c.seat)
+	c.lifetime.rest()
+	switch v := &c.visit; {
+	case v.finished:
+		c.retire(lastCall)
+	case v.requests == 0:
+		c.awaitRequest(firstCall, func(c *conn) { c.retire(headTime - firstCall) })
+	default:
+		c.awaitRequest(c.server.thinking, (*conn).sideline)
 	}
+}
+
+func (c *conn) retire(wait time.Duration) {
+	c.server.connections.Retire(c.permit)
+	c.awaitRequest(wait, nil)
+}
+
+func (c *conn) sideline() {
+	c.server.connections.Sideline(c.permit)
+	c.awaitRequest(Stall-c.server.thinking, nil)
+}
+
+// awaitRequest calls ifNone when the wait is over, or closes the connection if that is nil.
+// If waiting takes a goroutine it is a new one, whose stack is still small.
+func (c *conn) awaitRequest(wait time.Duration, ifNone func(*conn)) {
+	c.visit.ifNone = ifNone
 	switch {
 	case !c.allowRead(wait):
 		c.Close()
@@ -101,7 +129,7 @@ func (c *conn) park() {
 	default:
 		go func() {
 			if err := c.readFirst(); err != nil {
-				c.Close()
+				c.endWait(err)
 				return
 			}
 			c.server.workers.run(c.serveHTTP1)
@@ -120,6 +148,14 @@ func (c *conn) resume() {
 	case errors.Is(err, poller.ErrWouldWait):
 		c.parker.WhenReadable(func() { c.server.workers.run(c.resume) })
 	default:
+		c.endWait(err)
+	}
+}
+
+func (c *conn) endWait(err error) {
+	if c.visit.ifNone != nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.visit.ifNone(c)
+	} else {
 		c.Close()
 	}
 }

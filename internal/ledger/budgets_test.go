@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/budget"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/limit/budget"
 	"kestrelsound.coop/islandline/order"
 )
 

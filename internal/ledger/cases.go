@@ -80,6 +80,9 @@ func (l *Ledger) addPaid(in CaseKey, change charter.Amount) {
 	record := l.view.Case(in)
 	record.Paid = bounded(record.Paid + change)
 	l.saveCase(in, record)
+	if in.Payment.IsDebt() {
+		l.countCollection(in.Account, -change)
+	}
 }
 
 // RefundedIn returns what an adjustment in a case must give as Refunded.

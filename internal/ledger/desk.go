@@ -10,11 +10,13 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// The ledger only keeps the registrars' cards and notes. No rule reads one.
+// The ledger keeps the registrars' cards and notes. The only rule that reads any is [Ledger.restsOnReplacedSignature].
 const (
 	cardTable     Table = 116 // slot
 	noteTable     Table = 117 // the complement of its number, so that the newest is first
 	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it
+	// firstSignatureTable has, under a recovery's digest and a registrar's key, the number of the last note in which she drafted it.
+	firstSignatureTable Table = 119
 )
 
 // A Card is what the registrars have on file about an account.
@@ -95,8 +97,30 @@ func (l *Ledger) keepNote(signed *order.Signed, body order.Note) Refusal {
 		l.note(body.Account, Inspected, &signed.Order, body.Text)
 	case order.Recovery, order.Inheritance:
 		l.put(lastNoteTable, key(uint64(body.Account)), &note)
+		if draft, err := order.Parse(body.Draft); err == nil {
+			l.putCount(firstSignatureTable, firstSignatureKey(draft.Digest(), note.By), note.Number)
+		}
 	}
 	return Accepted
+}
+
+func firstSignatureKey(recovery order.ID, registrar charter.Key) []byte {
+	return slices.Concat(recovery[:], registrar[:])
+}
+
+// restsOnReplacedSignature reports whether a recovery lacks its quorum without the registrars whose note of it
+// another has replaced. Only her own note puts a signature at stake, so no lone registrar can void others' draft in a file.
+func (l *Ledger) restsOnReplacedSignature(signed *order.Signed, account charter.AccountID) bool {
+	last, found := l.view.LastHandover(account)
+	if !found {
+		return false
+	}
+	digest := signed.Digest()
+	standing := slices.DeleteFunc(slices.Clone(l.home().Registrars), func(registrar charter.Key) bool {
+		number, noted := l.view.count(firstSignatureTable, firstSignatureKey(digest, registrar))
+		return noted && number != last.Number
+	})
+	return signersAmong(signed, standing) < order.RecoveryQuorum
 }
 
 func statementKey(account charter.AccountID, registrar charter.Key) []byte {

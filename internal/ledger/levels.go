@@ -65,6 +65,7 @@ func (l *Ledger) Activate(now charter.Time) {
 // activate runs once, in a region that began at level 1.
 func (l *Ledger) activate() {
 	l.take(&l.levels.Activation)
+	l.beginDating()
 }
 
 // switchOver runs once, when the amendment that switches the network has been applied.

@@ -34,6 +34,14 @@ type Event struct {
 	Receipt Receipt
 }
 
+// Time returns the time that the event bears.
+func (e *Event) Time() charter.Time {
+	if e.Order != nil {
+		return e.Receipt.Time
+	}
+	return e.Posting.Time
+}
+
 // A PostingKind says what happened to an account.
 type PostingKind uint8
 
@@ -89,6 +97,7 @@ func (l *Ledger) enter(p *Posting) {
 		broken("account %d would hold %d", p.Account, p.Balance)
 	}
 	*balance = p.Balance
+	l.date()
 	l.books.Post(p)
 	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
 		l.paidDebtors = append(l.paidDebtors, p.Account)

@@ -46,6 +46,9 @@ const (
 	NeedsApproval
 	OnlyForTreasury
 	TooManyProposals
+	AlreadyRun
+	SignatureReplaced
+	AlreadyOpened
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -88,6 +91,9 @@ var refusals = [...]struct{ code, text string }{
 	NeedsApproval:      {"needs_approval", "that takes a second officer: it is more than one may still spend from the treasury today, or was proposed for two"},
 	OnlyForTreasury:    {"only_for_treasury", "only a treasury's orders wait for approval"},
 	TooManyProposals:   {"too_many_proposals", "a treasurer may make 1,024 proposals in seven days"},
+	AlreadyRun:         {"already_run", "another run or proposal of the same payroll was answered first, and may have paid these rows"},
+	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
+	AlreadyOpened:      {"already_opened", "one of those members has been brought in already, so none of them was opened"},
 }
 
 // Refusals lists every refusal.

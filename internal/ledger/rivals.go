@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -35,4 +36,26 @@ func (v View) HoldsRival(number uint64) bool { return v.Get(charterTable, key(nu
 // Rivals returns the evidence of every fork that a charter has not mended.
 func (v View) Rivals(held *charter.Charter) []Rival {
 	return slices.Collect(rows[Rival](v, charterTable, key(max(1, held.Mended)), nil))
+}
+
+// ErrDisplacedHasRun rejects an amendment that displaces a region which has been heard from. Its streams cannot become another's.
+var ErrDisplacedHasRun = errors.New("that amendment gives away the id of a region that has run")
+
+func (l *Ledger) checkDisplacement(amended *charter.Charter) error {
+	return checkDisplacement(amended, l.summary, func(id charter.RegionID) bool { return l.peer(id) != nil && l.peer(id).LastHeard != 0 })
+}
+
+// CheckDisplacement spares the log an amendment that the ledger would reject with [ErrDisplacedHasRun].
+func (v View) CheckDisplacement(amended *charter.Charter) error {
+	return checkDisplacement(amended, v.summary(), func(id charter.RegionID) bool {
+		peer, _ := v.Peer(id)
+		return peer.LastHeard != 0
+	})
+}
+
+func checkDisplacement(amended *charter.Charter, own summary, heardFrom func(charter.RegionID) bool) error {
+	if loser := amended.Displaced(); loser != nil && (heardFrom(loser.ID) || loser.ID == own.Region && own.Official+own.Archived > 0) {
+		return ErrDisplacedHasRun
+	}
+	return nil
 }

@@ -118,16 +118,20 @@ func decode(t Table, value []byte, into row) {
 }
 
 func (l *Ledger) put(t Table, key []byte, r row) {
-	value := encoded(r)
-	l.wrote(rowBytes + len(key) + len(value))
-	l.books.Put(t, key, value)
+	l.books.Put(t, key, l.toWrite(key, r))
 }
 
 // insert is put for a row that cannot exist yet, such as the next of a stream.
 func (l *Ledger) insert(t Table, key []byte, r row) {
-	value := encoded(r)
-	l.wrote(rowBytes + len(key) + len(value))
-	l.books.Replace(t, key, nil, value)
+	l.books.Replace(t, key, nil, l.toWrite(key, r))
+}
+
+// toWrite counts a row as written, and returns its bytes, which last until the next call.
+func (l *Ledger) toWrite(key []byte, r row) []byte {
+	l.writing.out = l.writing.out[:0]
+	r.code(&l.writing)
+	l.wrote(rowBytes + len(key) + len(l.writing.out))
+	return l.writing.out
 }
 
 func encoded(r row) []byte {

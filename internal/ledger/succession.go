@@ -61,6 +61,23 @@ func (v View) VisitorsOf(peer charter.RegionID, homes certificate.Interval) iter
 	}
 }
 
+// Current returns the purse that has taken a retired one's place, and any other account as it is.
+func (v View) Current(account Account) Account {
+	if account.Retired {
+		id, _ := v.Visitor(account.Home)
+		account, _ = v.Account(id)
+	}
+	return account
+}
+
+// MayReadRetired lets a member keep the history of a purse that has no keys any more. Her key must read its
+// successor, so that revocations count. The old purse must also have had it, and not revoked it, since a thief can found a successor.
+func (v View) MayReadRetired(purse Account, key charter.Key) bool {
+	successor := v.Current(purse)
+	record, had := v.keyRecord(purse.ID, key)
+	return successor.MayRead(nil, key) && had && record.revokedAt == 0
+}
+
 // currentPurse returns nil if an address has no purse here.
 func (l *Ledger) currentPurse(home charter.Address) *Account {
 	if id, found := l.view.Visitor(home); found {
@@ -156,6 +173,7 @@ func (l *Ledger) makeCurrent(purse *Account) {
 	l.putCount(visitorTable, addressKey(purse.Home), uint64(purse.ID))
 	purse.keysAsOf = last.keysAsOf
 	purse.freezeLost, purse.doubtedFreeze, purse.doubtedAtLoss = last.freezeLost, last.doubtedFreeze, last.doubtedAtLoss
+	purse.freezeRetold = last.freezeRetold
 	l.moveAllowance(last, purse)
 	if len(purse.Keys) == 0 {
 		l.inheritStops(last, purse)

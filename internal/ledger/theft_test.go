@@ -64,7 +64,7 @@ func (f thief) statement(lie func(*certificate.Statement)) []byte {
 	return forged.Seal(f.Quorum(1, forged))
 }
 
-// cure is the runbook's, and returns once Holm has applied it and has heard nothing else.
+// cure is the manual's, and returns once Holm has applied it and has heard nothing else.
 func (f thief) cure() {
 	amendment := [][]byte{f.Cure(1)}
 	f.skerry.Unload(amendment)

@@ -63,7 +63,7 @@ func (l *Ledger) adoptPurse(visitor *Account, o *order.Order, key charter.Key) {
 	visitor.keysAsOf = home.floor()
 	visitor.adopted = true
 	visitor.FrozenAtHome = false
-	visitor.freezeKept = false
+	visitor.freezeKept, visitor.freezeRetold = false, false
 	l.saveAccount(visitor)
 	l.post(Posting{
 		Account: visitor.ID, Kind: Recovered, Counterparty: l.address(o.Account), Order: o.ID,

@@ -11,7 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 )
 
-// Here a network plays its own secretary, trustees and operators, as the runbook
+// Here a network plays its own secretary, trustees and operators, as the manual
 // describes them. Regions may be amended side by side, but each by one caller.
 
 // Amended returns the charter with every amendment that has been signed.
@@ -104,5 +104,5 @@ func passLineage(leaver, successor *home.Home, papers *home.Papers) error {
 	if err != nil {
 		return err
 	}
-	return to.Join(pin.Lineage)
+	return to.Join(pin.ClusterID)
 }

@@ -19,7 +19,7 @@ const (
 	sizedPayments = 512 * 1000
 )
 
-// BenchmarkDisk gives the runbook's figures for sizing a disk. Payments are
+// BenchmarkDisk gives the manual's figures for sizing a disk. Payments are
 // random and have no memo.
 func BenchmarkDisk(b *testing.B) {
 	network, err := localnet.Create(localnet.Plan{Dir: b.TempDir(), Regions: localnet.Regions(2)})

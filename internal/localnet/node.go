@@ -22,6 +22,8 @@ import (
 
 const (
 	pollInterval = 20 * time.Millisecond
+	// A long wait polls less often, down to slowestPoll, or a thousand of them would starve the nodes.
+	slowestPoll  = 500 * time.Millisecond
 	stopPatience = 20 * time.Second
 )
 
@@ -268,7 +270,7 @@ func (n *Node) signal(signal os.Signal) error {
 // poll repeats try, giving it a few seconds each time, until it is done. If ctx
 // ends first, the last error says what was being waited for.
 func poll(ctx context.Context, try func(context.Context) (done bool, err error)) error {
-	for {
+	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, 3*time.Second)
 		done, err := try(attempt)
 		cancel()
@@ -278,7 +280,7 @@ func poll(ctx context.Context, try func(context.Context) (done bool, err error))
 		select {
 		case <-ctx.Done():
 			return errors.Join(err, ctx.Err())
-		case <-time.After(pollInterval):
+		case <-time.After(min(max(pollInterval, time.Since(began)/50), slowestPoll)):
 		}
 	}
 }

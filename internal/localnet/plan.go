@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -99,6 +101,9 @@ func Create(plan Plan) (*Network, error) {
 	return n, nil
 }
 
+// foundingsAtOnce bounds memory: each founding opens a store, which takes some 20 MB.
+const foundingsAtOnce = 40
+
 // A layout is a network being created.
 type layout struct {
 	Plan
@@ -144,7 +149,12 @@ func (l *layout) create() (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := each(l.homes, func(h *home.Home) error { return l.found(h, papers) }); err != nil {
+	var founding errgroup.Group
+	founding.SetLimit(foundingsAtOnce)
+	for _, h := range l.homes {
+		founding.Go(func() error { return l.found(h, papers) })
+	}
+	if err := founding.Wait(); err != nil {
 		return nil, err
 	}
 	if err := backup.CreateKey(filepath.Join(l.Dir, backup.KeyFile), filepath.Join(l.Dir, backup.RecipientsFile), nil); err != nil {

@@ -14,8 +14,8 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Backup writes all that the region had acknowledged before the call, while
@@ -24,7 +24,7 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	if err := n.readyToBackUp(ctx, nil); err != nil {
 		return err
 	}
-	return WriteBackup(n.Store, to)
+	return WriteBackup(n.Store, n.paced(to))
 }
 
 // BackupIncrement is Backup without the files that its reader holds. It also goes without the
@@ -43,7 +43,7 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 	if err != nil {
 		return err
 	}
-	return errors.Join(snapshot.WriteIncrement(to, held, lost), snapshot.Close())
+	return errors.Join(snapshot.WriteIncrement(n.paced(to), held, lost), snapshot.Close())
 }
 
 // lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.
@@ -54,31 +54,31 @@ func (n *Node) lostVolumes(held store.Held) (store.Held, error) {
 	if err != nil {
 		return nil, err
 	}
-	stocks := sync.OnceValue(n.peersStocks)
+	inventories := sync.OnceValue(n.peerInventories)
 	lost := store.Held{}
 	for _, label := range labels {
 		if held[label.Root] || own.HasSound(label.Number) {
 			continue
 		}
-		elsewhere := slices.ContainsFunc(stocks(), func(stock *Stock) bool { return stock.HasSound(label.Number) })
-		if !elsewhere && len(stocks()) >= charter.RegionSize/2 {
+		elsewhere := slices.ContainsFunc(inventories(), func(inventory *replica.Inventory) bool { return inventory.HasSound(label.Number) })
+		if !elsewhere && len(inventories()) >= charter.RegionSize/2 {
 			lost[label.Root] = true
 		}
 	}
 	return lost, nil
 }
 
-// peersStocks returns those of the peers that answer.
-func (n *Node) peersStocks() (stocks []*Stock) {
+// peerInventories returns those of the peers that answer.
+func (n *Node) peerInventories() (inventories []*replica.Inventory) {
 	for _, peer := range n.runner.Status().Peers {
 		if !peer.Heard {
 			continue
 		}
-		if stock := (liveRegion{n.runner, n}).Stock(peer.ID); stock != nil {
-			stocks = append(stocks, stock)
+		if inventory := n.liveRegion().Inventory(peer.ID); inventory != nil {
+			inventories = append(inventories, inventory)
 		}
 	}
-	return stocks
+	return inventories
 }
 
 // readyToBackUp sees that the backup will be current, one that a restore takes, and whole but for the files held.
@@ -88,11 +88,11 @@ func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 		return err
 	}
 	if damage := n.Store.Damage(); damage != nil {
-		return fmt.Errorf("%w: %w", ErrBusy, damage.Err)
+		return fmt.Errorf("%w: %w", replica.ErrBusy, damage.Err)
 	}
-	for _, file := range n.Store.Rotten() {
+	for _, file := range n.Store.CorruptFiles() {
 		if !held[file.Hash] {
-			return fmt.Errorf("%w: %s has rotted, and is not mended yet", ErrBusy, file.Name)
+			return fmt.Errorf("%w: %s has rotted, and is not mended yet", replica.ErrBusy, file.Name)
 		}
 	}
 	missing, err := n.Store.MissingVolumes()
@@ -101,7 +101,7 @@ func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 	}
 	for _, label := range missing {
 		if !held[label.Root] {
-			return fmt.Errorf("%w: %w", ErrBusy, volume.OutOfReach{Volume: label.Number})
+			return fmt.Errorf("%w: %w", replica.ErrBusy, n.outOfReach(label))
 		}
 	}
 	return n.Store.CheckSeal()
@@ -119,9 +119,9 @@ func WriteBackup(books *store.Store, to io.Writer) error {
 
 // RestoreNode fills an empty DataDir from a backup. The node gets no log, so it
 // counts for nothing until it has caught up with the living region.
-// The backup must be of the node's lineage; a node that has none takes the backup's.
+// The backup must be under the node's cluster id; a node that has none takes the backup's.
 func RestoreNode(config Config, backup io.Reader) error {
-	return config.fill(func() error { return restoreNode(config, backup) })
+	return config.Dir().Fill(func() error { return restoreNode(config, backup) })
 }
 
 func restoreNode(config Config, backup io.Reader) error {
@@ -136,10 +136,10 @@ func restoreNode(config Config, backup io.Reader) error {
 		if _, _, err := config.newerCharter(books); err != nil {
 			return err
 		}
-		if pin.Lineage != 0 {
-			return checkLineage(pin, "the backup", books)
+		if pin.ClusterID != 0 {
+			return checkClusterID(pin, "the backup", books)
 		}
-		pin.Lineage, err = consensus.LineageOf(books.Applied().Consensus)
+		pin.ClusterID, err = consensus.ClusterIDOf(books.Applied().Consensus)
 		if err != nil {
 			return err
 		}
@@ -147,7 +147,7 @@ func restoreNode(config Config, backup io.Reader) error {
 	})
 }
 
-// RestoreRegion founds a lost region again in a new lineage, and returns its
+// RestoreRegion founds a lost region again under a new cluster id, and returns its
 // founders and the backup's place. Every founder that is not absent must be given
 // the same backup and amendments, or they will wait for each other.
 func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
@@ -156,7 +156,7 @@ func RestoreRegion(config Config, backup io.Reader, absent ...charter.NodeID) (f
 
 // RestoreFollowed is RestoreRegion from a follower's base and all of its log.
 func RestoreFollowed(config Config, base io.Reader, log FollowedLog, absent ...charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
-	err = config.fill(func() (err error) {
+	err = config.Dir().Fill(func() (err error) {
 		founders, from, err = restoreRegion(config, base, log, absent)
 		return err
 	})
@@ -165,7 +165,7 @@ func RestoreFollowed(config Config, base io.Reader, log FollowedLog, absent ...c
 
 func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []charter.NodeID) (founders []consensus.NodeID, from consensus.Place, err error) {
 	var founding consensus.Founding
-	var bookmark []byte
+	var appliedState []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
 		if err := log.ReplayOnto(books); err != nil {
 			return err
@@ -175,19 +175,19 @@ func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []ch
 			return err
 		}
 		founding, err = config.Fence(books, consensus.NewShare(), absent...)
-		bookmark = books.Applied().Consensus
+		appliedState = books.Applied().Consensus
 		return err
 	})
 	if err != nil {
 		return nil, from, err
 	}
-	return founding.Founders, from, consensus.FoundAgain(config.disk(), founding, bookmark)
+	return founding.Founders, from, consensus.FoundAgain(config.disk(), founding, appliedState)
 }
 
 // Fence makes restored books the start of a new log. What was spent after the
 // backup could now be spent twice, so they are read-only until the trustees
 // reconcile them.
-func (c Config) Fence(books *store.Store, share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
+func (c Config) Fence(books *store.Store, share consensus.ClusterID, absent ...charter.NodeID) (consensus.Founding, error) {
 	source := fmt.Sprintf("a backup at %x with digest %v", books.Applied().Consensus, books.Digest())
 	founding, err := c.beginEra(books, source, share, absent, (*ledger.Ledger).PutUpFence)
 	founding.Restored = true
@@ -197,7 +197,7 @@ func (c Config) Fence(books *store.Store, share consensus.Lineage, absent ...cha
 // beginEra makes books the start of a new log, once they have had the first change and
 // then each amendment that they lack. Were those left to come through the log, former
 // trustees could get there sooner, with a rival or an order.
-func (c Config) beginEra(books *store.Store, source string, share consensus.Lineage, absent []charter.NodeID, first func(*ledger.Ledger)) (consensus.Founding, error) {
+func (c Config) beginEra(books *store.Store, source string, share consensus.ClusterID, absent []charter.NodeID, first func(*ledger.Ledger)) (consensus.Founding, error) {
 	newest, lacking, err := c.newerCharter(books)
 	if err != nil {
 		return consensus.Founding{}, err
@@ -207,15 +207,15 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Line
 	if err != nil {
 		return consensus.Founding{}, err
 	}
-	index, bookmark, err := consensus.NextEra(books.Applied().Consensus, founding)
+	index, appliedState, err := consensus.NextEra(books.Applied().Consensus, founding)
 	if err != nil {
 		return consensus.Founding{}, err
 	}
 	var refused error
-	err = books.Apply(store.Position{Index: index, Consensus: bookmark}, func(l *ledger.Ledger) {
+	err = books.Apply(store.Position{Index: index, Consensus: appliedState}, func(l *ledger.Ledger) {
 		first(l)
 		for _, amendment := range lacking {
-			refused = errors.Join(refused, amendOffline(l, amendment))
+			refused = errors.Join(refused, replica.AmendOffline(l, amendment))
 		}
 	})
 	return founding, errors.Join(refused, err)
@@ -253,7 +253,7 @@ func restore(config Config, backup io.Reader, then func(*store.Store) error) err
 		err = then(books)
 	}
 	if err = errors.Join(err, books.Close()); err != nil {
-		return errors.Join(err, os.RemoveAll(config.path(storeDir))) // so that it can be tried again
+		return errors.Join(err, os.RemoveAll(config.Dir().Store())) // so that it can be tried again
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func wantFenced(t *testing.T, region *nodetest.Region, n *node.Node) {
 	if answer := region.Submit(pay(region, 1, 3, 1000)); !errors.Is(answer.Err, ledger.ErrFenced) {
 		t.Errorf("spending the same money again got %+v", answer)
 	}
-	n.Glance(func(view ledger.View) error {
+	n.ViewStale(func(view ledger.View) error {
 		if !view.Fenced() {
 			t.Error("a reader is not told of the fence")
 		}

@@ -71,10 +71,10 @@ func (own backupNotes) merged(heard backupNotes, inForce func(client.FollowerGra
 	return own
 }
 
-// unaccepted returns the contradictions that stop a lineage from certifying.
-func (own backupNotes) unaccepted(lineage consensus.Lineage) (open []contradiction) {
+// unaccepted returns the contradictions that stop a cluster id from certifying.
+func (own backupNotes) unaccepted(clusterID consensus.ClusterID) (open []contradiction) {
 	for _, c := range own.Contradictions {
-		if !c.Accepted && c.Entry.Lineage == lineage {
+		if !c.Accepted && c.Entry.ClusterID == clusterID {
 			open = append(open, c)
 		}
 	}
@@ -132,7 +132,7 @@ func (n *Node) hearBackupNotes(heard backupNotes) error {
 	defer book.mu.Unlock()
 	before := *book.read()
 	after := before.merged(heard, func(grant client.FollowerGrant) bool {
-		return n.isOperator(grant.Operator) && grant.Verify(n.Charter().Network, n.region)
+		return n.isOperator(grant.Operator) && grant.Verify(n.Charter().Network, n.Region())
 	})
 	if reflect.DeepEqual(before, after) && !book.unsaved {
 		return nil
@@ -147,7 +147,7 @@ func (n *Node) hearBackupNotes(heard backupNotes) error {
 }
 
 func (n *Node) isOperator(key charter.Key) bool {
-	region := n.Charter().Region(n.region)
+	region := n.Charter().Region(n.Region())
 	return region != nil && slices.Contains(region.Operators, key)
 }
 
@@ -167,22 +167,22 @@ func (n *Node) gossipBackupNotes(ctx context.Context) {
 	}
 }
 
-// backupNews is what an appeal carries.
+// backupNews is what a peerRequest carries.
 type backupNews struct {
 	Notes    *backupNotes      `json:"notes,omitempty"`
 	Follower *followerProgress `json:"follower,omitempty"`
 }
 
-// gossipPatience is short, since whatever is lost is soon said again.
-const gossipPatience = 500 * time.Millisecond
+// gossipTimeout is short, since whatever is lost is soon said again.
+const gossipTimeout = 500 * time.Millisecond
 
 func (n *Node) tellPeers(ctx context.Context, news backupNews) {
-	ctx, cancel := context.WithTimeout(ctx, gossipPatience)
+	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	var telling sync.WaitGroup
 	for _, peer := range n.runner.Status().Peers {
 		if peer.Heard {
-			telling.Go(func() { n.ask(ctx, peer.ID, appeal{Backups: news}) })
+			telling.Go(func() { n.ask(ctx, peer.ID, peerRequest{Backups: news}) })
 		}
 	}
 	telling.Wait()

@@ -13,7 +13,7 @@ import (
 func TestNotesOfBackupsMergeAlikeInEitherOrder(t *testing.T) {
 	serving, dismissed := charter.Key{1}, charter.Key{2}
 	inForce := func(grant client.FollowerGrant) bool { return grant.Operator == serving }
-	first, second := consensus.Cursor{Lineage: 7, Index: 10}, consensus.Cursor{Lineage: 7, Index: 20}
+	first, second := consensus.Cursor{ClusterID: 7, Index: 10}, consensus.Cursor{ClusterID: 7, Index: 20}
 	a := backupNotes{client.FollowerGrant{Number: 9, Operator: dismissed}, backupMade{Number: 2, Time: 5}, []contradiction{{first, true}}}
 	b := backupNotes{client.FollowerGrant{Number: 3, Operator: serving}, backupMade{Number: 1, Time: 900}, []contradiction{{first, false}, {second, false}}}
 	want := backupNotes{b.Grant, a.Made, []contradiction{{first, true}, {second, false}}}

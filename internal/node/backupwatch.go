@@ -77,7 +77,7 @@ func (n *Node) backupWarnings(warn func(code, text string)) {
 
 // FenceStatus returns nil unless the region is behind the fence of a restore.
 func (n *Node) FenceStatus() *client.Fence {
-	fence := n.fence.Load()
+	fence := n.Fence()
 	if !fence.Up {
 		return nil
 	}

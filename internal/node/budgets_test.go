@@ -11,7 +11,9 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -44,7 +46,7 @@ func longPayroll(last charter.AccountID) order.PayMany {
 }
 
 // offer gives orders to one node that is up to date, once.
-func offer(t *testing.T, n *node.Node, orders ...*order.Signed) []node.Answer {
+func offer(t *testing.T, n *node.Node, orders ...*order.Signed) []replica.Answer {
 	t.Helper()
 	nodetest.CatchUp(t, n)
 	return n.Submit(nodetest.Patience(t), orders...)
@@ -54,7 +56,7 @@ func mustWait(t *testing.T, region *nodetest.Region, what string, signed *order.
 	t.Helper()
 	for id, n := range region.Nodes {
 		answer := offer(t, n, signed)[0]
-		if over, ok := errors.AsType[node.OverBudget](answer.Err); !ok || over.Wait <= 0 {
+		if over, ok := errors.AsType[ingress.OverBudget](answer.Err); !ok || over.Wait <= 0 {
 			t.Fatalf("node %d answers %s with %+v", id, what, answer)
 		}
 	}
@@ -166,7 +168,7 @@ func TestWhatProtectsAnAccountPassesOverBudgetButOnlyIfItTakesEffect(t *testing.
 			copies = append(copies, region.Sign(1, body, member))
 		}
 		answers := offer(t, region.Any(), copies...)
-		kept := slices.DeleteFunc(answers, func(answer node.Answer) bool { return errors.Is(answer.Err, node.ErrBusy) })
+		kept := slices.DeleteFunc(answers, func(answer replica.Answer) bool { return errors.Is(answer.Err, replica.ErrBusy) })
 		if len(kept) != 1 || kept[0].Err != nil || kept[0].Receipt.Refusal != ledger.Accepted {
 			t.Fatalf("of twenty orders to %s, these were let in: %+v", kind, kept)
 		}

@@ -6,6 +6,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // signingAttempts allows for the keys or the statement changing while a node
@@ -60,13 +61,13 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 // Statement returns the region's signed statement as of now. It makes a new one
 // only if something has changed that other regions need to know.
 func (n *Node) Statement(ctx context.Context) ([]byte, error) {
-	return n.statement(ctx, (*ledger.Ledger).StatementDue, ProposeStatement())
+	return n.statement(ctx, (*ledger.Ledger).StatementDue, replica.ProposeStatement())
 }
 
 // FullStatement is Statement for an auditor: it covers every order answered so far, local ones too.
 func (n *Node) FullStatement(ctx context.Context) ([]byte, error) {
 	isDue := func(l *ledger.Ledger) bool { return l.StatementDue() || l.HistoryUnstated() }
-	return n.statement(ctx, isDue, ProposeFullStatement())
+	return n.statement(ctx, isDue, replica.ProposeFullStatement())
 }
 
 func (n *Node) statement(ctx context.Context, isDue func(*ledger.Ledger) bool, proposal []byte) (statement []byte, err error) {
@@ -79,14 +80,14 @@ func (n *Node) statement(ctx context.Context, isDue func(*ledger.Ledger) bool, p
 	}
 	if due {
 		if _, err := n.runner.Propose(ctx, proposal, consensus.Urgent); err != nil {
-			return nil, busyOrUnknown(err)
+			return nil, replica.BusyOrUnknown(err)
 		}
 	}
 	if err := n.sealStatement(ctx); err != nil {
 		return nil, err
 	}
-	err = n.Glance(func(view ledger.View) error {
-		for notice := range view.NoticesOf(ledger.Statement, n.region) {
+	err = n.ViewStale(func(view ledger.View) error {
+		for notice := range view.NoticesOf(ledger.Statement, n.Region()) {
 			statement = notice.Raw
 		}
 		return nil
@@ -109,8 +110,8 @@ func (n *Node) sealStatement(ctx context.Context) error {
 			}
 			continue
 		}
-		if _, err := n.runner.Propose(ctx, ProposeNotice(statement.Seal(quorums[0])), consensus.Urgent); err != nil {
-			return busyOrUnknown(err)
+		if _, err := n.runner.Propose(ctx, replica.ProposeNotice(statement.Seal(quorums[0])), consensus.Urgent); err != nil {
+			return replica.BusyOrUnknown(err)
 		}
 		return nil
 	}

@@ -8,7 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -18,14 +18,6 @@ func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 // Era returns the era of the region's time. Ask for it before the time that it goes with:
 // a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
-
-// checkEra is the ledger's CheckEra at the present time, which is read only for an order with a deadline.
-func (n *Node) checkEra(l *ledger.Ledger, signed *order.Signed) error {
-	if signed.NotAfter == 0 {
-		return nil
-	}
-	return l.CheckEra(n.Now(), &signed.Order)
-}
 
 // Elapsed returns how long the region has been seen to run. It goes on in an idle region, which applies nothing.
 func (n *Node) Elapsed() int64 { return n.runner.Status().Time.Elapsed }
@@ -43,7 +35,7 @@ func (n *Node) SkewClock(by time.Duration) { n.skew.Store(int64(by)) }
 func (n *Node) ConfirmTime(ctx context.Context, date charter.Time) error {
 	err := n.runner.ConfirmTime(ctx, int64(date))
 	if errors.Is(err, consensus.ErrUnknown) {
-		return ErrUnknown
+		return replica.ErrUnknown
 	}
 	return err
 }

@@ -7,15 +7,18 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/node/datadir"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/version"
 	"kestrelsound.coop/islandline/internal/watchfs"
@@ -34,17 +37,17 @@ type Config struct {
 	ID       charter.NodeID
 	Keys     *charter.NodeKeys
 
-	// HomeDir holds the note of the node's lineage, apart from the data.
+	// HomeDir holds the note of the node's cluster id, apart from the data.
 	HomeDir string
 	DataDir string
-	// RunDir, in memory, and MarkDir, on a second device, hold the mark that proves
+	// RunDir, in memory, and WitnessDir, on a second device, hold the witness that proves
 	// DataDir current, as in consensus.DiskConfig. Each is optional, and must lie
 	// outside DataDir.
-	RunDir, MarkDir string
+	RunDir, WitnessDir string
 	// GenerationFile is as in consensus.DiskConfig.
 	GenerationFile string
-	// MarkErr says why a place that the operator named for the mark is not used. It raises an alarm.
-	MarkErr error
+	// WitnessErr says why a place that the operator named for the witness is not used. It raises an alarm.
+	WitnessErr error
 
 	// Listen is where peers connect. The default is the charter's address.
 	Listen string
@@ -54,6 +57,10 @@ type Config struct {
 	LogBytes int64
 	// VolumeBytes is how long a volume grows before this node, if it leads, closes it. Zero is the default.
 	VolumeBytes int64
+	// Archive, unless it is zero, lets old volumes leave DataDir.
+	Archive archive.Settings
+	// ArchiveAnywhere takes each of its directories for a device, for a rehearsal.
+	ArchiveAnywhere bool
 	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
 	FloorBytes uint64
 	// BudgetBytes is what one key may write at once, and sets the rate of refill. Zero is the default.
@@ -72,7 +79,9 @@ type Config struct {
 	Small bool
 	Log   *slog.Logger
 
-	files *watchfs.FS // of a running node
+	files   *watchfs.FS      // of a running node
+	archive *archive.Archive // likewise, if it has one
+	brake   *schedule.Brake  // of a running node
 	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
@@ -83,19 +92,6 @@ type Config struct {
 
 func (c Config) build() string { return cmp.Or(c.otherBuild, version.Build()) }
 
-// What DataDir holds.
-const (
-	logDir        = "log"
-	storeDir      = "store"
-	condemnedFile = "corrupt"      // the store failed a checksum while running
-	unreadFile    = "unread"       // the store stopped at a read that failed, and may be sound
-	asidePrefix   = "set-aside-"   // a corrupt store, kept for an operator
-	stagingDir    = "restoring"    // a store from a backup, until it is known to fit the log
-	keptPrefix    = "kept-ledger-" // a snapshot of a ledger that was too old to compare with the region's
-	keptLogPrefix = "kept-log-"    // a log whose committed entries the node could not apply
-	foreignPrefix = "foreign-"     // a log and store that an operator said are not this node's
-)
-
 // Found writes a founder's first log. It is the only way for an empty disk to
 // get a vote without catching up, so nothing calls it but an operator's command.
 // The region opens once all its founders but the absent have met, with the same amendments.
@@ -103,7 +99,7 @@ func Found(config Config, absent ...charter.NodeID) error {
 	if _, migrated := config.Charter.Openings[config.Region]; migrated {
 		return ErrMigrated
 	}
-	return config.fill(func() error { return found(config, absent) })
+	return config.Dir().Fill(func() error { return found(config, absent) })
 }
 
 func found(config Config, absent []charter.NodeID) error {
@@ -125,21 +121,21 @@ func foundAmended(config Config, absent []charter.NodeID) error {
 		return err
 	}
 	founding, err := config.BeginAmended(books, consensus.NewShare(), absent...)
-	bookmark := books.Applied().Consensus
+	appliedState := books.Applied().Consensus
 	if err := errors.Join(err, books.Close()); err != nil {
-		return errors.Join(err, os.RemoveAll(config.path(storeDir))) // so that it can be tried again
+		return errors.Join(err, os.RemoveAll(config.Dir().Store())) // so that it can be tried again
 	}
-	return consensus.FoundAgain(config.disk(), founding, bookmark)
+	return consensus.FoundAgain(config.disk(), founding, appliedState)
 }
 
 // BeginAmended gives new books all the node's amendments, and makes them the start of a log.
-func (c Config) BeginAmended(books *store.Store, share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
+func (c Config) BeginAmended(books *store.Store, share consensus.ClusterID, absent ...charter.NodeID) (consensus.Founding, error) {
 	source := fmt.Sprintf("a new ledger with digest %v", books.Digest())
 	return c.beginEra(books, source, share, absent, func(*ledger.Ledger) {})
 }
 
 // Founding returns this node's part in founding a region whose log begins before any amendment.
-func (c Config) Founding(share consensus.Lineage, absent ...charter.NodeID) (consensus.Founding, error) {
+func (c Config) Founding(share consensus.ClusterID, absent ...charter.NodeID) (consensus.Founding, error) {
 	amended, err := c.amended()
 	if err != nil {
 		return consensus.Founding{}, err
@@ -161,16 +157,13 @@ func (c Config) amended() (*charter.Charter, error) {
 	return amended, nil
 }
 
-func (c Config) checkEmpty() error {
-	for _, name := range []string{logDir, storeDir} {
-		if entries, _ := os.ReadDir(c.path(name)); len(entries) > 0 {
-			return fmt.Errorf("%s already holds a ledger", c.DataDir)
-		}
-	}
-	return nil
-}
+// Dir returns the node's data directory.
+func (c Config) Dir() datadir.Dir { return datadir.Dir{Path: c.DataDir, FS: c.fs()} }
 
-func (c Config) path(name string) string { return filepath.Join(c.DataDir, name) }
+// FreeSpace measures the data disk of a node that need not be running.
+func (c Config) FreeSpace() datadir.Space {
+	return datadir.SpaceConfig{Usage: c.DiskUsage, FloorBytes: c.FloorBytes, Small: c.Small}.Measure(c.DataDir)
+}
 
 func (c Config) fs() vfs.FS {
 	if c.files == nil {
@@ -189,13 +182,13 @@ func (c Config) logger() *slog.Logger {
 func (c Config) disk() consensus.DiskConfig {
 	return consensus.DiskConfig{
 		FS:             c.fs(),
-		Dir:            c.path(logDir),
-		KeptPrefix:     c.path(keptLogPrefix),
+		Dir:            c.Dir().Log(),
+		KeptPrefix:     c.Dir().KeptLogPrefix(),
 		KeptFS:         vfs.Default,
 		Owner:          c.Owner(),
 		HomeDir:        c.HomeDir,
 		RunDir:         c.RunDir,
-		MarkDir:        c.MarkDir,
+		WitnessDir:     c.WitnessDir,
 		GenerationFile: c.GenerationFile,
 
 		KeepBytes:    c.LogBytes,
@@ -227,11 +220,17 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	if err := c.disk().CheckLog(pin); err != nil {
 		return nil, err
 	}
-	if c.isCondemned() {
+	if c.Dir().MarkedCorrupt() {
 		return nil, fmt.Errorf("%w, as the last run found", store.ErrCorrupt)
 	}
-	config := store.Config{FS: c.fs(), Dir: c.path(storeDir), Charter: c.Charter, Region: c.Region, Log: c.Log}
-	config.Spares, _ = filepath.Glob(c.path(filepath.Join(asidePrefix+"*", storeDir)))
+	config := store.Config{FS: c.fs(), Dir: c.Dir().Store(), Charter: c.Charter, Region: c.Region, Log: c.Log}
+	config.Spares = c.Dir().SpareStores()
+	if c.brake != nil {
+		config.Yield = c.brake.YieldUnless
+	}
+	if c.archive != nil {
+		config.Archive = c.archive
+	}
 	if c.Small {
 		config.Memory = store.Small
 	}
@@ -255,11 +254,21 @@ func (c Config) AdmitRegion(books *store.Store) (err error) {
 	failed := books.Apply(store.Position{}, func(l *ledger.Ledger) {
 		for _, amendment := range c.Amendments {
 			if err == nil && l.Charter().Region(c.Region) == nil {
-				err = amendOffline(l, amendment)
+				err = replica.AmendOffline(l, amendment)
 			}
 		}
 	})
 	return errors.Join(err, failed)
+}
+
+// Quarantine empties a stopped node's DataDir without deleting anything, and returns where its ledger now is.
+func (c Config) Quarantine() (aside string, err error) {
+	unlock, err := c.lockStopped()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	return c.Dir().QuarantineAll()
 }
 
 // lockStopped fails while the node runs, and keeps one that has a log from starting.
@@ -272,30 +281,6 @@ func (c Config) lockStopped() (unlock func() error, err error) {
 		return nil, fmt.Errorf("the node must be stopped: %w", err)
 	}
 	return lock.Close, nil
-}
-
-// setStoreAside leaves the log, which holds the node's promises, so that it goes on voting.
-func (c Config) setStoreAside() (aside string, err error) {
-	return c.moveAside(asidePrefix, storeDir, condemnedFile, unreadFile)
-}
-
-// setAside empties DataDir without deleting anything. The log goes first: a
-// store without one counts for nothing, so a crash halfway is safe.
-func (c Config) setAside(prefix string) (aside string, err error) {
-	return c.moveAside(prefix, logDir, storeDir, condemnedFile, unreadFile)
-}
-
-func (c Config) moveAside(prefix string, names ...string) (aside string, err error) {
-	aside, err = os.MkdirTemp(c.DataDir, prefix+time.Now().UTC().Format("20060102-"))
-	if err != nil {
-		return "", err
-	}
-	for _, name := range names {
-		if err := os.Rename(c.path(name), filepath.Join(aside, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", err
-		}
-	}
-	return aside, nil
 }
 
 func (c *Config) uptime() time.Duration {

@@ -18,7 +18,7 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, err
 		}
 		confirmation, proofs, refused := n.Confirmation(page)
-		if errors.Is(refused, volume.ErrOutOfReach) && n.lacksOnlyWhatIsLost() {
+		if errors.Is(refused, volume.ErrOutOfReach) && !n.awaitsArchive() && n.lacksOnlyWhatIsLost() {
 			page.Partial = true
 			confirmation, proofs, refused = n.Confirmation(page)
 		}
@@ -42,27 +42,4 @@ func (n *Node) lacksOnlyWhatIsLost() bool {
 	}
 	lost, err := n.lostVolumes(nil)
 	return err == nil && !slices.ContainsFunc(missing, func(label volume.Label) bool { return !lost[label.Root] })
-}
-
-// Confirmation returns a page as this replica has it, unsigned.
-func (r *Replica) Confirmation(page ledger.Page) (confirmation *certificate.Confirmation, proofs [][]byte, err error) {
-	var refused error
-	err = r.Glance(func(view ledger.View) error {
-		confirmation, proofs, refused = view.Confirm(r.Charter(), page)
-		return nil
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return confirmation, proofs, refused
-}
-
-// SignConfirmation signs this replica's own reading of a page. The signature is
-// good only for a node whose reading is the same.
-func (r *Replica) SignConfirmation(page ledger.Page) (certificate.Signature, error) {
-	confirmation, _, err := r.Confirmation(page)
-	if err != nil {
-		return certificate.Signature{}, err
-	}
-	return r.sign(r.Charter(), confirmation)
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/broadcast"
+	"kestrelsound.coop/islandline/internal/cadence"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/node/agreement"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
 )
 
 // A node swaps digests with each peer, and does as package agreement decides.
@@ -21,15 +23,17 @@ const (
 	// A node rests for doubtRest between swaps while it looks for a majority, and for refusalRest while a refusal waits.
 	doubtRest   = 25 * time.Millisecond
 	refusalRest = 2 * time.Millisecond
+	// idleRest is the longest, when there is no news. Then a swap only finds a peer that has restarted and cannot call out.
+	idleRest = 2 * time.Second
 )
 
 // comparing is the shell around a replica's Tally.
 type comparing struct {
 	began    time.Time
-	swapping sync.Map     // the consensus.NodeIDs that have a goroutine
-	refusals atomic.Int64 // requests that wait for a second node
-	hurry    signal       // when a swap is due early
-	heard    signal       // after each report
+	swapping sync.Map         // the consensus.NodeIDs that have a goroutine
+	refusals atomic.Int64     // requests that wait for a second node
+	hurry    broadcast.Signal // when a swap is due early
+	heard    broadcast.Signal // after each report
 
 	mu        sync.Mutex
 	restraint consensus.Restraint // that consensus has
@@ -41,24 +45,10 @@ type comparing struct {
 	saved  *agreement.Verdict
 }
 
-func (r *Replica) digest() agreement.Digest {
-	return agreement.Digest{Index: r.Store.Applied().Index, State: uint64(r.Store.Digest())}
-}
-
-// Restraint returns what consensus must keep to, by what the replica knows of the others' states.
-func (r *Replica) Restraint() consensus.Restraint {
-	verdict := r.Agreement.Verdict()
-	return consensus.Restraint{Barred: verdict.Stopped(), Frozen: verdict.State == agreement.Copying, Shunned: r.Agreement.Shunned()}
-}
-
-// Disputed reports whether the replica may not answer, sign or lead, since it differs from
-// another and is not one of three that agree. It is cheap, and never waits.
-func (r *Replica) Disputed() bool { return r.Agreement.Verdict().Stopped() }
-
-// compareDigests is a chore.
+// compareDigests is a task.
 func (n *Node) compareDigests(context.Context) {
 	for _, peer := range n.Members() {
-		if _, running := n.comparing.swapping.LoadOrStore(peer, true); !running && peer != consensus.NodeID(n.id) {
+		if _, running := n.comparing.swapping.LoadOrStore(peer, true); !running && peer != consensus.NodeID(n.ID()) {
 			n.workers.Go(func() { n.swapDigests(peer) })
 		}
 	}
@@ -67,24 +57,32 @@ func (n *Node) compareDigests(context.Context) {
 
 // swapDigests runs for as long as the peer is a member.
 func (n *Node) swapDigests(peer consensus.NodeID) {
-	c := &n.comparing
-	defer c.swapping.Delete(peer)
+	defer n.comparing.swapping.Delete(peer)
 	for n.life.Err() == nil && slices.Contains(n.Members(), peer) {
 		if !n.swapOnce(peer) {
 			n.sleep(agreement.JudgeMs * time.Millisecond)
 			continue
 		}
-		hurry, rest := c.hurry.next(), agreement.SwapMs*time.Millisecond
-		if c.refusals.Load() > 0 {
-			hurry, rest = nil, refusalRest
-		} else if n.Agreement.InDoubt() {
-			rest = doubtRest
+		swapped := time.Now()
+		n.restBetweenSwaps()
+		for n.life.Err() == nil && !n.Agreement.HasNewsFor(peer) && time.Since(swapped) < idleRest {
+			n.restBetweenSwaps()
 		}
-		select {
-		case <-time.After(rest):
-		case <-hurry:
-		case <-n.life.Done():
-		}
+	}
+}
+
+func (n *Node) restBetweenSwaps() {
+	c := &n.comparing
+	hurry, rest := c.hurry.Next(), cadence.Next(agreement.SwapMs*time.Millisecond)
+	if c.refusals.Load() > 0 {
+		hurry, rest = nil, refusalRest
+	} else if n.Agreement.InDoubt() {
+		rest = doubtRest
+	}
+	select {
+	case <-time.After(rest):
+	case <-hurry:
+	case <-n.life.Done():
 	}
 }
 
@@ -92,7 +90,7 @@ func (n *Node) swapDigests(peer consensus.NodeID) {
 func (n *Node) swapOnce(peer consensus.NodeID) (answered bool) {
 	ctx, cancel := context.WithTimeout(n.life, swapTimeout)
 	defer cancel()
-	replied, err := n.tryAsk(ctx, peer, appeal{Digests: true, Compare: n.Agreement.Report(nil)})
+	replied, err := n.tryAsk(ctx, peer, peerRequest{Digests: true, Compare: n.Agreement.Report(nil)})
 	if err == nil {
 		n.hearDigests(peer, *cmp.Or(replied.Compare, &agreement.Report{Digests: replied.Digests}))
 	}
@@ -103,9 +101,9 @@ func (n *Node) hearDigests(peer consensus.NodeID, report agreement.Report) {
 	doubted := n.Agreement.InDoubt()
 	n.Agreement.Hear(peer, report)
 	n.judge()
-	n.comparing.heard.raise()
+	n.comparing.heard.Raise()
 	if !doubted && n.Agreement.InDoubt() {
-		n.comparing.hurry.raise()
+		n.comparing.hurry.Raise()
 	}
 }
 
@@ -117,7 +115,7 @@ func (n *Node) judge() {
 	verdict := n.Agreement.Judge(time.Since(c.began).Milliseconds(), n.Members(), n.mayRecopy)
 	n.restrain()
 	if verdict.Stopped() && verdict != c.logged {
-		n.log.Error("replicas differ: this node does not answer, sign or lead", "waiting", verdict.Waiting(consensus.NodeID(n.id)))
+		n.log.Error("replicas differ: this node does not answer, sign or lead", "waiting", verdict.Waiting(consensus.NodeID(n.ID())))
 		c.logged = verdict
 	} else if !verdict.Stopped() && c.logged != nil {
 		n.log.Warn("this node is one of three that agree, and answers again")
@@ -130,7 +128,7 @@ func (n *Node) restrain() {
 	if next := n.Restraint(); !next.Equal(n.comparing.restraint) {
 		n.comparing.restraint = next
 		n.runner.Restrain(next)
-		n.changed.raise()
-		n.comparing.heard.raise()
+		n.NotifyChanged()
+		n.comparing.heard.Raise()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // A Directory decides who may speak to a node as one of its peers, and says where
@@ -18,7 +19,7 @@ import (
 // successor has caught up. Once this node has seen it leave the voters it has
 // departed, and its key never works again, whatever an old disk says.
 type Directory struct {
-	replica *Replica
+	replica *replica.Replica
 	// arrival is the charter just before it admitted this node, or the founding one.
 	arrival *charter.Charter
 
@@ -35,12 +36,12 @@ type Directory struct {
 
 // NewDirectory starts from what a node keeps away from its data: a charter, all
 // the amendments that made it, and what Departed last returned.
-func NewDirectory(replica *Replica, known *charter.Charter, amendments [][]byte, departed []charter.NodeID) *Directory {
+func NewDirectory(local *replica.Replica, known *charter.Charter, amendments [][]byte, departed []charter.NodeID) *Directory {
 	arrival := known
-	for arrival.Number > 0 && arrival.LastEntry(replica.region, replica.id) != nil {
+	for arrival.Number > 0 && arrival.LastEntry(local.Region(), local.ID()) != nil {
 		arrival = arrival.At(arrival.Number - 1)
 	}
-	return &Directory{replica: replica, arrival: arrival, newest: known, heard: slices.Clone(amendments), departed: slices.Clone(departed)}
+	return &Directory{replica: local, arrival: arrival, newest: known, heard: slices.Clone(amendments), departed: slices.Clone(departed)}
 }
 
 // Newest returns the newest charter that the node knows of.
@@ -69,13 +70,13 @@ func (d *Directory) Find(id charter.NodeID) *charter.Node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	newest := d.current()
-	if present := newest.Region(d.replica.region).Node(id); present != nil {
+	if present := newest.Region(d.replica.Region()).Node(id); present != nil {
 		return present
 	}
 	if !d.mayStillVote(id) {
 		return nil
 	}
-	return newest.LastEntry(d.replica.region, id)
+	return newest.LastEntry(d.replica.Region(), id)
 }
 
 // mayStillVote judges a node that the charter has dropped. One that was dropped
@@ -85,7 +86,7 @@ func (d *Directory) mayStillVote(id charter.NodeID) bool {
 	if slices.Contains(d.departed, id) {
 		return false
 	}
-	region := d.replica.region
+	region := d.replica.Region()
 	droppedEarlier := d.arrival.LastEntry(region, id) != nil && d.arrival.Region(region).Node(id) == nil
 	return !droppedEarlier || slices.Contains(d.voters, consensus.NodeID(id))
 }
@@ -94,7 +95,7 @@ func (d *Directory) mayStillVote(id charter.NodeID) bool {
 func (d *Directory) Identify(key charter.Key) (charter.NodeID, bool) {
 	holds := func(node charter.Node) bool { return node.TLSKey == key }
 	for c := range d.Newest().History() {
-		region := c.Region(d.replica.region)
+		region := c.Region(d.replica.Region())
 		if region == nil {
 			break
 		}
@@ -109,8 +110,8 @@ func (d *Directory) Identify(key charter.Key) (charter.NodeID, bool) {
 // OwnSecret returns the TLS secret to show. A node that lacks the one which the
 // charter names shows another: that makes it a stranger, who can still ask for news.
 func (d *Directory) OwnSecret() *charter.Secret {
-	keys := d.replica.keys
-	if self := d.Newest().LastEntry(d.replica.region, d.replica.id); self != nil {
+	keys := d.replica.Keys()
+	if self := d.Newest().LastEntry(d.replica.Region(), d.replica.ID()); self != nil {
 		return cmp.Or(keys.TLSSecret(self.TLSKey), keys.TLS[0])
 	}
 	return keys.TLS[0]
@@ -123,7 +124,7 @@ func (d *Directory) Review(status consensus.Status) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.voters = nil
-	if status.Standing != consensus.Lost {
+	if status.Trust != consensus.Lost {
 		d.voters = status.Voters
 	}
 	if applied != d.reviewed {
@@ -135,7 +136,7 @@ func (d *Directory) Review(status consensus.Status) {
 		return
 	}
 	members := slices.Concat(status.Voters, status.Learners)
-	for _, id := range droppedBy(applied, d.replica.region) {
+	for _, id := range droppedBy(applied, d.replica.Region()) {
 		if !slices.Contains(members, consensus.NodeID(id)) && !slices.Contains(d.departed, id) {
 			d.departed = append(d.departed, id)
 		}

@@ -11,35 +11,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/node/agreement"
+	"kestrelsound.coop/islandline/internal/node/datadir"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
 )
 
 const (
 	// verdictDir lies in the store's directory, so that it goes wherever the disputed ledger does.
 	// A file there could not be replaced, since the node stops if any of those changes under it.
 	verdictDir = "disputed"
-	// disputedPrefix names a snapshot, in DataDir, of a ledger that was replaced because it differed.
-	disputedPrefix = "disputed-ledger-"
-	// A node that has kept so many has something wrong with it that no copy will mend.
+	// A node that has kept so many has something wrong with it that no copy will repair.
 	mostDisputedLedgers = 3
 )
 
-var errDisputed = fmt.Errorf("%w: its ledger differs from another node's", ErrBusy)
-
-// sign is the only way in which a replica signs for its region.
-func (r *Replica) sign(held *charter.Charter, note certificate.Note) (certificate.Signature, error) {
-	if r.Disputed() {
-		return certificate.Signature{}, errDisputed
-	}
-	return certificate.Sign(held, note, r.id, r.keys)
-}
-
 func (c Config) verdictPath() string {
-	return filepath.Join(c.path(storeDir), verdictDir, "verdict.json")
+	return filepath.Join(c.Dir().Store(), verdictDir, "verdict.json")
 }
 
 func (c Config) writeVerdict(verdict *agreement.Verdict) error {
@@ -63,7 +51,7 @@ func (n *Node) resumeVerdict() {
 	n.comparing.saved = n.Agreement.Verdict()
 }
 
-// keepVerdict is a chore of its own, so that a disk that hangs cannot keep a node from stopping.
+// keepVerdict is a task of its own, so that a disk that hangs cannot keep a node from stopping.
 func (n *Node) keepVerdict(context.Context) {
 	if err := n.saveVerdict(); err != nil {
 		n.log.Error("could not note whether this node's ledger is disputed", "error", err)
@@ -80,13 +68,13 @@ func (n *Node) saveVerdict() (err error) {
 	case verdict.Stopped():
 		n.Store.FlushSoon() // Or a crash could undo the evidence.
 		if !n.Charter().Switched() {
-			err = n.config.condemnForLevel1()
+			err = n.config.Dir().MarkDisputed()
 		}
 		if err = errors.Join(err, n.config.writeVerdict(verdict)); err == nil {
 			c.saved = verdict
 		}
 	case c.saved.Stopped():
-		if err = n.config.pardonForLevel1(); err != nil {
+		if err = n.config.Dir().UnmarkDisputed(); err != nil {
 			return err
 		}
 		if err = durable.Remove(vfs.Default, n.config.verdictPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
@@ -98,28 +86,28 @@ func (n *Node) saveVerdict() (err error) {
 
 // mayRecopy reports whether an outvoted node may give up its ledger without an operator.
 func (n *Node) mayRecopy() bool {
-	return n.runner.Status().Following() && len(n.config.keptLedgers(disputedPrefix)) < mostDisputedLedgers
+	return n.runner.Status().Following() && len(n.config.Dir().KeptLedgers(datadir.Disputed)) < mostDisputedLedgers
 }
 
 // Recopy takes an operator's word that this node's ledger is wrong. The node keeps it as evidence,
 // and copies another node's, or with zero, that of the three that agree. It returns the donors.
 func (n *Node) Recopy(from charter.NodeID) ([]consensus.NodeID, error) {
-	if others := n.runner.Status().OtherHistories; len(others) > 0 {
-		return nil, fmt.Errorf("nodes %v have committed another history, which no copy mends: see the runbook on two_histories", others)
+	if others := n.runner.Status().DivergedPeers; len(others) > 0 {
+		return nil, fmt.Errorf("nodes %v have committed another history, which no copy mends: see \"Two histories\" in docs/recover.md", others)
 	}
 	donors, err := n.Agreement.Recopy(consensus.NodeID(from))
 	if err != nil {
 		return nil, err
 	}
 	n.judge()
-	_ = n.saveVerdict() // The chore tries again, and reports a failure.
+	_ = n.saveVerdict() // The task tries again, and reports a failure.
 	return donors, nil
 }
 
 // explainDispute has a stopped node say why. It names no leader unless that one may answer.
 func (n *Node) explainDispute(status consensus.Status) consensus.Status {
 	verdict := n.Agreement.Verdict()
-	if !verdict.Stopped() || len(status.OtherHistories) > 0 {
+	if !verdict.Stopped() || len(status.DivergedPeers) > 0 {
 		return status
 	}
 	waiting := verdict.Waiting(status.ID)
@@ -135,12 +123,12 @@ func (n *Node) explainDispute(status consensus.Status) consensus.Status {
 
 func (n *Node) disputeAlarms(raise func(code, format string, args ...any)) {
 	if verdict := n.Agreement.Verdict(); verdict.Stopped() {
-		raise("ledger_disputed", "this node does not answer, sign or lead, and waits %s", verdict.Waiting(consensus.NodeID(n.id)))
+		raise("ledger_disputed", "this node does not answer, sign or lead, and waits %s", verdict.Waiting(consensus.NodeID(n.ID())))
 	}
 	for _, peer := range n.Agreement.Dissenters() {
 		raise("replicas_differ", "this node's ledger differs from node %d's", peer)
 	}
-	for _, kept := range n.config.keptLedgers(disputedPrefix) {
+	for _, kept := range n.config.Dir().KeptLedgers(datadir.Disputed) {
 		raise("ledger_replaced", "this node's ledger differed from the others', and is kept in %s: "+
 			"test the machine's memory, report it, and then move that file away", filepath.Base(kept))
 	}

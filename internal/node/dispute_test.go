@@ -14,8 +14,9 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
-	"kestrelsound.coop/islandline/internal/node/agreement"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -51,14 +52,14 @@ func wantStopped(t *testing.T, region *nodetest.Region, id charter.NodeID, why s
 	if status := n.Consensus(); status.Ready || n.Leads() || !strings.Contains(status.Waiting, why) || !raises(n, "ledger_disputed") {
 		t.Errorf("node %d has the status %+v", id, n.Status())
 	}
-	if err := n.CatchUp(ctx); !errors.Is(err, node.ErrBusy) {
+	if err := n.CatchUp(ctx); !errors.Is(err, replica.ErrBusy) {
 		t.Errorf("node %d would answer a read: %v", id, err)
 	}
-	if answer := n.Submit(ctx, pay(region, 2, 1, 1))[0]; answer.Err != node.ErrBusy {
+	if answer := n.Submit(ctx, pay(region, 2, 1, 1))[0]; answer.Err != replica.ErrBusy {
 		t.Errorf("node %d answers %+v", id, answer)
 	}
 	checkpoint, err := n.Checkpoint(certificate.Stream{Source: region.ID, Destination: region.ID + 1, Kind: certificate.Exports})
-	if _, refusal := n.SignCheckpoint(checkpoint); err != nil || !errors.Is(refusal, node.ErrBusy) {
+	if _, refusal := n.SignCheckpoint(checkpoint); err != nil || !errors.Is(refusal, replica.ErrBusy) {
 		t.Errorf("node %d, asked to sign, says %v and %v", id, err, refusal)
 	}
 }
@@ -124,7 +125,7 @@ func TestALeaderThatDiffersUnderLoadGivesWayAndNoPaymentIsLost(t *testing.T) {
 	for range 8 {
 		payers.Go(func() {
 			for from := charter.AccountID(1); load.Err() == nil || from == 2; from = 3 - from {
-				payment, answer := pay(region, from, 3-from, 1), node.Answer{Err: node.ErrBusy}
+				payment, answer := pay(region, from, 3-from, 1), replica.Answer{Err: replica.ErrBusy}
 				for ctx := nodetest.Patience(t); answer.Err != nil && sound.WaitReady(ctx) == nil && ctx.Err() == nil; {
 					answer = sound.Submit(ctx, payment)[0]
 				}
@@ -240,17 +241,17 @@ func TestARefusalThatNoOtherNodeMakesIsNeverGiven(t *testing.T) {
 	release := sync.OnceFunc(region.Nodes[3].HoldVerdict())
 	defer release()
 	odd, payment := plant(t, region, 3, pay(region, 1, 2, 1000)), pay(region, 1, 2, 5)
-	answered := make(chan node.Answer, 1)
+	answered := make(chan replica.Answer, 1)
 	go func() {
-		answer := node.Answer{Err: node.ErrBusy}
-		for ctx := nodetest.Patience(t); errors.Is(answer.Err, node.ErrBusy) && odd.WaitReady(ctx) == nil; {
+		answer := replica.Answer{Err: replica.ErrBusy}
+		for ctx := nodetest.Patience(t); errors.Is(answer.Err, replica.ErrBusy) && odd.WaitReady(ctx) == nil; {
 			answer = odd.Submit(ctx, payment)[0]
 		}
 		answered <- answer
 	}()
 	nodetest.Eventually(t, "the odd node to refuse", func(context.Context) bool { return odd.Counts().Refused > 0 })
 	release()
-	if answer := <-answered; answer.Err != node.ErrUnknown {
+	if answer := <-answered; answer.Err != replica.ErrUnknown {
 		t.Errorf("the others paid, and the odd node answers %+v", answer)
 	}
 	wantBalance(t, region.Nodes[1], 1, 995)

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,7 +13,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node/agreement"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -19,10 +21,10 @@ import (
 // Plant has a running node's ledger take an order that is in no log, as bad memory might.
 func (n *Node) Plant(signed *order.Signed) (err error) {
 	for planted := false; !planted && err == nil; {
-		err = n.runner.Replace(n.Bookmark(), func() (rejected error) { // That holds the log back meanwhile.
+		err = n.runner.Replace(n.AppliedState(), func() (rejected error) { // That holds the log back meanwhile.
 			planted = true
 			failed := n.Store.Apply(n.Store.Applied(), func(l *ledger.Ledger) { _, _, rejected = l.Apply(1, signed) })
-			n.Agreement.Applied(n.digest())
+			n.Agreement.Applied(n.Digest())
 			return errors.Join(failed, rejected)
 		})
 	}
@@ -47,26 +49,19 @@ func (c Config) OfBuild(build string) Config {
 	return c
 }
 
-func (n *Node) IsUnsigned() bool { return n.handicap()&unsigned != 0 }
+func (n *Node) IsUnsigned() bool { return n.penalty()&unsigned != 0 }
 
 func (n *Node) CallsForSignatures() int64 { return n.asking.Load() }
-
-// Besiege has the node vet the orders of this one's payer, as after a flood of copies.
-func (n *Node) Besiege(signed *order.Signed) {
-	n.admission.mu.Lock()
-	defer n.admission.mu.Unlock()
-	n.admission.besieged[payer{account: signed.Account}] = time.Hour
-}
 
 func (n *Node) Rooms() (own, region consensus.Room) { return n.ownRoom(), n.regionRoom() }
 
 func (n *Node) CanSpareStore(ctx context.Context) bool {
-	return n.canSpareStore(ctx, n.Store.Damage().Found)
+	return n.scrubber.CanSpareStore(ctx, n.Store.Damage().Found)
 }
 
 func (c Config) PretendEmptyADayAgo() error {
-	var g growth
-	return os.WriteFile(c.path(growthFile), g.note(reading{At: time.Now().Add(-day)}), 0o600)
+	readings := fmt.Appendf(nil, `[{"at":%q,"bytes":0}]`, time.Now().Add(-24*time.Hour).Format(time.RFC3339Nano))
+	return os.WriteFile(filepath.Join(c.DataDir, "growth.json"), readings, 0o600)
 }
 
 // Recognises reports whether a TLS key opens a peer's connection to the node.
@@ -93,10 +88,8 @@ func (c Config) On(disk vfs.FS) Config {
 }
 
 func (n *Node) KeepLedger(without store.Held) error {
-	return liveRegion{n.runner, n}.KeepLedger(without)
+	return n.liveRegion().KeepLedger(without)
 }
-
-var ErrNoRoomToKeep = errNoRoomToKeep
 
 func (n *Node) CheckFiles() error { return n.config.files.Check() }
 
@@ -104,3 +97,6 @@ func (n *Node) CheckFiles() error { return n.config.files.Check() }
 func (n *Node) PretendRunFor(age time.Duration) {
 	n.backupNotes.notes.Store(&backupNotes{Made: backupMade{Elapsed: -age.Milliseconds()}})
 }
+
+// Flood has the node preverify the orders of this one's payer, as after a flood of copies.
+func (n *Node) Flood(signed *order.Signed) { n.orders.PreverifyFor(signed.Account, time.Hour) }

@@ -12,7 +12,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/broadcast"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -21,22 +23,22 @@ const (
 	followerHeartbeat = 500 * time.Millisecond
 	// followerSilence is how long a follower may go unheard before it is taken to be away.
 	followerSilence = 3 * time.Second
-	// copiedPatience is how long a member waits to hear that her order has been copied.
-	copiedPatience = 2 * time.Second
+	// copiedTimeout is how long a member waits to hear that her order has been copied.
+	copiedTimeout = 2 * time.Second
 )
 
 // followerProgress is what the follower has said is on its disk. It is kept
 // only in memory, so that no node believes it of a ledger that has since gone back.
 type followerProgress struct {
-	Lineage consensus.Lineage `json:"lineage"`
-	Index   uint64            `json:"index"`
-	AsOf    charter.Time      `json:"as_of"`
-	Site    string            `json:"site,omitempty"`
+	ClusterID consensus.ClusterID `json:"lineage"`
+	Index     uint64              `json:"index"`
+	AsOf      charter.Time        `json:"as_of"`
+	Site      string              `json:"site,omitempty"`
 }
 
 // following is a node's side of its region's backup follower.
 type following struct {
-	advanced signal
+	advanced broadcast.Signal
 
 	mu       sync.Mutex
 	progress followerProgress
@@ -50,9 +52,9 @@ type following struct {
 func (f *following) advance(to followerProgress) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if to.Lineage != f.progress.Lineage || to.Index >= f.progress.Index {
+	if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
 		f.progress, f.heard = to, time.Now()
-		f.advanced.raise()
+		f.advanced.Raise()
 	}
 }
 
@@ -98,10 +100,10 @@ func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) er
 func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
 	_, feed := n.follower()
 	if feed == nil {
-		return nil, consensus.CommittedLog{}, ErrBusy
+		return nil, consensus.CommittedLog{}, replica.ErrBusy
 	}
 	var err error
-	if n.isStale() || asked.Head.Index > n.runner.CommittedLog(ctx, 0).End() {
+	if n.freshness.Stale() || asked.Head.Index > n.runner.CommittedLog(ctx, 0).End() {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
 		err = n.CatchUp(waiting)
@@ -116,15 +118,15 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 		return err
 	}
 	if feed.Continues(asked, log) {
-		n.noteCopied(followerProgress{asked.Head.Lineage, asked.Head.Index, min(asked.AsOf, n.Now()), asked.Site})
+		n.noteCopied(followerProgress{asked.Head.ClusterID, asked.Head.Index, min(asked.AsOf, n.Now()), asked.Site})
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
 		log = n.runner.CommittedLog(waiting, asked.Head.Index)
 	}
 	if n.Lagging() {
-		return ErrBusy
+		return replica.ErrBusy
 	}
-	return feed.WriteLog(to, asked, log, n.Now())
+	return feed.WriteLog(to, asked, log, n.Now(), n.Leads() && !n.attendance.isCovering())
 }
 
 // FeedBase writes the follower what BackupIncrement would, encrypted.
@@ -146,7 +148,7 @@ func (n *Node) noteCopied(progress followerProgress) {
 	f.untold = true
 }
 
-// tellOfFollower is a chore of the node that the follower is asking.
+// tellOfFollower is a task of the node that the follower is asking.
 func (n *Node) tellOfFollower(ctx context.Context) {
 	f := &n.following
 	f.mu.Lock()
@@ -177,7 +179,7 @@ func (n *Node) followerStatus() *client.FollowerStatus {
 	defer f.mu.Unlock()
 	status := &client.FollowerStatus{Key: grant.Follower, Index: f.progress.Index, Site: f.progress.Site}
 	switch silence := time.Since(f.heard); {
-	case f.heard.IsZero() || f.progress.Lineage != own.Lineage:
+	case f.heard.IsZero() || f.progress.ClusterID != own.ClusterID:
 		status.Index, status.LagMillis = 0, time.Since(f.granted).Milliseconds()
 	case f.progress.Index < own.Applied || silence > followerSilence:
 		status.LagMillis = max(silence, sinceTime(f.progress.AsOf, now)).Milliseconds()
@@ -191,14 +193,14 @@ func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 		return client.Copied{}, err
 	}
 	own := n.runner.Status()
-	ctx, cancel := context.WithTimeout(ctx, copiedPatience)
+	ctx, cancel := context.WithTimeout(ctx, copiedTimeout)
 	defer cancel()
 	for {
-		advanced := n.following.advanced.next()
+		advanced := n.following.advanced.Next()
 		follower := n.followerStatus()
-		answer := client.Copied{Lineage: own.Lineage.String(), Following: follower != nil}
+		answer := client.Copied{Lineage: own.ClusterID.String(), Following: follower != nil}
 		answer.Copied = answer.Following && follower.Index >= own.Applied
-		if answer.Copied || !answer.Following || follower.LagMillis > followerSilence.Milliseconds() || !n.await(ctx, advanced) {
+		if answer.Copied || !answer.Following || follower.LagMillis > followerSilence.Milliseconds() || !broadcast.Await(ctx, n.life, advanced) {
 			return answer, nil
 		}
 	}
@@ -206,15 +208,15 @@ func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 
 // ErrContradicted means that the region signs no checkpoint, because it has forgotten
 // some of its history. Another region may already hold a checkpoint that a new one would fork.
-var ErrContradicted = fmt.Errorf("%w: the region has contradicted its backup follower, and certifies nothing until its operator has looked", ErrBusy)
+var ErrContradicted = fmt.Errorf("%w: the region has contradicted its backup follower, and certifies nothing until its operator has looked", replica.ErrBusy)
 
 // Contradict takes the follower's word that the region has denied an entry which it once committed.
 func (n *Node) Contradict(ctx context.Context, entry consensus.Cursor) error {
-	lineage := n.runner.Status().Lineage
-	if entry.Lineage != lineage {
+	clusterID := n.runner.Status().ClusterID
+	if entry.ClusterID != clusterID {
 		return nil // A restore has dealt with it.
 	}
-	if len(n.backupNotes.read().unaccepted(lineage)) >= maxUnaccepted {
+	if len(n.backupNotes.read().unaccepted(clusterID)) >= maxUnaccepted {
 		return nil // The region is stopped already.
 	}
 	return n.addBackupNotes(ctx, backupNotes{Contradictions: []contradiction{{Entry: entry}}})
@@ -229,7 +231,7 @@ func (n *Node) AcceptContradiction(ctx context.Context) error {
 	if len(notes.Contradictions) == 0 {
 		return errors.New("the region has never contradicted its follower")
 	}
-	open := notes.unaccepted(n.runner.Status().Lineage)
+	open := notes.unaccepted(n.runner.Status().ClusterID)
 	for i := range open {
 		open[i].Accepted = true
 	}
@@ -238,7 +240,7 @@ func (n *Node) AcceptContradiction(ctx context.Context) error {
 
 func (n *Node) isContradicted() bool {
 	notes := n.backupNotes.read()
-	return len(notes.Contradictions) > 0 && len(notes.unaccepted(n.runner.Status().Lineage)) > 0
+	return len(notes.Contradictions) > 0 && len(notes.unaccepted(n.runner.Status().ClusterID)) > 0
 }
 
 // SignCheckpoint is the Replica's, unless the region has contradicted its follower.

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -46,7 +47,7 @@ func soleTrustee(network *chartertest.Network, name string) charter.Amendment {
 func verdictOn(t *testing.T, n *node.Node, amendment []byte) (verdict error) {
 	nodetest.Eventually(t, "a verdict", func(ctx context.Context) bool {
 		verdict = n.Notice(ctx, amendment)
-		return !errors.Is(verdict, node.ErrBusy) && !errors.Is(verdict, node.ErrUnknown)
+		return !errors.Is(verdict, replica.ErrBusy) && !errors.Is(verdict, replica.ErrUnknown)
 	})
 	return verdict
 }
@@ -151,7 +152,7 @@ func TestTrusteesReplacedBeforeARegionWasFoundedCanDoNothingThere(t *testing.T) 
 	}
 }
 
-// Both branches of a mended fork end in one hash, so either is an up-to-date charter to give a new node.
+// Both branches of a repaired fork end in one hash, so either is an up-to-date charter to give a new node.
 func TestASuccessorInAnAddedRegionKeepsItsBooksThoughGivenTheOtherBranch(t *testing.T) {
 	network := nodetest.Network(t, 1)
 	added := secondRegion(t, network)
@@ -191,7 +192,7 @@ func TestASuccessorInAnAddedRegionKeepsItsBooksThoughGivenTheOtherBranch(t *test
 	config.HomeDir = t.TempDir()
 	config.DataDir = t.TempDir()
 	config.RunDir = t.TempDir()
-	if err := config.Join(region.Nodes[1].Consensus().Lineage); err != nil {
+	if err := config.Join(region.Nodes[1].Consensus().ClusterID); err != nil {
 		t.Fatal(err)
 	}
 	region.Configs[6] = config
@@ -202,7 +203,7 @@ func TestASuccessorInAnAddedRegionKeepsItsBooksThoughGivenTheOtherBranch(t *test
 
 	wantBalance(t, successor, 1, 1000)
 	again := region.Sign(charter.Treasury, spendAll, network.Regions[2].Treasurer)
-	var answer node.Answer
+	var answer replica.Answer
 	nodetest.Eventually(t, "an answer", func(ctx context.Context) bool {
 		answer = successor.Submit(ctx, again)[0]
 		return answer.Err == nil

@@ -9,9 +9,10 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -54,7 +55,7 @@ func (c *lostCargo) setCap(limit charter.Amount) {
 	var body order.Body
 	n := c.away.Any()
 	nodetest.CatchUp(c.t, n)
-	n.Glance(func(view ledger.View) error {
+	n.ViewStale(func(view ledger.View) error {
 		body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
 		return nil
 	})
@@ -93,7 +94,7 @@ func TestACancelThatNeedsALostVolumeHoldsUpNothingElseAndIsAnsweredOnceThatIsBac
 		home.Do(1, order.Cancel{Destination: 2, Index: index}, home.Member(1))
 	}
 	controls := cut(t, home, away, certificate.Controls)
-	c.deliver(controls, node.ErrAwaitsHistory)
+	c.deliver(controls, ingress.ErrAwaitsHistory)
 	if n := away.Nodes[1]; !warns(n, "history_needed", "export 0") {
 		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
@@ -146,7 +147,7 @@ func TestAnExportThatWaitsInALostVolumeIsSettled(t *testing.T) {
 	c := loseWaitingCargo(t)
 	c.setCap(1000)
 	c.awaitRelease(1000)
-	c.away.Any().Glance(func(view ledger.View) error {
+	c.away.Any().ViewStale(func(view ledger.View) error {
 		if from, _ := view.Peer(1); from.Waiting > 0 {
 			t.Error("the export still waits")
 		}
@@ -189,7 +190,7 @@ func (c *lostCargo) cancel() {
 	for _, n := range c.away.Nodes {
 		nodetest.Eventually(c.t, "the request to be left out", func(ctx context.Context) bool {
 			_, err := n.Import(ctx, controls)
-			return errors.Is(err, node.ErrAwaitsHistory)
+			return errors.Is(err, ingress.ErrAwaitsHistory)
 		})
 	}
 }
@@ -199,7 +200,7 @@ func (c *lostCargo) wantCancelledAfterRefill() {
 	n := c.refill()
 	var balance charter.Amount
 	nodetest.Eventually(c.t, "the export to wait no more", func(context.Context) (done bool) {
-		n.Glance(func(view ledger.View) error {
+		n.ViewStale(func(view ledger.View) error {
 			from, _ := view.Peer(1)
 			done = from.Waiting == 0
 			return nil

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -114,7 +114,7 @@ func TestARestoredRegionWhoseFoundersHaveMetDoesNotAskForThem(t *testing.T) {
 	}
 	nodetest.Eventually(t, "the fence to be numbered", func(context.Context) bool {
 		for id, n := range region.Nodes {
-			if n.Consensus().Lineage != 0 && warns(n, "fenced", asks) {
+			if n.Consensus().ClusterID != 0 && warns(n, "fenced", asks) {
 				t.Fatalf("node %d has met the others, and says %v", id, n.Status().Alarms)
 			}
 		}

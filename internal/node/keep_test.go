@@ -19,7 +19,10 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/node/repair"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -27,9 +30,9 @@ import (
 func forgetThePresent(t *testing.T, region *nodetest.Region) {
 	witness := region.Any()
 	nodetest.CatchUp(t, witness)
-	present := witness.Bookmark()
+	present := witness.AppliedState()
 	remembers := func(n *node.Node) bool {
-		can, err := consensus.CanCompare(present, n.Bookmark())
+		can, err := consensus.CanCompare(present, n.AppliedState())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -90,19 +93,19 @@ func TestANodeThatMissedHundredsOfElectionsComesBackByItselfAndKeepsItsOldLedger
 
 type crampedRegion struct{ *hearsay }
 
-func (crampedRegion) KeepLedger(store.Held) error { return node.ErrNoRoomToKeep }
+func (crampedRegion) KeepLedger(store.Held) error { return datadir.ErrNoSpace }
 
 // repairerWithNoRoomToKeep returns that of a replica which has just copied the region's ledger, and still wants another copy.
-func (c *chronicle) repairerWithNoRoomToKeep() *node.Repairer {
+func (c *chronicle) repairerWithNoRoomToKeep() *repair.Repairer {
 	config := c.Configs[5]
 	books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: config.Charter, Region: c.ID, Memory: store.Small})
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { books.Close() })
-	replica, _ := node.NewReplica(books, 5, config.Keys)
+	local, _ := replica.New(books, 5, config.Keys)
 	region := crampedRegion{&hearsay{chronicle: c}}
-	repairer := node.NewRepairer(replica, region)
+	repairer := repair.New(local, region)
 	nodetest.Eventually(c.t, "a copy of the ledger", func(context.Context) bool {
 		_, _ = repairer.Step() // The next tries another way.
 		return region.installed
@@ -110,11 +113,11 @@ func (c *chronicle) repairerWithNoRoomToKeep() *node.Repairer {
 	return repairer
 }
 
-func wantToBackOff(t *testing.T, repairer *node.Repairer) {
+func wantToBackOff(t *testing.T, repairer *repair.Repairer) {
 	defer repairer.Close()
 	var pauses []time.Duration
 	nodetest.Eventually(t, "three attempts to keep the ledger", func(context.Context) bool {
-		if pause, err := repairer.Step(); errors.Is(err, node.ErrNoRoomToKeep) {
+		if pause, err := repairer.Step(); errors.Is(err, datadir.ErrNoSpace) {
 			pauses = append(pauses, pause)
 		}
 		return len(pauses) == 3
@@ -139,7 +142,7 @@ func startWithNoRoomToKeep(region *nodetest.Region, id charter.NodeID) (started 
 	return region.Start(id), func() { roomy.Store(true) }
 }
 
-// wantToReadOnSpares follows the runbook: it restores a kept ledger, and refills that with the region's volumes.
+// wantToReadOnSpares follows the manual: it restores a kept ledger, and refills that with the region's volumes.
 func (c *chronicle) wantToReadOnSpares(path string) {
 	kept, err := os.ReadFile(path)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -61,7 +62,7 @@ func TestARegionThatHasLostVolumesForGoodIsStillBackedUp(t *testing.T) {
 		}
 	}
 
-	// First one volume is missing and one rotten everywhere. Then the region has been restored without them.
+	// First one volume is missing and one corrupt everywhere. Then the region has been restored without them.
 	for range 2 {
 		snapshot, lacks := nightly(t, c.Any())
 		if !slices.Equal(lacks, []uint64{2, 3}) {
@@ -83,7 +84,7 @@ func TestANodeThatLacksAVolumeWhichItsPeersHaveSendsABackupToThem(t *testing.T) 
 	bare := region.Nodes[1]
 	region.LoseVolumes(1)
 	var sent bytes.Buffer
-	if err := bare.BackupIncrement(nodetest.Patience(t), &sent, nil); !errors.Is(err, node.ErrBusy) || sent.Len() > 0 {
+	if err := bare.BackupIncrement(nodetest.Patience(t), &sent, nil); !errors.Is(err, replica.ErrBusy) || sent.Len() > 0 {
 		t.Errorf("it sent %d bytes, and returned %v", sent.Len(), err)
 	}
 }

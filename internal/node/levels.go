@@ -27,7 +27,7 @@ func ownProgram() Program { return Program{version.Build(), charter.NewestLevel}
 
 // AskProgram asks a node what it runs. It returns the zero Program if there is no answer.
 func (n *Node) AskProgram(ctx context.Context, peer consensus.NodeID) Program {
-	replied, err := n.tryAsk(ctx, peer, appeal{Program: true})
+	replied, err := n.tryAsk(ctx, peer, peerRequest{Program: true})
 	if err == nil {
 		replied.Program.Level = max(replied.Program.Level, charter.Level1)
 	}
@@ -95,6 +95,21 @@ func (m mix) report(now time.Time, own Program, warn, raise func(code, format st
 	}
 }
 
+// maxLevel returns the highest level that every member knows. Until they have been asked, that is the one in force.
+func (m mix) maxLevel(inForce charter.Level) charter.Level {
+	if m.others == nil {
+		return inForce
+	}
+	level := charter.NewestLevel
+	for _, program := range m.others {
+		level = min(level, program.Level)
+	}
+	return level
+}
+
+// MaxLevel returns the highest level that every member's program knows, as of a few seconds ago. It is cheap, and never waits.
+func (n *Node) MaxLevel() charter.Level { return n.mix.Load().maxLevel(n.Charter().NetworkLevel()) }
+
 func (n *Node) comparePrograms(ctx context.Context) {
 	n.mix.Store(new(n.mix.Load().after(time.Now(), ownProgram(), n.Members(), n.AskPrograms(ctx))))
 }
@@ -115,7 +130,7 @@ func (n *Node) reportLevels(status *Status) {
 }
 
 func (n *Node) reportUncapped(raise func(code, format string, args ...any)) {
-	n.Glance(func(view ledger.View) error { // A store that has stopped raises an alarm of its own.
+	n.ViewStale(func(view ledger.View) error { // A store that has stopped raises an alarm of its own.
 		if uncapped := slices.DeleteFunc(view.Peers(), func(p ledger.Peer) bool { return p.Cap != 0 }); len(uncapped) > 0 {
 			raise("no_cap", "no cap bounds the inflow from %d of the other regions, %s among them, so a thief of their keys could pay in any sum",
 				len(uncapped), n.Charter().RegionName(uncapped[0].Region))

@@ -31,3 +31,26 @@ func TestAMixOfProgramsIsAWarningAndThenAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRegionsMaxLevelIsThatOfItsOldestProgram(t *testing.T) {
+	own, patched, old := Program{"new", charter.Level2}, Program{"newer", charter.Level2}, Program{Level: charter.Level1}
+	var m mix
+	if got := m.maxLevel(charter.Level1); got != charter.Level1 {
+		t.Errorf("before any member is asked it is %d", got)
+	}
+	for _, step := range []struct {
+		heard map[charter.NodeID]Program
+		want  charter.Level
+	}{
+		{map[charter.NodeID]Program{1: own, 2: old}, charter.Level1},
+		{map[charter.NodeID]Program{1: own}, charter.Level1},
+		{map[charter.NodeID]Program{1: own, 2: patched}, charter.Level2},
+		{map[charter.NodeID]Program{1: own}, charter.Level2},
+		{map[charter.NodeID]Program{1: own, 2: old}, charter.Level1},
+	} {
+		m = m.after(time.Time{}, own, []consensus.NodeID{1, 2}, step.heard)
+		if got := m.maxLevel(charter.Level1); got != step.want {
+			t.Errorf("on hearing %v it is %d, want %d", step.heard, got, step.want)
+		}
+	}
+}

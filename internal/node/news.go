@@ -7,7 +7,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -25,14 +24,14 @@ const maxNewsBytes = 2 * charter.MaxAmendmentBytes
 // or all of them if this node is not ready, since it may be the one not heard.
 func (d *Directory) Unheard(status consensus.Status) (unheard []*charter.Node) {
 	newest := d.Newest()
-	ids := droppedBy(newest, d.replica.region)
-	for _, node := range newest.Region(d.replica.region).Nodes {
+	ids := droppedBy(newest, d.replica.Region())
+	for _, node := range newest.Region(d.replica.Region()).Nodes {
 		ids = append(ids, node.ID)
 	}
 	for _, id := range ids {
 		heard := slices.ContainsFunc(status.Peers, func(p consensus.PeerStatus) bool { return p.ID == consensus.NodeID(id) && p.Heard })
 		peer := d.Find(id)
-		if peer != nil && id != d.replica.id && !(heard && status.Ready) {
+		if peer != nil && id != d.replica.ID() && !(heard && status.Ready) {
 			unheard = append(unheard, peer)
 		}
 	}
@@ -117,15 +116,4 @@ func (d *Directory) newsFor(theirs uint64) []byte {
 		news = longer
 	}
 	return news
-}
-
-// Amendments returns the amendments that this replica has applied, in order.
-func (r *Replica) Amendments() (amendments [][]byte) {
-	_ = r.Glance(func(view ledger.View) error { // A stopped store has none to give.
-		for notice := range view.NoticesOf(ledger.Amendment, 0) {
-			amendments = append(amendments, notice.Raw)
-		}
-		return nil
-	})
-	return amendments
 }

@@ -6,16 +6,17 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/replica/replicatest"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
 // wellInformed returns the directory of a node that has heard of more amendments than one piece of news can hold.
 func wellInformed(t testing.TB) *Directory {
-	known := fuzzed.Charter
+	known := replicatest.Network.Charter
 	var amendments [][]byte
 	for i := range 5 {
 		reason := fmt.Sprint(i, strings.Repeat(".", charter.MaxAmendmentBytes/2))
-		amendment := fuzzed.Sign(known.Next(charter.Amendment{Reason: reason}).Draft())
+		amendment := replicatest.Network.Sign(known.Next(charter.Amendment{Reason: reason}).Draft())
 		amended, err := known.Amend(amendment)
 		if err != nil {
 			t.Fatal(err)
@@ -23,13 +24,13 @@ func wellInformed(t testing.TB) *Directory {
 		known = amended
 		amendments = append(amendments, amendment)
 	}
-	return NewDirectory(loneReplica(t), known, amendments, nil)
+	return NewDirectory(replicatest.Lone(t), known, amendments, nil)
 }
 
 func TestNewsComesInBoundedPiecesWhicheverEndAsks(t *testing.T) {
 	informed := wellInformed(t)
 	for _, staleAsks := range []bool{true, false} {
-		stale := NewDirectory(loneReplica(t), fuzzed.Charter, nil, nil)
+		stale := NewDirectory(replicatest.Lone(t), replicatest.Network.Charter, nil, nil)
 		asker, answerer := informed, stale
 		if staleAsks {
 			asker, answerer = stale, informed

@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -112,7 +113,7 @@ func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
 			overdrafts[i] = pay(region, 1, 2, 5_000_000)
 		}
 		for _, answer := range through.Submit(nodetest.Patience(t), overdrafts...) {
-			if errors.Is(answer.Err, node.ErrBusy) {
+			if errors.Is(answer.Err, replica.ErrBusy) {
 				busy++
 			}
 		}
@@ -305,7 +306,7 @@ func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {
 	if err = errors.Join(err, nodetest.Patient(away.Any()).Notice(nodetest.Patience(t), statement)); err != nil {
 		t.Errorf("the statement: %v", err)
 	}
-	if _, err := away.Any().Import(nodetest.Patience(t), statement); !errors.Is(err, node.ErrBadCargo) {
+	if _, err := away.Any().Import(nodetest.Patience(t), statement); !errors.Is(err, replica.ErrBadCargo) {
 		t.Errorf("something that is no slice: %v", err)
 	}
 }

@@ -11,8 +11,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/opening"
 	"kestrelsound.coop/islandline/internal/store"
@@ -49,44 +47,25 @@ func ReadMigration(founding *charter.Charter, region charter.RegionID, document 
 
 // RetireLedger moves an earlier release's ledger out of the way, unless its exporter has done so.
 func (c Config) RetireLedger() error {
-	if log, err := os.Stat(c.path(logDir)); err == nil && log.IsDir() {
+	if log, err := os.Stat(c.Dir().Log()); err == nil && log.IsDir() {
 		unlock, err := c.lockStopped()
 		if err != nil {
 			return err
 		}
 		defer unlock()
 	}
-	entries, err := os.ReadDir(c.DataDir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var names []string
-	for _, entry := range entries {
-		if name := entry.Name(); name == logDir && entry.IsDir() || name == storeDir || name == condemnedFile || isKeptCopy(name) {
-			names = append(names, name)
-		}
-	}
-	if err == nil && len(names) > 0 {
-		_, err = c.moveAside(opening.RetiredDir+"-", names...)
-	}
-	return errors.Join(err, durable.Sync(durable.Local, c.DataDir))
+	return c.Dir().Retire(opening.RetiredDir + "-")
 }
 
-// StartedEmpty reports whether the node has run with no ledger and no lineage. It has then made a log that holds nothing.
-func (c Config) StartedEmpty() bool {
-	log, err := raftlog.Peek(c.fs(), c.path(logDir))
-	return err == nil && log.Owner != "" && log.Lineage == 0
-}
-
-// FoundMigrated founds a region from its opening, in a new lineage. Every founder that is not absent must do the same.
+// FoundMigrated founds a region from its opening, under a new cluster id. Every founder that is not absent must do the same.
 func FoundMigrated(config Config, m *Migration, absent ...charter.NodeID) error {
 	// The exporter leaves a file in the log's place.
-	if log, err := os.Stat(config.path(logDir)); err == nil && !log.IsDir() {
-		if err := os.Remove(config.path(logDir)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if log, err := os.Stat(config.Dir().Log()); err == nil && !log.IsDir() {
+		if err := os.Remove(config.Dir().Log()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return config.fill(func() error {
+	return config.Dir().Fill(func() error {
 		books, err := config.openStore()
 		if err != nil {
 			return err
@@ -96,11 +75,11 @@ func FoundMigrated(config Config, m *Migration, absent ...charter.NodeID) error 
 			source := fmt.Sprint("an opening with digest ", books.Digest())
 			founding, err = config.beginEra(books, source, consensus.NewShare(), absent, func(*ledger.Ledger) {})
 		}
-		bookmark := books.Applied().Consensus
+		appliedState := books.Applied().Consensus
 		if err := errors.Join(err, books.Close()); err != nil {
 			return err
 		}
-		return consensus.FoundAgain(config.disk(), founding, bookmark)
+		return consensus.FoundAgain(config.disk(), founding, appliedState)
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -24,7 +24,7 @@ func TestAPeersControlRecordsCannotTakeTheRoomThatPaymentsNeed(t *testing.T) {
 		}
 		slice := thief.Slice(first, thief.Size())
 		_, err := nodetest.Patient(home.Nodes[5]).Import(nodetest.Patience(t), slice)
-		if errors.Is(err, node.ErrPeerOverBudget) {
+		if errors.Is(err, ingress.ErrPeerOverBudget) {
 			if !warns(home.Nodes[5], "over_budget", "cargo from r2") {
 				t.Errorf("the alarms are %v", home.Nodes[5].Status().Alarms)
 			}

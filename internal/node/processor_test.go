@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/schedule"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 func TestManyQuickTurnsDoNotHideTheWaitOfHandshakes(t *testing.T) {

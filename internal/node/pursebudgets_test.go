@@ -11,8 +11,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -27,7 +28,7 @@ func openPurses(t *testing.T, here *nodetest.Region, source *certificatetest.Sou
 	if _, err := nodetest.Patient(n).Import(nodetest.Patience(t), source.Slice(first, source.Size())); err != nil {
 		t.Fatal(err)
 	}
-	err := n.Glance(func(view ledger.View) error {
+	err := n.ViewStale(func(view ledger.View) error {
 		for member := range charter.AccountID(count) {
 			purse, _ := view.Visitor(charter.Address{Region: home, Account: member + 1})
 			purses = append(purses, purse)
@@ -66,7 +67,7 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	mustWait(t, here, "a heavy purse's payment", here.Sign(purses[2], small, secret))
 	mustWait(t, here, "one more purse's payroll", here.Sign(shopper, longPayroll(2), secret))
 	both := offer(t, here.Any(), here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
-	if both[0].Err != nil || both[1].Err != node.ErrBusy {
+	if both[0].Err != nil || both[1].Err != replica.ErrBusy {
 		t.Errorf("two payments at once, from a purse that has written nothing, get %+v", both)
 	}
 	if !warns(here.Nodes[5], "over_budget", "purses of members of r2") {
@@ -98,7 +99,7 @@ func TestAllOfAMembersPursesSendAbroadNoMoreThanOneAccountCan(t *testing.T) {
 				batch[i] = here.Sign(payer, pay, key)
 			}
 			answer := offer(t, here.Any(), batch...)[0]
-			if _, over := errors.AsType[node.OverBudget](answer.Err); over {
+			if _, over := errors.AsType[ingress.OverBudget](answer.Err); over {
 				return count
 			}
 			if answer.Err != nil || answer.Receipt.Refusal != ledger.Accepted {

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -20,7 +22,11 @@ func (n *Node) Read(ctx context.Context, read func(*store.View) error) error {
 // before the call, or ErrBusy.
 func (n *Node) CatchUp(ctx context.Context) error {
 	if err := n.runner.Barrier(ctx); err != nil {
-		return fmt.Errorf("%w: no quorum confirmed that this node is up to date", ErrBusy)
+		return fmt.Errorf("%w: no quorum confirmed that this node is up to date", replica.ErrBusy)
 	}
 	return nil
 }
+
+// CurrentWithin reports whether the node holds all that any node had acknowledged so long ago.
+// It asks nobody, and may say no for a quarter of a second more than it need. Time spent suspended counts.
+func (n *Node) CurrentWithin(age time.Duration) bool { return n.freshness.CurrentWithin(age) }

@@ -17,6 +17,8 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/node/repair"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -69,7 +71,7 @@ func (c *chronicle) wantWhole() {
 		}
 		nodetest.Eventually(c.t, "every volume", func(context.Context) bool {
 			holdings := n.Status().Holdings
-			return len(holdings.Missing)+len(holdings.Rotten) == 0
+			return len(holdings.Missing)+len(holdings.Corrupt) == 0
 		})
 	}
 }
@@ -143,7 +145,7 @@ func (h *hearsay) Restore(_ []byte, install func() error) error {
 }
 
 func (h *hearsay) Ask(peer uint64, request []byte) ([]byte, error) {
-	return h.Nodes[charter.NodeID(peer)].Store.Lend(nil, 5, request, func(int) error { return nil })
+	return h.Nodes[charter.NodeID(peer)].Store.ServeTransfer(nil, 5, request, func(int) error { return nil })
 }
 
 func (h *hearsay) Together(jobs int, job func(int)) {
@@ -152,20 +154,20 @@ func (h *hearsay) Together(jobs int, job func(int)) {
 	}
 }
 
-func (h *hearsay) Stock(peer consensus.NodeID) *node.Stock {
-	stock := h.Nodes[charter.NodeID(peer)].Stock()
+func (h *hearsay) Inventory(peer consensus.NodeID) *replica.Inventory {
+	inventory := h.Nodes[charter.NodeID(peer)].Inventory()
 	switch h.says[peer] {
 	case "silent":
 		return nil
 	case "missing":
-		stock.Missing = []uint64{1}
+		inventory.Missing = []uint64{1}
 	case "rotten":
-		stock.Rotten = []uint64{1}
+		inventory.Corrupt = []uint64{1}
 	}
 	if h.says[4] == "replaced" {
-		stock.Members = []consensus.NodeID{1, 2, 3, 5, 6}
+		inventory.Members = []consensus.NodeID{1, 2, 3, 5, 6}
 	}
-	return stock
+	return inventory
 }
 
 func TestACopyIsInstalledWithoutAVolumeOnlyIfThreeOtherMembersHaveIt(t *testing.T) {
@@ -190,16 +192,16 @@ func TestACopyIsInstalledWithoutAVolumeOnlyIfThreeOtherMembersHaveIt(t *testing.
 		if err != nil {
 			t.Fatal(err)
 		}
-		replica, _ := node.NewReplica(books, 5, config.Keys)
+		local, _ := replica.New(books, 5, config.Keys)
 		region := &hearsay{chronicle: c, says: test.says}
-		repairer := node.NewRepairer(replica, region)
+		repairer := repair.New(local, region)
 		for !region.installed && err == nil {
 			_, err = repairer.Step()
 		}
 		got := goesWithout
 		if !region.installed {
 			got = waits
-		} else if replica.Stock().Has(1) {
+		} else if local.Inventory().Has(1) {
 			got = fetches
 		}
 		if got != test.want {
@@ -270,6 +272,6 @@ func TestAnEmptiedNodeNeedsRoomForOneCopyThoughTheLeadMovesTwiceUnderLoad(t *tes
 	}
 }
 
-func (h *hearsay) Replace(bookmark []byte, install func() error) error {
-	return h.Restore(bookmark, install)
+func (h *hearsay) Replace(appliedState []byte, install func() error) error {
+	return h.Restore(appliedState, install)
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -20,11 +21,11 @@ func (log FollowedLog) ReplayOnto(books *store.Store) error {
 	if log == nil {
 		return nil
 	}
-	replica, err := NewReplica(books, 0, nil)
+	local, err := replica.New(books, 0, nil)
 	if err != nil {
 		return err
 	}
-	applier, err := consensus.NewApplier(replica)
+	applier, err := consensus.NewApplier(local)
 	if err != nil {
 		return err
 	}

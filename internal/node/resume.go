@@ -7,11 +7,12 @@ import (
 	"os"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
+	"kestrelsound.coop/islandline/internal/node/datadir"
 )
 
 // RestoreWithLog gives a stopped node a new store from a backup, and leaves it its log. It is for
-// a region whose last entries are only in the logs of nodes that have set corrupt stores aside.
-// The store that the node held meanwhile is set aside in its turn, and the log is kept as it was.
+// a region whose last entries are only in the logs of nodes that have quarantined corrupt stores.
+// The store that the node held meanwhile is quarantined in its turn, and the log is kept as it was.
 func RestoreWithLog(config Config, backup io.Reader) error {
 	unlock, err := config.lockStopped()
 	if err != nil {
@@ -19,21 +20,21 @@ func RestoreWithLog(config Config, backup io.Reader) error {
 	}
 	defer unlock()
 	staged := config
-	staged.DataDir = config.path(stagingDir)
+	staged.DataDir = config.Dir().Staging()
 	if err := os.RemoveAll(staged.DataDir); err != nil { // An earlier try may have been cut short.
 		return err
 	}
 	defer os.RemoveAll(staged.DataDir)
-	if err := staged.stage(backup, config.path(logDir)); err != nil {
+	if err := staged.stage(backup, config.Dir().Log()); err != nil {
 		return err
 	}
 	if err := config.disk().KeepLog(); err != nil {
 		return err
 	}
-	if _, err := config.setStoreAside(); err != nil {
+	if _, err := config.Dir().QuarantineStore(); err != nil {
 		return err
 	}
-	if err := os.Rename(staged.path(storeDir), config.path(storeDir)); err != nil {
+	if err := os.Rename(staged.Dir().Store(), config.Dir().Store()); err != nil {
 		return err
 	}
 	return raftlog.SyncDir(config.fs(), config.DataDir)
@@ -47,11 +48,10 @@ func (c Config) stage(backup io.Reader, log string) error {
 	if err := RestoreNode(c, backup); err != nil {
 		return err
 	}
-	files := rescue{disk: c.fs()}
-	if err := files.copy(log, c.path(logDir)); err != nil {
+	if _, err := datadir.Rescue(c.fs(), log, c.Dir().Log()); err != nil {
 		return err
 	}
-	books, err := c.openStore() // It refuses another node's log, or another lineage's.
+	books, err := c.openStore() // It refuses another node's log, or another cluster's.
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,11 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node/datadir"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -21,7 +24,7 @@ const (
 	WholeLog Extent = iota
 	// CommittedOnly leaves those out.
 	CommittedOnly
-	// StoreOnly makes an ordinary backup, which a node of the same lineage can be restored from.
+	// StoreOnly makes an ordinary backup, which a node of the same cluster can be restored from.
 	StoreOnly
 )
 
@@ -33,7 +36,7 @@ var ErrNoLedger = errors.New("holds no ledger, or only a log whose beginning is 
 // in an empty scratch directory.
 //
 // The store is flushed only now and then, so the newest payments are in the log alone.
-// A closed volume that has rotted is left out, so that old history costs none of those.
+// A closed volume that is corrupt is left out, so that old history costs none of those.
 func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consensus.Replayed, error) {
 	copied, logUnreadable, err := config.copyData(scratch)
 	if err != nil {
@@ -48,16 +51,16 @@ func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consen
 	if err != nil {
 		return consensus.Replayed{}, err
 	}
-	if err := checkLineage(pin, "the ledger", books); err != nil {
+	if err := checkClusterID(pin, "the ledger", books); err != nil {
 		return consensus.Replayed{}, err
 	}
-	replica, err := NewReplica(books, config.ID, config.Keys)
+	local, err := replica.New(books, config.ID, config.Keys)
 	if err != nil {
 		return consensus.Replayed{}, err
 	}
 	var replayed consensus.Replayed
 	if extent != StoreOnly {
-		replayed, err = consensus.Replay(copied.disk(), replica, extent == WholeLog)
+		replayed, err = consensus.Replay(copied.disk(), local, extent == WholeLog)
 		replayed.Incomplete = replayed.Incomplete || logUnreadable
 	}
 	if err != nil {
@@ -66,13 +69,13 @@ func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consen
 	if books.Applied().Index == 0 {
 		return replayed, fmt.Errorf("%s %w", config.DataDir, ErrNoLedger)
 	}
-	if err := dropRottenVolumes(books); err != nil {
+	if err := dropCorruptVolumes(books); err != nil {
 		return replayed, err
 	}
 	return replayed, WriteBackup(books, to)
 }
 
-func dropRottenVolumes(books *store.Store) error {
+func dropCorruptVolumes(books *store.Store) error {
 	for _, label := range books.Volumes() {
 		err := books.ScrubVolume(context.Background(), label.Number, math.MaxInt32)
 		if errors.Is(err, store.ErrCorrupt) {
@@ -88,7 +91,7 @@ func dropRottenVolumes(books *store.Store) error {
 // copyData returns the configuration of a copy of the node's data. It fails while the node runs.
 // A sector of the log that was unreadable may have held its newest writes, and the copy cannot tell.
 func (c Config) copyData(into string) (copied Config, logUnreadable bool, err error) {
-	if c.checkEmpty() == nil {
+	if c.Dir().CheckEmpty() == nil {
 		return copied, false, fmt.Errorf("%s holds no ledger", c.DataDir)
 	}
 	pin, err := c.Pin()
@@ -98,10 +101,10 @@ func (c Config) copyData(into string) (copied Config, logUnreadable bool, err er
 	if err := c.disk().CheckLog(pin); err != nil {
 		return copied, false, err
 	}
-	if c.isCondemned() {
+	if c.Dir().MarkedCorrupt() {
 		return copied, false, fmt.Errorf("in %s %w, as the node's last run found", c.DataDir, store.ErrCorrupt)
 	}
-	if _, err := os.Stat(c.path(logDir)); err == nil {
+	if _, err := os.Stat(c.Dir().Log()); err == nil {
 		lock, err := c.disk().Lock()
 		if err != nil {
 			return copied, false, fmt.Errorf("the node must be stopped: %w", err)
@@ -110,24 +113,24 @@ func (c Config) copyData(into string) (copied Config, logUnreadable bool, err er
 	}
 	copied = c
 	copied.DataDir = into
-	for _, name := range []string{logDir, storeDir} {
-		if _, err := os.Stat(c.path(name)); errors.Is(err, os.ErrNotExist) {
+	for _, from := range []string{c.Dir().Log(), c.Dir().Store()} {
+		if _, err := os.Stat(from); errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		files := rescue{disk: c.fs()}
-		if err := files.copy(c.path(name), copied.path(name)); err != nil {
+		badSectors, err := datadir.Rescue(c.fs(), from, filepath.Join(into, filepath.Base(from)))
+		if err != nil {
 			return copied, false, fmt.Errorf("copying the ledger: %w", err)
 		}
-		if name == logDir {
-			logUnreadable = files.badSectors > 0
+		if from == c.Dir().Log() {
+			logUnreadable = badSectors > 0
 		}
 	}
 	return copied, logUnreadable, nil
 }
 
 // checkNotSalvaged keeps what a region may never have committed out of the living region.
-func checkNotSalvaged(machineBookmark []byte) error {
-	place, err := consensus.PlaceOf(machineBookmark)
+func checkNotSalvaged(appliedState []byte) error {
+	place, err := consensus.PlaceOf(appliedState)
 	if err == nil && place.Replayed {
 		return errors.New("a salvaged backup can only found a whole region again; to bring one node back, start it empty")
 	}

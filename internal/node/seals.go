@@ -6,33 +6,11 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// ProposeSeal returns a proposal that keeps a volume's signed seal. Its result is a Noticed.
-func ProposeSeal(raw []byte) []byte { return append([]byte{kindSeal}, raw...) }
-
-// Unsealed returns the seal that the last closed volume should have, if it has none and
-// this replica knows what it should say.
-func (r *Replica) Unsealed() (seal certificate.VolumeSeal, due bool) {
-	seal, known := r.Store.OwnSeal(r.Charter())
-	if known {
-		r.Store.Read(func(l *ledger.Ledger) { due = l.SealedVolumes() < seal.Number })
-	}
-	return seal, due
-}
-
-// SignSeal signs a seal only if this replica came to the very same by itself.
-func (r *Replica) SignSeal(seal certificate.VolumeSeal) (certificate.Signature, error) {
-	held := r.Charter()
-	if own, known := r.Store.OwnSeal(held); !known || own != seal {
-		return certificate.Signature{}, errNotApplied
-	}
-	return r.sign(held, seal)
-}
-
-// sealVolume is every node's chore, since a leader that has restarted may not know the state.
+// sealVolume is every node's task, since a leader that has restarted may not know the state.
 // The leader goes first, and the others only if a seal has been due for a while.
 func (n *Node) sealVolume(ctx context.Context) {
 	seal, due := n.Unsealed()
@@ -45,14 +23,14 @@ func (n *Node) sealVolume(ctx context.Context) {
 		return
 	}
 	if quorums, err := n.gatherSignatures(ctx, []certificate.Note{seal}); err == nil {
-		_, _ = n.runner.Propose(ctx, ProposeSeal(seal.Seal(quorums[0])), consensus.Urgent) // If that fails, it is soon due again.
+		_, _ = n.runner.Propose(ctx, replica.ProposeSeal(seal.Seal(quorums[0])), consensus.Urgent) // If that fails, it is soon due again.
 	}
 }
 
-// followersSealEvery counts runs of the chore.
+// followersSealEvery counts runs of the task.
 const followersSealEvery = 10
 
-// compareSeal is a chore. It looks once at each seal for which this node knows what it would have signed.
+// compareSeal is a task. It looks once at each seal for which this node knows what it would have signed.
 func (n *Node) compareSeal(context.Context) {
 	held := n.Charter()
 	own, known := n.Store.OwnSeal(held)

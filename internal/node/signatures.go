@@ -9,15 +9,16 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 const (
 	signingTime      = 5 * time.Second
-	mostPatientCalls = 32
+	maxDetachedCalls = 32
 )
 
 // ErrUnsigned is an ErrBusy that waiting may not end, since nodes may lack their keys.
-var ErrUnsigned = fmt.Errorf("%w: fewer than three nodes would sign", ErrBusy)
+var ErrUnsigned = fmt.Errorf("%w: fewer than three nodes would sign", replica.ErrBusy)
 
 // gatherSignatures asks all five nodes to sign, and returns a quorum for each
 // note as soon as it can.
@@ -28,10 +29,10 @@ func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) (
 	ctx, cancel := context.WithTimeout(ctx, signingTime)
 	defer cancel()
 	held, members := n.Charter(), n.Members()
-	replies := n.askAll(ctx, members, n.appealFor(notes))
+	replies := n.askAll(ctx, members, n.signingRequest(notes))
 	signatures := make([][]certificate.Signature, len(notes))
 	for range members {
-		var replied reply
+		var replied peerReply
 		select {
 		case replied = <-replies:
 		case <-ctx.Done():
@@ -51,8 +52,8 @@ func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) (
 }
 
 // askAll yields one reply for each member.
-func (n *Node) askAll(ctx context.Context, members []consensus.NodeID, asked appeal) <-chan reply {
-	self, replies := consensus.NodeID(n.id), make(chan reply, len(members))
+func (n *Node) askAll(ctx context.Context, members []consensus.NodeID, asked peerRequest) <-chan peerReply {
+	self, replies := consensus.NodeID(n.ID()), make(chan peerReply, len(members))
 	for _, member := range members {
 		if member != self {
 			go func() { replies <- n.askToTheEnd(ctx, member, asked) }()
@@ -67,9 +68,9 @@ func (n *Node) askAll(ctx context.Context, members []consensus.NodeID, asked app
 // askToTheEnd lets a call outlive its caller's interest, since to hang up on the two
 // slowest would cost two handshakes a checkpoint. Only so many may: a silent node
 // would otherwise hold a connection for every checkpoint of the last seconds.
-func (n *Node) askToTheEnd(ctx context.Context, member consensus.NodeID, asked appeal) reply {
+func (n *Node) askToTheEnd(ctx context.Context, member consensus.NodeID, asked peerRequest) peerReply {
 	defer n.asking.Add(-1)
-	if n.asking.Add(1) > mostPatientCalls {
+	if n.asking.Add(1) > maxDetachedCalls {
 		return n.ask(ctx, member, asked)
 	}
 	ctx, cancel := context.WithTimeout(n.life, signingTime)

@@ -98,7 +98,7 @@ func TestALeaderThatGetsNoCheckpointSignedForAMinuteHandsOver(t *testing.T) {
 	region.StartAll()
 	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1}, region.Member(1))
 
-	// An election may take the lead away too, so the handicap must come in the very call that is due.
+	// An election may take the lead away too, so the penalty must come in the very call that is due.
 	var leader *node.Node
 	nodetest.Eventually(t, "a handicap", func(ctx context.Context) bool {
 		leader = region.Nodes[region.Any().Leader()]

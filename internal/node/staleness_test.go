@@ -8,17 +8,19 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
 // firstVerdict offers an order to a node as it is, until it says more than that it is busy.
-func firstVerdict(t *testing.T, n *node.Node, signed *order.Signed) (answer node.Answer, overBudget bool) {
+func firstVerdict(t *testing.T, n *node.Node, signed *order.Signed) (answer replica.Answer, overBudget bool) {
 	t.Helper()
 	nodetest.Eventually(t, "a verdict", func(ctx context.Context) bool {
 		answer = n.Submit(ctx, signed)[0]
-		_, overBudget = errors.AsType[node.OverBudget](answer.Err)
-		return overBudget || !errors.Is(answer.Err, node.ErrBusy)
+		_, overBudget = errors.AsType[ingress.OverBudget](answer.Err)
+		return overBudget || !errors.Is(answer.Err, replica.ErrBusy)
 	})
 	return answer, overBudget
 }
@@ -51,7 +53,7 @@ func TestNoNodeLetsAnOrderPastABudgetThatAnotherHasJustSeenSpent(t *testing.T) {
 	var offers sync.WaitGroup
 	for id, n := range region.Nodes {
 		offers.Go(func() {
-			if answer := n.Submit(nodetest.Patience(t), next)[0]; !errors.Is(answer.Err, node.ErrBusy) {
+			if answer := n.Submit(nodetest.Patience(t), next)[0]; !errors.Is(answer.Err, replica.ErrBusy) {
 				t.Errorf("node %d answers %+v", id, answer)
 			}
 		})

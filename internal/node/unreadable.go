@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"syscall"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// A read fails in the same way whether one sector has rotted or the whole device has come loose.
+// A read fails in the same way whether one sector is corrupt or the whole device has come loose.
 // The second can befall all five nodes at once, and they must not all give up sound stores.
 
 // storeTries is how often a store must fail to open before it is given up. The first failure
@@ -24,44 +23,32 @@ const storeTries = 2
 func openUnlessCorrupt(config Config, heard *charter.Charter) (n *Node, err error) {
 	var passed bool
 	for range storeTries {
-		reads := store.WatchReads(config.fs(), config.path(storeDir))
+		reads := store.WatchReads(config.fs(), config.Dir().Store())
 		watched := config
 		watched.device = reads
 		if n, err = open(watched, heard); !errors.Is(err, store.ErrCorrupt) {
 			return n, err
 		}
 		passed = passed || reads.Passed()
-		if err := store.Probe(config.fs(), config.path(storeDir)); err != nil {
+		if err := store.Probe(config.fs(), config.Dir().Store()); err != nil {
 			return nil, err
 		}
 	}
 	if passed {
-		return nil, fmt.Errorf("reads in %s fail now and then, but no sector is bad, so the store is left as it is: %w", config.path(storeDir), syscall.EIO)
+		return nil, fmt.Errorf("reads in %s fail now and then, but no sector is bad, so the store is left as it is: %w", config.Dir().Store(), syscall.EIO)
 	}
 	return nil, err
-}
-
-// condemn tells the next start that the store is corrupt, though it may open. If the cause is
-// only a read that failed, it leaves that start to find out.
-func (c Config) condemn(cause error) {
-	name := condemnedFile
-	if errors.Is(cause, syscall.EIO) {
-		name = unreadFile
-	}
-	if err := os.WriteFile(c.path(name), nil, 0o600); err != nil {
-		c.logger().Error("could not mark the store as corrupt", "error", err)
-	}
 }
 
 // readThrough checks all that an entry can need, if the last run stopped at a read. A store
 // with a bad sector would otherwise open, and stop at the same entry, for ever.
 func (c Config) readThrough(books *store.Store) error {
-	if _, err := os.Stat(c.path(unreadFile)); err != nil {
+	if !c.Dir().MarkedUnread() {
 		return nil
 	}
 	c.logger().Warn("the last run could not read the store: reading it through")
 	if err := books.Scrub(context.Background(), math.MaxInt32); err != nil {
 		return err
 	}
-	return os.Remove(c.path(unreadFile))
+	return c.Dir().UnmarkUnread()
 }

@@ -116,14 +116,14 @@ func TestAStoreIsKeptIfReadsComeBackJustAfterItFailedToOpen(t *testing.T) {
 	}
 }
 
-// The rot is in a row that no start reads, so only reading the store through can find it.
+// The corruption is in a row that no start reads, so only reading the store through can find it.
 func TestAStoreThatStoppedAtAFailedReadIsSetAsideIfItHasRotted(t *testing.T) {
 	region, oldRow := agedVillage(t)
 	var loose atomic.Bool
 	stopByReads(t, region, &loose, inStore, 3)
 	loose.Store(false)
 	rot(t, region.Configs[3], oldRow)
-	wantMendedByOthers(t, region, 3)
+	wantRepairedByOthers(t, region, 3)
 }
 
 func TestAStoreWhoseSectorsStayUnreadableIsSetAside(t *testing.T) {
@@ -131,10 +131,10 @@ func TestAStoreWhoseSectorsStayUnreadableIsSetAside(t *testing.T) {
 	var bad atomic.Bool
 	config := region.Configs[3]
 	stopByReads(t, region, &bad, func(path string) bool { return strings.HasSuffix(path, ".sst") && !isSetAside(config) }, 3)
-	wantMendedByOthers(t, region, 3)
+	wantRepairedByOthers(t, region, 3)
 }
 
-func wantMendedByOthers(t *testing.T, region *nodetest.Region, id charter.NodeID) {
+func wantRepairedByOthers(t *testing.T, region *nodetest.Region, id charter.NodeID) {
 	t.Helper()
 	n := region.Start(id)
 	if !isSetAside(region.Configs[id]) {

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
@@ -42,11 +43,11 @@ func awaitSeal(t *testing.T, region *nodetest.Region) {
 }
 
 // insist sends an order through one node until that is not merely busy.
-func insist(t *testing.T, through *node.Node, signed *order.Signed) (answer node.Answer) {
+func insist(t *testing.T, through *node.Node, signed *order.Signed) (answer replica.Answer) {
 	t.Helper()
 	nodetest.Eventually(t, "an answer", func(ctx context.Context) bool {
 		answer = through.Submit(ctx, signed)[0]
-		return answer.Err != node.ErrBusy
+		return answer.Err != replica.ErrBusy
 	})
 	return answer
 }
@@ -59,13 +60,13 @@ func TestOldPaymentsAreRefundedAndReplayedAndANodeWithoutThemSaysSo(t *testing.T
 	bare := region.Nodes[1]
 	region.LoseVolumes(1)
 	refund := region.Sign(2, order.Refund{Posting: 2, Amount: 100}, region.Member(2))
-	if answer := insist(t, bare, payment); answer.Err != node.ErrUnknown {
+	if answer := insist(t, bare, payment); answer.Err != replica.ErrUnknown {
 		t.Errorf("without the receipt, a retry got %+v", answer)
 	}
-	if answer := insist(t, bare, refund); !errors.Is(answer.Err, volume.ErrOutOfReach) && answer.Err != node.ErrUnknown {
+	if answer := insist(t, bare, refund); !errors.Is(answer.Err, volume.ErrOutOfReach) && answer.Err != replica.ErrUnknown {
 		t.Errorf("without the payment, its refund got %+v", answer)
 	}
-	if err := bare.Backup(nodetest.Patience(t), io.Discard); !errors.Is(err, node.ErrBusy) {
+	if err := bare.Backup(nodetest.Patience(t), io.Discard); !errors.Is(err, replica.ErrBusy) {
 		t.Errorf("without its history, a backup gave %v", err)
 	}
 
@@ -88,7 +89,7 @@ func TestCargoThatWaitsInAClosedVolumeIsCancelledAndReleased(t *testing.T) {
 		var body order.Body
 		n := away.Any()
 		nodetest.CatchUp(t, n)
-		n.Glance(func(view ledger.View) error {
+		n.ViewStale(func(view ledger.View) error {
 			body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
 			return nil
 		})
@@ -151,7 +152,7 @@ func TestARetryUnderARevokedKeyIsUnknownToANodeWithoutItsReceipt(t *testing.T) {
 	region.Do(1, order.RevokeKey{Key: lost.Key()}, region.Member(1))
 	awaitSeal(t, region)
 	region.LoseVolumes(1)
-	if answer := insist(t, region.Nodes[1], payment); answer.Err != node.ErrUnknown {
+	if answer := insist(t, region.Nodes[1], payment); answer.Err != replica.ErrUnknown {
 		t.Errorf("without the receipt, a retry got %+v", answer)
 	}
 	if answer := insist(t, region.Nodes[2], payment); !answer.Replayed || answer.Receipt.Balance != 700 {

@@ -23,29 +23,44 @@ type Books interface {
 	Payees(context.Context, []charter.AccountID) ([]client.Payee, error)
 }
 
-// repeatWindow is how much of an account's history, back from its newest line, is searched
-// for a payroll's rows. It covers a yearly payment, and keeps the search from growing for ever.
+// repeatWindow is how much of an account's history is searched for a payroll's rows.
+// It covers a yearly payment, and keeps the search from growing for ever.
 const repeatWindow = 400 * 24 * time.Hour
 
 // A past is what a file's payees have been paid lately.
 type past struct {
-	runs     []earlierRun // newest first
-	returned earlierRun
-	now      charter.Time
-	newest   charter.Time // of the account's lines
+	runs   []*earlierRun // newest first
+	now    charter.Time
+	newest charter.Time // of the account's lines
 	// oldExport is the account's newest export that is as old as doubtAfterRestore, if it has one.
 	oldExport *client.ExportID
 	// retried is set if the order that is only being sent again is among them.
 	retried bool
 
-	payees map[string]charter.Address
-	runAt  map[order.ID]int
-	memos  wordings
+	payees  map[string]charter.Address
+	runByID map[order.ID]*earlierRun
+}
+
+// An earlierRun is one earlier payroll, or one other order.
+type earlierRun struct {
+	id         order.ID         // as runOf gives it
+	payments   []earlierPayment // to the file's payees
+	memos      []string         // of its payments to anyone
+	hasPartsID bool
+}
+
+func (run *earlierRun) isPayroll() bool { return len(run.memos) > 1 || run.hasPartsID }
+
+// An earlierPayment was made, or waits to be.
+type earlierPayment struct {
+	payment
+	time  charter.Time
+	state State
 }
 
 // readPast reads what waits before what is paid, so that an order which is approved meanwhile is seen as one or the other.
 func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past, error) {
-	found := &past{payees: map[string]charter.Address{}, runAt: map[order.ID]int{}, memos: wordings{}}
+	found := &past{payees: map[string]charter.Address{}, runByID: map[order.ID]*earlierRun{}}
 	for _, row := range p.Rows {
 		found.payees[row.Address] = row.to
 	}
@@ -56,7 +71,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past,
 	for _, draft := range waiting {
 		made := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds())
 		for _, row := range paymentsOf(draft.Body, from.Address.Region) {
-			found.add(draft.ID, earlierPayment{to: row.to, amount: row.amount, memo: found.memos.of(row.memo), time: made, state: Waiting})
+			found.add(draft.ID, p.network.FormatAddress(row.to), earlierPayment{row, made, Waiting})
 		}
 	}
 	if found.now, err = books.Now(ctx); err != nil {
@@ -69,14 +84,18 @@ func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past,
 	return found, found.readHistory(ctx, books, pending, from.Retried)
 }
 
-func (p *past) add(id order.ID, paid earlierPayment) {
-	run := runOf(id)
-	paid.hasPartsID = isPartsID(id)
-	if _, known := p.runAt[run]; !known {
-		p.runAt[run] = len(p.runs)
-		p.runs = append(p.runs, nil)
+func (p *past) add(id order.ID, payee string, paid earlierPayment) {
+	run := p.runByID[runOf(id)]
+	if run == nil {
+		run = &earlierRun{id: runOf(id), hasPartsID: id.IsPayroll()}
+		p.runByID[runOf(id)] = run
+		p.runs = append(p.runs, run)
 	}
-	p.runs[p.runAt[run]] = append(p.runs[p.runAt[run]], paid)
+	run.memos = append(run.memos, paid.memo)
+	if to, isInFile := p.payees[payee]; isInFile {
+		paid.to = to
+		run.payments = append(run.payments, paid)
+	}
 }
 
 func readPending(ctx context.Context, books Books) (map[client.ExportID]bool, error) {
@@ -94,45 +113,38 @@ func readPending(ctx context.Context, books Books) (map[client.ExportID]bool, er
 }
 
 func (p *past) readHistory(ctx context.Context, books Books, pending map[client.ExportID]bool, retried *order.ID) error {
-	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage}
+	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(p.now-charter.Time(repeatWindow.Milliseconds()), 0)}
 	cameBack := map[client.ExportID]bool{}
 	for {
 		history, err := books.History(ctx, query)
 		if err != nil {
 			return err
 		}
-		recent := false
 		for _, line := range history.Lines {
 			if query.Before == 0 {
 				p.newest = line.Time
 			}
 			query.Before, query.History = line.Seq, line.History
-			if p.newest-line.Time > charter.Time(repeatWindow.Milliseconds()) {
-				continue
-			}
-			recent = true
 			if p.oldExport == nil && line.Kind == client.KindExported && p.newest-line.Time >= charter.Time(doubtAfterRestore.Milliseconds()) {
 				p.oldExport = line.Export
 			}
-			to, isPayee := p.payees[line.Counterparty]
-			if isPayee && line.Kind == client.KindReturned {
+			if line.Kind == client.KindReturned && line.Export != nil {
 				cameBack[*line.Export] = true
 			}
-			if !isPayee || line.Kind != client.KindPaid && line.Kind != client.KindExported {
+			if line.Kind != client.KindPaid && line.Kind != client.KindExported {
 				continue
 			}
-			p.retried = p.retried || retried != nil && line.Order == *retried
-			paid := earlierPayment{to: to, amount: -line.Amount, memo: p.memos.of(line.Memo), time: line.Time, state: Paid}
+			_, isInFile := p.payees[line.Counterparty]
+			p.retried = p.retried || isInFile && retried != nil && line.Order == *retried
+			paid := earlierPayment{payment{amount: -line.Amount, memo: line.Memo}, line.Time, Paid}
 			if line.Export != nil && cameBack[*line.Export] {
-				p.returned = append(p.returned, paid)
-				continue
-			}
-			if line.Export != nil && pending[*line.Export] {
+				paid.state = Returned
+			} else if line.Export != nil && pending[*line.Export] {
 				paid.state = OnItsWay
 			}
-			p.add(line.Order, paid)
+			p.add(line.Order, line.Counterparty, paid)
 		}
-		if !history.More || !recent {
+		if !history.More {
 			return nil
 		}
 	}

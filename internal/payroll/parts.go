@@ -21,12 +21,11 @@ import (
 // from the file, whatever its order of rows and whoever runs it. So an order that is in doubt and the one that is sent
 // in its place have one id, and the ledger carries out only one. An id is
 //
-//	mark  7 bytes: idMark, or a draft's
+//	mark  7 bytes: a payroll's, or a draft's
 //	run   5 bytes, of a hash of the rows
 //	part  3 bytes
 //	try   1 byte, which is raised once the last has been decided
 const (
-	idMark = "payroll"
 	partAt = order.DraftBytes + 5
 	tryAt  = partAt + 3
 )
@@ -41,18 +40,10 @@ type Part struct {
 // DraftID is the id under which the part is proposed.
 func (p Part) DraftID() order.ID { return p.ID.AsDraft(p.Body.Kind()) }
 
-// DirectID returns the id under which a proposed part would have been paid with no proposal.
-func DirectID(draft order.ID) order.ID {
-	copy(draft[:], idMark)
-	return draft
-}
-
-func isPartsID(id order.ID) bool { return id.IsDraft() || string(id[:len(idMark)]) == idMark }
-
 // runOf returns what the ids of one file's parts have in common.
 func runOf(id order.ID) order.ID {
-	if isPartsID(id) {
-		copy(id[:], idMark)
+	if id.IsPayroll() {
+		id = id.AsPayroll()
 		clear(id[partAt:])
 	}
 	return id
@@ -99,26 +90,38 @@ func (p *Payroll) partOf(rows []int, here charter.RegionID) Part {
 	return Part{Body: body, Rows: rows}
 }
 
-// firstID is salted since payees see the id, and could otherwise test guesses at each other's pay.
-// The account's first line serves, as all its readers know it, and only they and its first payer.
-func (p *Payroll) firstID(ctx context.Context, books Books, secret []byte) (id order.ID, err error) {
-	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
-	hash := sha256.New()
-	fmt.Fprintf(hash, "islandline payroll id v2\n%x\n", secret)
-	for _, line := range first.Lines {
-		fmt.Fprintln(hash, line.Time, line.Order, line.Amount)
+// firstID is the same for every treasurer. At level 1 the region gives no salt, and has no archive either.
+// The treasury's first line then serves, as only its readers and its first payer know that.
+func (p *Payroll) firstID(ctx context.Context, books Books, secret []byte) (order.ID, error) {
+	if secret != nil {
+		return p.hash(secret), nil
 	}
+	account, err := books.Account(ctx)
+	if err != nil || account.PayrollSalt != nil {
+		return p.hash(account.PayrollSalt), err
+	}
+	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
+	for _, line := range first.Lines {
+		secret = fmt.Appendln(secret, line.Time, line.Order, line.Amount)
+	}
+	return p.hash(secret).AsLevel1Payroll(), err
+}
+
+// hash is salted since payees see the id, and could otherwise test guesses at each other's pay.
+func (p *Payroll) hash(salt []byte) (id order.ID) {
+	hash := sha256.New()
+	fmt.Fprintf(hash, "islandline payroll id v2\n%x\n", salt)
 	for _, row := range p.sorted() {
 		fmt.Fprintln(hash, row.to.Region, row.to.Account, row.amount, row.memo)
 	}
-	copy(id[:], idMark)
-	copy(id[len(idMark):partAt], hash.Sum(nil))
-	return id, err
+	copy(id[order.DraftBytes:partAt], hash.Sum(nil))
+	return id.AsPayroll()
 }
 
 // name gives each part the first of its ids that has not been decided.
 func (p *Payroll) name(ctx context.Context, books Books, from Payer, parts []Part) error {
 	id, err := p.firstID(ctx, books, from.Secret)
+	p.run = runOf(id)
 	var open []*Part
 	for i := range parts {
 		binary.BigEndian.PutUint32(id[partAt:], uint32(i)<<8)

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/sheet"
@@ -24,6 +23,8 @@ type Payroll struct {
 
 	network *charter.Charter
 	rowOf   map[payment]int // keyed by sameRow
+	label   string          // the period that it was given, as plainMemo writes it
+	run     order.ID        // what its parts' ids have in common, once they are named
 }
 
 // A Row is one payment of a file. The fields from State on are set by [Payroll.Plan].
@@ -34,12 +35,19 @@ type Row struct {
 	Memo    string         `json:"memo,omitempty"`
 	Listed  string         `json:"listed,omitempty" doc:"The name that the file gives"`
 
-	State    State          `json:"state" enum:"due,returned,paid,on_its_way,waiting,changed,reworded,closed,no_account"`
-	Name     string         `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
-	Time     charter.Time   `json:"time,omitempty" doc:"When it was paid. On a row that is due, when it was paid in another period's payroll"`
-	PaidThen charter.Amount `json:"paid_then,omitempty" doc:"For a changed row, the amount that was paid"`
+	State State           `json:"state" enum:"due,returned,paid,on_its_way,waiting,similar,skipped,closed,no_account"`
+	Name  string          `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
+	Time  charter.Time    `json:"time,omitempty" doc:"When it was paid. On a row that is due, when it was paid in another period's payroll"`
+	Like  *SimilarPayment `json:"like,omitempty" doc:"The earlier payment that the row may repeat"`
 
 	to charter.Address
+}
+
+// A SimilarPayment was made or proposed, and may have been a row before its file was edited.
+type SimilarPayment struct {
+	Amount charter.Amount `json:"amount"`
+	Memo   string         `json:"memo"`
+	Time   charter.Time   `json:"time"`
 }
 
 // A State says what has become of a row.
@@ -51,15 +59,18 @@ const (
 	Returned  State = "returned" // Another region sent it back, so it is due again.
 	Paid      State = "paid"
 	OnItsWay  State = "on_its_way"
-	Waiting   State = "waiting"  // for a second officer
-	Changed   State = "changed"  // The payee has had another amount for what seems the same thing.
-	Reworded  State = "reworded" // The payee has had this amount under a memo that seems to have been corrected.
+	Waiting   State = "waiting" // for a second officer
+	Similar   State = "similar" // to an earlier payment. Only a person can say whether it is that one.
+	Skipped   State = "skipped" // It is similar, and a person has said that it was paid.
 	Closed    State = "closed"
 	NoAccount State = "no_account"
 )
 
 // IsDue reports whether a run pays the row.
 func (s State) IsDue() bool { return s == Due || s == Returned }
+
+// IsDone reports whether the ledger has the very row, paid or proposed.
+func (s State) IsDone() bool { return s == Paid || s == OnItsWay || s == Waiting }
 
 // IsUnpayable reports whether the row keeps the whole file from being paid.
 func (s State) IsUnpayable() bool { return s == Closed || s == NoAccount }
@@ -86,7 +97,7 @@ func Read(content []byte, period string, network *charter.Charter, parseAddress 
 	if err != nil {
 		return nil, err
 	}
-	p := &Payroll{Titles: titles, network: network, rowOf: map[payment]int{}}
+	p := &Payroll{Titles: titles, network: network, label: plainMemo(periodLabel.FindString(withPeriod("", period))), rowOf: map[payment]int{}}
 	var faults []error
 	for _, record := range records {
 		if err := p.add(record, period, parseAddress); err != nil {
@@ -130,12 +141,4 @@ func (p *Payroll) add(record sheet.Row, period string, parseAddress func(string)
 	p.rowOf[same] = len(p.Rows)
 	p.Rows = append(p.Rows, row)
 	return nil
-}
-
-// withPeriod brackets the period, so that the row is still known if its file is run again without one.
-func withPeriod(memo, period string) string {
-	if period = strings.Trim(period, " []"); period != "" {
-		memo += " [" + period + "]"
-	}
-	return strings.TrimSpace(memo)
 }

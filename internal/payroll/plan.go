@@ -16,15 +16,17 @@ import (
 // A Payer is the account that a payroll is paid from.
 type Payer struct {
 	Address charter.Address
-	// Secret, if there is one, makes the orders' ids harder to guess. Runs share their ids only if they share it.
+	// Secret salts the orders' ids, so runs share their ids only if they share it. A treasury has none, and takes its region's.
 	Secret []byte
 	// Retried is the id of an order that is being sent again. If that paid any row, every row counts as due.
 	Retried *order.ID
+	// Similar is what the person has said, if anything.
+	Similar Answer
 }
 
 // A Plan says how to pay the rows that are due.
 type Plan struct {
-	Parts    []Part
+	Parts    []Part // none while a row is [Similar]
 	Payments int
 	Total    charter.Amount
 	Account  client.Account
@@ -41,7 +43,7 @@ type Plan struct {
 // The ids are found before the history is read. An order that is decided in between then either holds its id, or shows in the history.
 func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan, err error) {
 	// Two treasurers' orders under one id are one only if they are alike, so they must not follow how each has sorted the file.
-	sharesIDs := from.Address.Account == charter.Treasury && (from.Retried == nil || isPartsID(*from.Retried))
+	sharesIDs := from.Address.Account == charter.Treasury && (from.Retried == nil || from.Retried.IsPayroll())
 	parts := p.divide(from.Address.Region, !sharesIDs)
 	if err := p.name(ctx, books, from, parts); err != nil {
 		return plan, err
@@ -53,7 +55,7 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	if earlier.retried {
 		return Plan{Parts: parts, Payments: len(p.Rows), Total: p.Total}, nil
 	}
-	p.judge(earlier)
+	p.judge(earlier, from.Similar)
 	if err := p.LookUp(ctx, books, from.Address.Region); err != nil {
 		return plan, err
 	}
@@ -65,6 +67,9 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 			plan.Payments += len(due)
 			plan.Total += order.Commits(part.Body)
 		}
+	}
+	if slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == Similar }) {
+		plan.Parts = nil
 	}
 	if plan.Account, err = books.Account(ctx); err != nil {
 		return plan, err
@@ -92,26 +97,6 @@ func (p *Payroll) doubt(here charter.RegionID, earlier *past) string {
 	}
 	return p.network.RegionName(here) + " has been restored from a backup. If this payroll was run before that, its rows for other islands " +
 		"may have been paid, though they show as due. Ask their payees, and delete those that were."
-}
-
-func (p *Payroll) judge(earlier *past) {
-	repeated, standing := p.compare(earlier.runs)
-	changed := p.changed(earlier.runs, earlier.now)
-	reworded := p.reworded(earlier.runs, earlier.now)
-	returned, _ := p.compare([]earlierRun{earlier.returned})
-	for at := range p.Rows {
-		row := &p.Rows[at]
-		row.State, row.Time, row.PaidThen = Due, standing[at].time, 0
-		if paid, found := repeated[at]; found {
-			row.State, row.Time = paid.state, paid.time
-		} else if paid, found := changed[at]; found {
-			row.State, row.Time, row.PaidThen = Changed, paid.time, paid.amount
-		} else if paid, found := returned[at]; found {
-			row.State, row.Time = Returned, paid.time
-		} else if paid, found := reworded[at]; found {
-			row.State, row.Time = Reworded, paid.time
-		}
-	}
 }
 
 // LookUp names the local payees, and marks the rows that are due and cannot be paid.

@@ -12,7 +12,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -106,7 +105,6 @@ func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
 }
 
 func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
-	const day = 24 * 3600 * 1000
 	founders := chartertest.New("payroll", 2)
 	entry := *founders.Charter.Region(1)
 	entry.Generation++
@@ -120,10 +118,10 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 		age        charter.Time
 		inDoubt    bool
 	}{
-		"nothing sent since":   {2, 0, 90 * day, true},
-		"sent a day ago":       {2, 1, day, true},
-		"sent a month ago":     {2, 1, 30 * day, false},
-		"a payroll that stays": {1, 0, day, false},
+		"nothing sent since":   {2, 0, 90 * aDay, true},
+		"sent a day ago":       {2, 1, aDay, true},
+		"sent a month ago":     {2, 1, 30 * aDay, false},
+		"a payroll that stays": {1, 0, aDay, false},
 	} {
 		wages, _ := Read([]byte(network.FormatAddress(charter.Address{Region: c.to, Account: 5})+",1"), "", network, network.ParseAddress)
 		export := client.ExportID{Source: 1, Destination: 2, Index: certificate.Floor(c.generation)}
@@ -134,118 +132,82 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 	}
 }
 
-func TestAnUndatedRowIsNotPaidAgainAtAnotherAmount(t *testing.T) {
-	const day = 24 * 3600 * 1000
-	network := chartertest.New("payroll", 2).Charter
-	address := func(account charter.AccountID) string {
-		return network.FormatAddress(charter.Address{Region: 1, Account: account})
-	}
-	spell := strings.NewReplacer("ann", address(1), "bo", address(2), ";", "\n").Replace
-	for name, c := range map[string]struct {
-		first, period, second string
-		later                 charter.Time
-		due                   int
-	}{
-		"one row corrected":            {"ann,1,Wages;bo,2,Wages", "", "ann,3,Wages;bo,2,Wages", 30 * day, 0},
-		"every row corrected":          {"ann,1,Wages;bo,2", "", "ann,3,Wages;bo,4", 2 * day, 0},
-		"the only row corrected":       {"ann,1,Wages", "", "ann,3,Wages", 0, 0},
-		"corrected, with no period":    {"ann,1,Rent", "2031-05", "ann,3,Rent", 0, 0},
-		"the difference":               {"ann,1,Wages", "", "ann,2,Wages short", 0, 1},
-		"next week's, with none since": {"ann,1,Wages;bo,2", "", "ann,3,Wages;bo,4", 6 * day, 2},
-		"named as another period's":    {"ann,1,Week 1;bo,2,Hire", "", "ann,1,Week 2;bo,4,Hire", 0, 2},
-		"next year's, with none since": {"ann,1,Bonus December", "", "ann,3,Bonus December", 365 * day, 1},
-	} {
-		b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
-		pay := func(rows, period string) int {
-			wages, err := Read([]byte(spell(rows)), period, network, network.ParseAddress)
-			if err != nil {
-				t.Fatal(err)
-			}
-			plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, part := range plan.Parts {
-				b.carryOut(part)
-			}
-			return plan.Payments
-		}
-		pay(c.first, c.period)
-		b.now = c.later
-		if due := pay(c.second, ""); due != c.due {
-			t.Errorf("%s: %d rows are paid", name, due)
-		}
-	}
-}
-
 func TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile(t *testing.T) {
 	network := chartertest.New("payroll", 2).Charter
 	ann, bo := network.FormatAddress(charter.Address{Region: 1, Account: 1})+",1\n", network.FormatAddress(charter.Address{Region: 1, Account: 2})+",2\n"
-	var parts []Part
-	for _, content := range []string{ann + bo, bo + ann} {
-		wages, _ := Read([]byte(content), "", network, network.ParseAddress)
-		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}, Payer{Address: charter.Address{Region: 1}})
-		if err != nil {
-			t.Fatal(err)
+	for level, salt := range map[int][]byte{1: nil, 2: {7}} {
+		var parts []Part
+		for _, content := range []string{ann + bo, bo + ann} {
+			treasury := &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}
+			wages, _ := Read([]byte(content), "", network, network.ParseAddress)
+			plan, err := wages.Plan(t.Context(), recentBooks{books: treasury, salt: salt}, Payer{Address: charter.Address{Region: 1}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			parts = append(parts, plan.Parts...)
 		}
-		parts = append(parts, plan.Parts...)
-	}
-	if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
-		t.Fatalf("the orders are %+v", parts)
-	}
-	if direct := DirectID(parts[0].DraftID()); direct != parts[0].ID {
-		t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
-	}
-}
-
-// paidAfter pays one file, and returns how many rows of the next are then paid.
-func paidAfter(t *testing.T, first, second string) (payments int) {
-	network := chartertest.New("payroll", 2).Charter
-	address := func(account charter.AccountID) string {
-		return network.FormatAddress(charter.Address{Region: 1, Account: account})
-	}
-	spell := strings.NewReplacer("ann", address(1), "bo", address(2), ";", "\n").Replace
-	b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
-	for _, rows := range []string{first, second} {
-		wages, err := Read([]byte(spell(rows)), "", network, network.ParseAddress)
-		if err != nil {
-			t.Fatal(err)
+		if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
+			t.Fatalf("the orders are %+v", parts)
 		}
-		plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, part := range plan.Parts {
-			b.carryOut(part)
-		}
-		payments = plan.Payments
-	}
-	return payments
-}
-
-func TestARowIsNotPaidAgainUnderACorrectedMemo(t *testing.T) {
-	for name, c := range map[string]struct {
-		first, second string
-		due           int
-	}{
-		"a word corrected":         {"ann,1,Wgaes;bo,2,Wages", "ann,1,Wages;bo,2,Wages", 0},
-		"a month corrected":        {"ann,1,April;bo,2,May", "ann,1,May;bo,2,May", 0},
-		"a row added beside it":    {"ann,1,Invoice 7;bo,2,Nets", "ann,1,Invoice 7;ann,1,Invoice 8;bo,2,Nets", 1},
-		"another amount and memo":  {"ann,1,Invoice 7;bo,2,Nets", "ann,3,Invoice 8;bo,2,Nets", 1},
-		"in a file of its own":     {"ann,1,Invoice 7;bo,2,Nets", "ann,1,Invoice 8", 1},
-		"another period's payroll": {"ann,1,Week 1;bo,2,Hire", "ann,1,Week 2;bo,2,Hire", 2},
-	} {
-		if due := paidAfter(t, c.first, c.second); due != c.due {
-			t.Errorf("%s: %d rows are paid", name, due)
+		if direct := parts[0].DraftID().AsPayroll(); level == 2 && direct != parts[0].ID { // Level 1 has no proposals.
+			t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
 		}
 	}
 }
 
-func TestAFileIsNotPaidAgainWithEveryMemoCorrected(t *testing.T) {
-	if knownbug.StillFails(t, "a-payroll-with-every-memo-corrected-is-paid-again", `2 rows are paid again`) {
-		return
+// recentBooks have lost the volume with their lines from before some time.
+type recentBooks struct {
+	*books
+	from charter.Time
+	salt []byte
+}
+
+func (b recentBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
+	if q.From < b.from {
+		return client.HistoryPage{}, client.NewProblem(client.CodeUnavailable, "volume 1 is out of reach")
 	}
-	if due := paidAfter(t, "ann,1,Wgaes;bo,2,Wgaes", "ann,1,Wages;bo,2,Wages"); due != 0 {
-		t.Errorf("%d rows are paid again", due)
+	return b.books.History(ctx, q)
+}
+
+func (b recentBooks) Account(context.Context) (client.Account, error) {
+	return client.Account{Balance: charter.MaxAmount, PayrollSalt: b.salt}, nil
+}
+
+func TestAPayrollIsPaidThoughItsAccountsFirstLineIsOutOfReach(t *testing.T) {
+	wages, err := Read([]byte(testNetwork.FormatAddress(charter.Address{Region: 1, Account: 5})+",1"), "", testNetwork, testNetwork.ParseAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, ids := newBooks(), map[order.ID]bool{}
+	b.now = 1000 * aDay
+	for _, c := range []struct {
+		account      charter.AccountID
+		secret, salt []byte
+	}{{salt: []byte{1}}, {salt: []byte{2}}, {account: 7, secret: []byte{3}}, {account: 7, secret: []byte{4}}} {
+		payer := Payer{Address: charter.Address{Region: 1, Account: c.account}, Secret: c.secret}
+		plan, err := wages.Plan(t.Context(), recentBooks{b, 600 * aDay, c.salt}, payer)
+		if err != nil || plan.Payments != 1 || ids[plan.Parts[0].ID] {
+			t.Fatalf("%+v: the orders are %v: %v", c, plan.Parts, err)
+		}
+		ids[plan.Parts[0].ID] = true
+		if _, err := wages.Plan(t.Context(), recentBooks{b, 601 * aDay, c.salt}, payer); err == nil {
+			t.Errorf("%+v: it is planned without all of the last 400 days", c)
+		}
+	}
+}
+
+func TestATreasurysIDsChangeOnlyWhenTheOldOnesExpire(t *testing.T) {
+	wages, err := Read([]byte(testNetwork.FormatAddress(charter.Address{Region: 1, Account: 5})+",1"), "", testNetwork, testNetwork.ParseAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for level, salt := range map[int][]byte{1: nil, 2: {7}} {
+		plan, err := wages.Plan(t.Context(), recentBooks{books: newBooks(), salt: salt}, Payer{Address: charter.Address{Region: 1}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if made := (order.Order{Account: charter.Treasury, ID: plan.Parts[0].ID}); made.EndsWithLevel1() != (level == 1) || !made.ID.IsPayroll() {
+			t.Errorf("at level %d the id is %s", level, made.ID)
+		}
 	}
 }

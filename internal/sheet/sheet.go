@@ -19,6 +19,9 @@ type Table struct {
 	Required int
 	// Names reports whether a cell is a sound value for the first column.
 	Names func(cell string) bool
+	// StandsAlone, if set, reports whether a cell cannot be the rest of an amount, though it begins with a digit.
+	// Only [Table.ReadHeaded] asks, and only of a row that has as many cells as the header.
+	StandsAlone func(cell string) bool
 }
 
 // A Row is one record of such a file.
@@ -47,7 +50,10 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	records, err := splitRecords(string(text), t.separatorOf(string(text)), math.MaxInt)
+	if err := checkComments(string(text)); err != nil {
+		return nil, nil, err
+	}
+	records, err := splitRecords(string(text), t.separatorOf(string(text)), '#', math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,13 +74,15 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	return records[:first], rows, nil
 }
 
+const separators = ",;\t|"
+
 // separatorOf returns the separator under which the most rows name somebody. No address
 // or key holds a separator, so what memos and amounts hold cannot mislead it.
 func (t Table) separatorOf(text string) rune {
 	const sample = 100
 	best, most := ',', 0
-	for _, separator := range ",;\t|" {
-		records, _ := splitRecords(text, separator, sample) // The error comes again if this one is chosen.
+	for _, separator := range separators {
+		records, _ := splitRecords(text, separator, '#', sample) // The error comes again if this one is chosen.
 		score := 0
 		for _, record := range records {
 			if slices.ContainsFunc(record.Cells, func(cell string) bool { return wholeName.MatchString(cell) || t.Names(cell) }) {
@@ -92,16 +100,23 @@ func (t Table) separatorOf(text string) rune {
 // with # may be a spreadsheet's error, such as #N/A, where somebody's address should be.
 var comment = regexp.MustCompile(`^#([ \t].*|[,;]*)$`)
 
-// splitRecords returns the records that hold anything, up to a limit, or those before an error.
-func splitRecords(text string, separator rune, limit int) (records []Row, err error) {
-	lines := strings.Split(text, "\n")
-	for i, line := range lines {
+func checkComments(text string) error {
+	for i, line := range strings.Split(text, "\n") {
 		if strings.HasPrefix(line, "#") && !comment.MatchString(line) {
-			return nil, fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", i+1, line)
+			return fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", i+1, line)
 		}
 	}
+	return nil
+}
+
+// noComments is the comment mark of a file in which every line counts.
+const noComments = 0
+
+// splitRecords returns the records that hold anything, up to a limit, or those before an error.
+func splitRecords(text string, separator, commentMark rune, limit int) (records []Row, err error) {
+	lines := strings.Split(text, "\n")
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, commentMark, -1
 	reader.TrimLeadingSpace = separator != '\t'
 	for len(records) < limit {
 		cells, err := reader.Read()
@@ -149,9 +164,9 @@ func (t Table) pick(record Row, places []int) (cells []string, err error) {
 var (
 	// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50: any digit, but for
 	// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
-	restOfAmount = regexp.MustCompile(`^(\d{1,3}(\D|$)|\d{4}([^-]|-\D|-?$))`)
+	restOfAmount = regexp.MustCompile(`^(\p{Nd}{1,3}(\P{Nd}|$)|\p{Nd}{4}([^-]|-\P{Nd}|-?$))`)
 	// endOfAmount matches decimals, or a currency's code, which nothing more can follow.
-	endOfAmount = regexp.MustCompile(`([.,]\d{1,2}|\pL)$`)
+	endOfAmount = regexp.MustCompile(`([.,\x{66b}]\p{Nd}{1,2}|\pL)$`)
 )
 
 // checkAmountIsWhole fails if a comma within an amount may have made its rest

@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-// An archived slice is a blob on the tape. Its row has its SHA-256, and then its place.
+// An archived slice is a blob in the history log. Its row has its SHA-256, and then its place.
 
 func (b *books) Archive(number uint64, slice []byte) {
 	hash := sha256.Sum256(slice)
@@ -26,11 +26,22 @@ func (r *reader) Archived(number uint64) []byte {
 	if row == nil {
 		return nil
 	}
+	return r.blobAt(placeOfSlice(row))
+}
+
+func (r *reader) placesOfSlices() (places []place) {
+	for _, row := range scan(r.rows, []byte{archiveSpace}, []byte{archiveSpace + 1}) {
+		places = append(places, placeOfSlice(row))
+	}
+	return places
+}
+
+func placeOfSlice(row []byte) place {
 	fields := wire.NewReader(row)
 	fields.Take(sha256.Size)
 	at := place(fields.Uvarint())
 	sound(fields, "the place of a slice")
-	return r.blobAt(at)
+	return at
 }
 
 // What the ledger shelves is a blob too, and its row has only the place.

@@ -23,11 +23,11 @@ const copyDir = "copy"
 // process. The next Copy keeps each part that is still the same, though its snapshot is
 // newer or another peer's.
 type Copy struct {
-	store  *Store
-	donors *donors
-	lender uint64 // of the rows
-	name   hash   // of the snapshot
-	head   head
+	store    *Store
+	donors   *donors
+	rowDonor uint64 // of the rows
+	name     hash   // of the snapshot
+	head     head
 
 	// The rows below cursor are in taken. Parts beyond it that earlier copies left are in held.
 	cursor      []byte
@@ -51,7 +51,7 @@ func (s *Store) BeginCopy(peers Peers, ids []uint64) (*Copy, error) {
 		return nil, err
 	}
 	r := wire.NewReader(offer)
-	c := &Copy{store: s, donors: newDonors(peers, ids), lender: ids[0], total: r.Uvarint(), cursor: []byte{headSpace + 1}}
+	c := &Copy{store: s, donors: newDonors(peers, ids), rowDonor: ids[0], total: r.Uvarint(), cursor: []byte{headSpace + 1}}
 	row := r.Rest()
 	c.name = sha256.Sum256(row)
 	c.head, err = parseHead(row)
@@ -70,7 +70,7 @@ func (s *Store) BeginCopy(peers Peers, ids []uint64) (*Copy, error) {
 	return c, nil
 }
 
-// BeginsCopy reports whether a request for Lend is the first of a Copy.
+// BeginsCopy reports whether a request for ServeTransfer is the first of a Copy.
 func BeginsCopy(request []byte) bool { return len(request) > 0 && request[0] == askOffer }
 
 // Position is where the store will be once the copy is installed.
@@ -83,14 +83,14 @@ func (c *Copy) Progress() (done, total uint64) { return c.bytes, max(c.bytes, c.
 func (c *Copy) Done() bool { return c.hasRows && len(c.wanted)+len(c.downloads) == 0 }
 
 // AskInstead says which peers are now best asked for the id files, unless their turn has come
-// already. The one that lends the rows stays among them, since only it is sure to have all.
+// already. The one that serves the rows stays among them, since only it is sure to have all.
 func (c *Copy) AskInstead(ids []uint64) {
 	if c.hasRows {
 		return
 	}
 	c.donors = newDonors(c.donors.peers, ids)
-	if !slices.Contains(ids, c.lender) {
-		c.donors.ids = append(c.donors.ids, c.lender)
+	if !slices.Contains(ids, c.rowDonor) {
+		c.donors.ids = append(c.donors.ids, c.rowDonor)
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *Copy) Step() error {
 
 func (c *Copy) stepRows() error {
 	asked := c.nextRequest()
-	reply, err := c.donors.peers.Ask(c.lender, asked.encode())
+	reply, err := c.donors.peers.Ask(c.rowDonor, asked.encode())
 	if err != nil {
 		return err
 	}

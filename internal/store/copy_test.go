@@ -27,7 +27,7 @@ type friends struct {
 func friendsOf(stores ...*Store) *friends { return &friends{stores: stores} }
 
 func (f *friends) Ask(peer uint64, request []byte) ([]byte, error) {
-	reply, err := f.stores[peer].Lend(nil, 1, request, unpaced)
+	reply, err := f.stores[peer].ServeTransfer(nil, 1, request, unpaced)
 	f.bytes += len(reply)
 	if f.tamper != nil && len(reply) > 0 {
 		f.tamper(peer, request, reply)
@@ -263,12 +263,12 @@ func TestADonorLetsGoOfASnapshotOnlyWhenNobodyAsksForIt(t *testing.T) {
 	donor := newStory(t, 1, 20, 1000).told(t, vfs.NewMem(), 1000)
 	c := check(open(t, vfs.NewMem()).BeginCopy(friendsOf(donor), []uint64{0}))
 	for range 3 {
-		donor.ExpireLoans()
+		donor.ExpireTransfers()
 		must(c.Step())
 	}
-	donor.ExpireLoans()
-	donor.ExpireLoans()
-	if err := c.Step(); !errors.Is(err, ErrNotLent) {
+	donor.ExpireTransfers()
+	donor.ExpireTransfers()
+	if err := c.Step(); !errors.Is(err, ErrTransferEnded) {
 		t.Errorf("it answers %v", err)
 	}
 }
@@ -279,8 +279,8 @@ func FuzzLend(f *testing.F) {
 	seeds.tamper = func(_ uint64, request, _ []byte) { f.Add(request) }
 	must(copyAll(open(f, vfs.NewMem()), seeds))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		_, _ = donor.Lend(nil, 1, request, unpaced)
-		if err := donor.Err(); err != nil || donor.Damage() != nil || len(donor.Rotten()) > 0 {
+		_, _ = donor.ServeTransfer(nil, 1, request, unpaced)
+		if err := donor.Err(); err != nil || donor.Damage() != nil || len(donor.CorruptFiles()) > 0 {
 			t.Fatalf("the request harmed the donor: %v", err)
 		}
 	})

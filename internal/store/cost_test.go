@@ -331,8 +331,8 @@ func stateManyGaps(v *victim) {
 	v.export(abroad, 2*gaps+1)
 	statement := func(number uint64, received certificate.Intervals, made charter.Time) []byte {
 		s := &certificate.Statement{Network: v.network.Charter.Network, Region: abroad, Number: number, Made: made}
-		mark := certificate.Mark(v.head(abroad, received.Last().End).Root)
-		s.Pairs = []certificate.Pair{{Peer: home, ExportsReceived: received, ExportsMark: mark, Waiting: 1}}
+		entry := certificate.Mark(v.head(abroad, received.Last().End).Root)
+		s.Pairs = []certificate.Pair{{Peer: home, ExportsReceived: received, ExportsMark: entry, Waiting: 1}}
 		return s.Seal(certificatetest.Sign(v.network, abroad, s))
 	}
 	var odd, all certificate.Intervals

@@ -17,13 +17,13 @@ import (
 // A disk is a Pebble database that stops at its first error. Left alone,
 // Pebble retries a failed flush for ever and exits on a failed manifest.
 type disk struct {
-	db      *pebble.DB
-	shelf   *volume.Shelf
-	options *pebble.Options
-	log     *slog.Logger
-	trickle trickle
-	damage  atomic.Pointer[Damage]
-	rotten  rotten
+	db        *pebble.DB
+	shelf     *volume.Shelf
+	options   *pebble.Options
+	log       *slog.Logger
+	trickle   trickle
+	damage    atomic.Pointer[Damage]
+	corrupted corruptFiles
 
 	allowCompactions func(bool)
 
@@ -42,10 +42,14 @@ func openDisk(config Config) (*disk, error) {
 		return nil, fmt.Errorf("locking it, as another node may have: %w", err)
 	}
 	d := &disk{log: config.Log, stopped: make(chan struct{}), options: config.Memory.options()}
-	d.rotten.fs = config.FS
-	d.rotten.dir = config.FS.PathJoin(config.Dir, rottenDir)
+	d.corrupted.fs = config.FS
+	d.corrupted.dir = config.FS.PathJoin(config.Dir, corruptionDir)
 	d.trickle.least = config.Memory.sizes().trickle
+	d.trickle.yield = config.Yield
 	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), func(bytes int) { d.trickle.wait(bytes, d.stopped) })
+	if config.Archive != nil {
+		d.shelf.Archive = config.Archive
+	}
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{

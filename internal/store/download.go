@@ -11,7 +11,7 @@ import (
 
 // Peers are the other replicas of a store.
 type Peers interface {
-	// Ask takes a request to one's Store.Lend, and returns the reply.
+	// Ask takes a request to one's Store.ServeTransfer, and returns the reply.
 	Ask(peer uint64, request []byte) ([]byte, error)
 	// Together runs so many jobs, at once if it can, and returns when all have ended.
 	Together(jobs int, job func(i int))
@@ -208,7 +208,7 @@ func (s *Store) FetchVolume(number uint64, peers Peers, ids []uint64) (*Download
 		}
 		path := s.path(fetchedDir, d.file.Name)
 		err := s.AddVolume(number, path)
-		if errors.Is(err, chunked.ErrDamaged) { // It has rotted while it waited. The next try checks it.
+		if errors.Is(err, chunked.ErrDamaged) { // It has been corrupted while it waited. The next try checks it.
 			return errors.Join(err, s.config.FS.Rename(path, path+chunked.Unfinished))
 		}
 		return err

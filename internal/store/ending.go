@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
-// Labels vouch for history only as far as the last closed volume, which may be months old. But the tape
+// Labels vouch for history only as far as the last closed volume, which may be months old. But the history log
 // only grows, and alike on every replica. So later books continue earlier ones only if the volume that
 // was open then still begins with the same bytes, whether or not it has been closed since.
 

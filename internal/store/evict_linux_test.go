@@ -24,7 +24,7 @@ func blocksRead(do func()) int64 {
 }
 
 func TestAScrubReadsTheDeviceThoughTheFileIsCached(t *testing.T) {
-	path, contents := filepath.Join(t.TempDir(), "volume"), make([]byte, 1<<20)
+	path, contents := filepath.Join(t.TempDir(), "volume"), make([]byte, 2*folioBytes)
 	must(os.WriteFile(path, contents, 0o600))
 	file := check(vfs.Default.Open(path))
 	defer file.Close()
@@ -33,8 +33,17 @@ func TestAScrubReadsTheDeviceThoughTheFileIsCached(t *testing.T) {
 	if blocksRead(func() { check(file.ReadAt(contents, 0)) }) == 0 {
 		t.Skip("the temporary directory is on no device whose reads are counted")
 	}
-	scrubbed := pacedFile{file, t.Context(), rate.NewLimiter(math.MaxInt32, scrubBurstBytes)}
-	if blocksRead(func() { check(scrubbed.ReadAt(contents, 0)) }) == 0 {
-		t.Error("it read only the page cache")
+	for _, piece := range []int{len(contents), 32 << 10, 1 << 10} {
+		must(os.WriteFile(path, contents, 0o600)) // One long write is cached in the largest folios.
+		must(file.Sync())
+		scrubbed := newPacedFile(t.Context(), file, rate.NewLimiter(math.MaxInt32, scrubBurstBytes))
+		read := blocksRead(func() {
+			for at := 0; at < len(contents); at += piece {
+				check(scrubbed.ReadAt(contents[:piece], int64(at)))
+			}
+		})
+		if read == 0 {
+			t.Errorf("in pieces of %d bytes it read only the page cache", piece)
+		}
 	}
 }

@@ -78,7 +78,7 @@ func diagnose(err error) error {
 	return corruption{err}
 }
 
-// isBadSector reports whether a file that opened could not be read. That is how most rot shows.
+// isBadSector reports whether a file that opened could not be read. That is how most corruption shows.
 func isBadSector(err error) bool {
 	failed, ok := errors.AsType[*fs.PathError](err)
 	return ok && failed.Op == "read" && errors.Is(failed.Err, syscall.EIO)

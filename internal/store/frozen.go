@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/idindex"
@@ -12,12 +14,13 @@ import (
 
 // frozenBooks are the books at one commit. The chains and the index of ids
 // move on, so it asks the present about those, and passes over
-// what the tape has gained since.
+// what the history log has gained since.
 type frozenBooks struct {
 	reader
 	store  *Store
 	frozen *frozenRows
 	ids    *idindex.Version // the files that the rows name
+	idSalt idindex.Salt
 
 	knownAccount charter.AccountID
 	knownChain   *chain
@@ -25,19 +28,24 @@ type frozenBooks struct {
 }
 
 // freeze runs look, if it is given, under the lock at the same instant.
-func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
+func (s *Store) freeze(look func(*books)) (*frozenBooks, error) {
+	return s.freezeWith(freezeRows, look)
+}
+
+func (s *Store) freezeWith(rowsOf func(*pebble.DB) (*frozenRows, error), look func(*books)) (f *frozenBooks, err error) {
 	stopped := s.Read(func(*ledger.Ledger) {
 		f = &frozenBooks{store: s}
-		if f.frozen, err = freezeRows(s.disk.db); err != nil {
+		if f.frozen, err = rowsOf(s.disk.db); err != nil {
 			return
 		}
 		head := *s.books.head
-		head.tape.open = slices.Clone(head.tape.open)
+		head.history.open = slices.Clone(head.history.open)
 		f.reader = reader{
 			rows: f.frozen, head: &head, labels: s.books.labels, pages: s.disk.shelf.Reader(),
 			keysOf: f.keys, chainOf: f.chain, pageOf: f.lookUp,
 		}
 		f.ids = s.books.ids.Pin()
+		f.idSalt = *s.books.ids.Salt()
 		if s.users.Add(1); look != nil {
 			look(s.books)
 		}
@@ -92,16 +100,16 @@ func (f *frozenBooks) keys(id charter.AccountID) []ledger.AccountKey {
 	return account.Keys
 }
 
-// chain leaves out the mark's times, which only writing needs.
+// chain leaves out the entry's times, which only writing needs.
 func (f *frozenBooks) chain(account charter.AccountID) (c chain) {
 	if f.knownChain != nil && f.knownAccount == account {
 		return *f.knownChain
 	}
 	now := f.present(func(b *books) { c = b.chain(account) })
 	defer now.close()
-	for end := f.head.tape.end(); c.last >= end; {
+	for end := f.head.history.end(); c.last >= end; {
 		later := now.linkAt(c.last, account)
-		c = chain{count: c.count - 1, balance: later.Balance - later.Amount, mark: mark{last: later.previous}}
+		c = chain{count: c.count - 1, balance: later.Balance - later.Amount, indexEntry: indexEntry{last: later.previous}}
 	}
 	f.knownAccount, f.knownChain = account, &c
 	return c

@@ -15,17 +15,17 @@ type head struct {
 	network   charter.NetworkID
 	region    charter.RegionID
 	position  Position
-	rows      Digest // of all but the tape's open page
-	passing   Digest // the part of that which the next close replaces: the sheets and the open volume
+	rows      Digest // of all but the history's open page
+	passing   Digest // the part of that which the next close replaces: the balance checkpoints and the open volume
 	cause     place  // the last one written in the open volume
-	tape      tape
+	history   historyLog
 }
 
 func (h *head) digest() Digest {
-	return h.rows + digestOf(numberKey(pageSpace, h.tape.number), h.tape.open)
+	return h.rows + digestOf(numberKey(pageSpace, h.history.number), h.history.open)
 }
 
-// passes counts a sheet or a page in the digest.
+// passes counts a checkpoint or a page in the digest.
 func (h *head) passes(term Digest) {
 	h.rows += term
 	h.passing += term
@@ -42,7 +42,7 @@ func (h *head) append(to []byte) []byte {
 	to = binary.BigEndian.AppendUint64(to, uint64(h.rows))
 	to = binary.BigEndian.AppendUint64(to, uint64(h.passing))
 	to = binary.AppendUvarint(to, uint64(h.cause))
-	return append(binary.AppendUvarint(to, h.tape.number), h.tape.open...)
+	return append(binary.AppendUvarint(to, h.history.number), h.history.open...)
 }
 
 // parseHead keeps a reference to row.
@@ -62,7 +62,7 @@ func parseHead(row []byte) (h head, err error) {
 	h.rows = Digest(r.Uint64())
 	h.passing = Digest(r.Uint64())
 	h.cause = place(r.Uvarint())
-	h.tape = tape{number: r.Uvarint(), open: r.Rest()}
+	h.history = historyLog{number: r.Uvarint(), open: r.Rest()}
 	if r.Err() != nil {
 		return h, fmt.Errorf("%w: its head: %v", ErrCorrupt, r.Err())
 	}

@@ -97,7 +97,7 @@ func (p *patch) fill(ctx context.Context, f *frozenBooks, rows map[string][]byte
 	if bytes.Compare(from, to) >= 0 {
 		return to, nil
 	}
-	if next, err = p.borrow(ctx, p.since, rows, from, to); err == nil {
+	if next, err = p.fetchRows(ctx, p.since, rows, from, to); err == nil {
 		return next, nil
 	}
 	// Between two blocks lie keys of no row, which only a node with both sound can read past.
@@ -113,7 +113,7 @@ func (p *patch) fill(ctx context.Context, f *frozenBooks, rows map[string][]byte
 		if f.canRead(later, to) {
 			return later, nil
 		}
-		if next, err := p.borrow(ctx, p.since, rows, later, to); err == nil {
+		if next, err := p.fetchRows(ctx, p.since, rows, later, to); err == nil {
 			return next, nil
 		}
 	}
@@ -132,7 +132,7 @@ func blockStarts(key []byte) (starts [][]byte) {
 }
 
 func (f *frozenBooks) canRead(from, to []byte) bool {
-	cursor := f.rows.borrow(from, to)
+	cursor := f.rows.takeCursor(from, to)
 	defer f.rows.giveBack(cursor)
 	return cursor.First() || cursor.Error() == nil
 }
@@ -143,8 +143,8 @@ const (
 	pollPause = 10 * time.Millisecond
 )
 
-// borrow takes rows from the first peer that can read any and has applied an entry. It returns the key after them.
-func (p *patch) borrow(ctx context.Context, applied uint64, rows map[string][]byte, from, to []byte) (next []byte, err error) {
+// fetchRows takes rows from the first peer that can read any and has applied an entry. It returns the key after them.
+func (p *patch) fetchRows(ctx context.Context, applied uint64, rows map[string][]byte, from, to []byte) (next []byte, err error) {
 	ids := p.ids
 	for polls := 0; len(ids) > 0 && polls < lagPolls && ctx.Err() == nil; polls++ {
 		if polls > 0 {
@@ -152,15 +152,15 @@ func (p *patch) borrow(ctx context.Context, applied uint64, rows map[string][]by
 		}
 		var behind []uint64
 		for _, id := range ids {
-			lent, err := p.ask(id, from, to)
+			fetched, err := p.ask(id, from, to)
 			switch {
 			case err != nil:
-			case lent.index < applied:
+			case fetched.index < applied:
 				behind = append(behind, id)
 			default:
-				maps.Copy(rows, lent.rows)
-				p.until = max(p.until, lent.index)
-				return lent.next, nil
+				maps.Copy(rows, fetched.rows)
+				p.until = max(p.until, fetched.index)
+				return fetched.next, nil
 			}
 		}
 		ids = behind
@@ -184,7 +184,7 @@ func (p *patch) page(ctx context.Context, f *frozenBooks, number uint64, buffer 
 	}
 	key := numberKey(pageSpace, number)
 	rows := map[string][]byte{}
-	if _, err := p.borrow(ctx, f.head.position.Index, rows, key, keyAfter(key)); err != nil {
+	if _, err := p.fetchRows(ctx, f.head.position.Index, rows, key, keyAfter(key)); err != nil {
 		return nil, err
 	}
 	page = rows[string(key)]
@@ -207,7 +207,7 @@ func (p *patch) rewritePages(context.Context) error {
 // A soundRequest asks for a few of a peer's present rows.
 type soundRequest struct{ from, to []byte }
 
-// soundBytes are a few blocks, after which the borrower can most likely read its own again.
+// soundBytes are a few blocks, after which the asker can most likely read its own again.
 const soundBytes = 32 << 10
 
 func (q soundRequest) encode() []byte {
@@ -223,8 +223,8 @@ func readSoundRequest(r *wire.Reader) (q soundRequest) {
 	return q
 }
 
-// lendSound gives what comes before a bad block of its own, if anything does.
-func (s *Store) lendSound(to []byte, asked soundRequest, pace Pace) ([]byte, error) {
+// serveSoundRows gives what comes before a bad block of its own, if anything does.
+func (s *Store) serveSoundRows(to []byte, asked soundRequest, pace Pace) ([]byte, error) {
 	f, err := s.freeze(nil)
 	if err != nil {
 		return nil, err
@@ -257,20 +257,20 @@ type soundRows struct {
 
 func readSoundRows(reply, from, to []byte) (soundRows, error) {
 	r := wire.NewReader(reply)
-	lent := soundRows{index: r.Uvarint(), rows: map[string][]byte{}, next: from}
+	fetched := soundRows{index: r.Uvarint(), rows: map[string][]byte{}, next: from}
 	isAll := r.Bool()
 	for r.Len() > 0 && r.Err() == nil {
 		key, value := r.Bytes(maxFrameBytes), r.Bytes(maxFrameBytes)
-		if len(value) == 0 || !holds(pebble.KeyRange{Start: lent.next, End: to}, key) {
+		if len(value) == 0 || !holds(pebble.KeyRange{Start: fetched.next, End: to}, key) {
 			r.Fail("a row is out of place")
 		}
-		lent.rows[string(key)] = value
-		lent.next = keyAfter(key)
+		fetched.rows[string(key)] = value
+		fetched.next = keyAfter(key)
 	}
 	if isAll {
-		lent.next = to
-	} else if len(lent.rows) == 0 {
+		fetched.next = to
+	} else if len(fetched.rows) == 0 {
 		r.Fail("a reply has no rows")
 	}
-	return lent, r.Close()
+	return fetched, r.Close()
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"iter"
 	"slices"
 
@@ -24,7 +26,7 @@ func (b *books) openIDs(disk *disk, config Config) {
 	must(err)
 }
 
-// idRows lends the index the rows of idSpace.
+// idRows gives the index the rows of idSpace.
 type idRows struct{ *books }
 
 func idKey(key []byte) []byte { return slices.Concat([]byte{idSpace}, key) }
@@ -72,7 +74,7 @@ func (b *books) lookUp(account charter.AccountID, id order.ID, n int) *lookup {
 	if last.key != (idindex.Key{}) && last.account == account && last.id == id && last.n == n {
 		return last
 	}
-	*last = lookup{account: account, id: id, n: n, key: b.ids.Salt().Key(account, id, n)}
+	*last = lookup{account: account, id: id, n: n, key: b.expected.keyOf(b.ids.Salt(), account, id, n)}
 	if !b.surelyNew(account, id) {
 		var err error
 		last.page, err = b.ids.Find(last.key)
@@ -111,28 +113,8 @@ func (b *books) remember(account charter.AccountID, id order.ID, at place) {
 	b.noteDate(b.ledger.Slot(account), id)
 }
 
-// Expect reads from the disk, all at once and without the lock, what Apply will need
-// to know of some orders' ids. It changes no answer. Call it as you would Apply.
-func (s *Store) Expect(orders []*order.Signed) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.users.Done()
-	b := s.books
-	b.expected = b.expected[:0]
-	for _, signed := range orders {
-		if !b.surelyNew(signed.Account, signed.ID) {
-			b.expected = append(b.expected, b.ids.Salt().Key(signed.Account, signed.ID, 0))
-		}
-	}
-	if err := b.ids.Expect(b.expected); err != nil {
-		return s.disk.stop(diagnose(err))
-	}
-	return nil
-}
-
 // lookUp is how a view finds receipts. The index has moved on since the view was made,
-// but it only grows, and the view's own tape says what is too new.
+// but it only grows, and the view's own history log says what is too new.
 func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, n int) uint64 {
 	var key idindex.Key
 	var page idindex.Page
@@ -146,8 +128,15 @@ func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, n int) uint
 		page, err = now.ids.Find(key)
 		must(err)
 	}
-	if uint64(page) > f.head.tape.number {
+	if uint64(page) > f.head.history.number {
 		return 0
 	}
 	return uint64(page)
+}
+
+// PayrollSalt returns a secret that all of a region's nodes agree on, and that never changes. It tells nothing of the index's own.
+func (v *View) PayrollSalt() []byte {
+	mac := hmac.New(sha256.New, v.books.idSalt[:])
+	mac.Write([]byte("islandline payroll salt v1"))
+	return mac.Sum(nil)
 }

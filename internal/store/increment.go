@@ -76,8 +76,8 @@ func VerifyRowsAfter(from io.Reader, earlier Ending) (info SnapshotInfo, begins 
 	if err != nil {
 		return SnapshotInfo{}, false, err
 	}
-	whole.add(r.head.tape.open)
-	start.add(r.head.tape.open)
+	whole.add(r.head.history.open)
+	start.add(r.head.history.open)
 	info = r.info()
 	info.Ending = whole.ending()
 	for _, file := range info.IDFiles {
@@ -104,6 +104,22 @@ func Assemble(info SnapshotInfo, rows io.Reader, idFileOf func(chunked.File) io.
 		}
 	}
 	return io.MultiReader(parts...)
+}
+
+// EachVolume has take read the file of each closed volume that a snapshot holds. It must check what it uses.
+func EachVolume(snapshot io.Reader, take func(number uint64, file io.Reader) error) error {
+	r := snapshotReader{from: snapshot}
+	if err := r.each(func(_, _ []byte) error { return nil }); err != nil {
+		return err
+	}
+	if err := r.eachFile(chunked.File.Check); err != nil {
+		return err
+	}
+	var held uint64
+	return r.eachVolume(func(_ chunked.File, file io.Reader) error {
+		held++
+		return take(held+uint64(len(r.lacks)), file)
+	})
 }
 
 // ReceiveVolume is AddVolume for a file that has yet to be read.

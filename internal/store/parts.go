@@ -16,7 +16,7 @@ import (
 
 // A part is some of a snapshot's rows, in a table that Pebble can take as it is. Its file
 // is named after the hash of the rows, so there is no note of progress to keep: one that a
-// crash has torn, or that has rotted since, no longer fits its name.
+// crash has torn, or that has been corrupted since, no longer fits its name.
 type part struct {
 	path string
 	hash hash

@@ -17,13 +17,13 @@ import (
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
-// Damage is mended where it lies, while the store goes on applying. Replicas do not share
+// Damage is repaired where it lies, while the store goes on applying. Replicas do not share
 // Pebble's tables, and are seldom at the same entry, so a patch goes by keys:
 //
 //  1. It finds the bad tables, and from then on notes every write to the keys that they span.
 //  2. It reads through each span, and asks peers for the holes that it cannot read: holes.go.
 //  3. Once the store has come as far as those peers had, their rows and the noted writes
-//     are its own rows. The digest must say so, and vouch for any page of the open volume that a peer lent.
+//     are its own rows. The digest must say so, and vouch for any page of the open volume that a peer served.
 //  4. It rewrites each span, and swaps that in by one edit of Pebble's manifest.
 //
 // No row changes its value, so a crash at any step leaves the same ledger.
@@ -39,7 +39,7 @@ type patch struct {
 	pages map[uint64][]byte // to go in place of bad ones
 	// skipped is why keys were first passed over, in the hope that they have no rows.
 	skipped error
-	// since is the entry after which writes are noted, and until the latest at which a peer lent rows.
+	// since is the entry after which writes are noted, and until the latest at which a peer served rows.
 	since, until uint64
 	// written is guarded by the store's lock. A nil value is a deletion.
 	written map[string][]byte
@@ -51,7 +51,7 @@ const catchUpWait = 10 * time.Second
 // patchTries allows for the cache, which hides a bad block only until the patch's own reading evicts it.
 const patchTries = 4
 
-// Patch mends the store's Damage with what some peers can read, and then forgets it. It reads
+// Patch repairs the store's Damage with what some peers can read, and then forgets it. It reads
 // the rows twice, at so many bytes a second, and writes no more than room at a time.
 // After an error the store works as before. Only one may run at once.
 func (s *Store) Patch(ctx context.Context, peers Peers, ids []uint64, bytesPerSecond int, room uint64) error {
@@ -182,8 +182,8 @@ func (p *patch) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// mended yields a range's rows, with the holes filled. What it yields lasts one step.
-func (p *patch) mended(own rows, written map[string][]byte, span pebble.KeyRange) iter.Seq2[[]byte, []byte] {
+// repaired yields a range's rows, with the holes filled. What it yields lasts one step.
+func (p *patch) repaired(own rows, written map[string][]byte, span pebble.KeyRange) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		from := span.Start
 		var pieces []iter.Seq2[[]byte, []byte]
@@ -219,14 +219,14 @@ func (p *patch) checkDigest(ctx context.Context) error {
 	defer f.close()
 	return f.guard(func() error {
 		var digest Digest
-		for key, value := range p.mended(f.rows, written, pebble.KeyRange{Start: headKey, End: []byte{spacesEnd}}) {
+		for key, value := range p.repaired(f.rows, written, pebble.KeyRange{Start: headKey, End: []byte{spacesEnd}}) {
 			digest += digestOf(key, value)
 			if err := p.pace.WaitN(ctx, min(len(key)+len(value), scrubBurstBytes)); err != nil {
 				return err
 			}
 		}
 		buffer := make([]byte, pageBytes)
-		for number := volume.Last(f.labels).End; number < f.head.tape.number; number++ {
+		for number := volume.Last(f.labels).End; number < f.head.history.number; number++ {
 			page, err := p.page(ctx, f, number, buffer)
 			if err != nil {
 				return err
@@ -300,7 +300,7 @@ func (p *patch) write(span pebble.KeyRange, tables *tableWriter) error {
 	defer own.close()
 	reading := frozenBooks{store: p.store}
 	return reading.guard(func() error {
-		for key, value := range p.mended(own, p.written, span) {
+		for key, value := range p.repaired(own, p.written, span) {
 			if err := tables.add(key, value); err != nil {
 				return err
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelsound.coop/islandline/internal/knownbug"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
@@ -33,8 +33,8 @@ func flipBit(s *Store, path string, offset int64) {
 
 func tablesOf(s *Store) []pebble.SSTableInfo { return slices.Concat(check(s.disk.db.SSTables())...) }
 
-// rotTable flips a bit so far through a table's file.
-func rotTable(s *Store, table pebble.SSTableInfo, where float64) {
+// corruptTable flips a bit so far through a table's file.
+func corruptTable(s *Store, table pebble.SSTableInfo, where float64) {
 	path := s.path(table.BackingSSTNum.String() + ".sst")
 	flipBit(s, path, int64(where*float64(check(s.config.FS.Stat(path)).Size())))
 }
@@ -62,7 +62,7 @@ func TestRotAnywhereInTheTablesIsPatchedFromAPeer(t *testing.T) {
 			s.AllowCompactions(false)
 			tables := tablesOf(s)
 			for range 1 + seed {
-				rotTable(s, tables[random.IntN(len(tables))], random.Float64())
+				corruptTable(s, tables[random.IntN(len(tables))], random.Float64())
 			}
 			must(patchFrom(t, s, peer))
 			st.wantSound(t, s)
@@ -137,7 +137,7 @@ func TestAPatchKeepsWhatIsWrittenToAHoleMeanwhile(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s, table := holdingRows(t, fs)
 	other, _ := holdingRows(t, vfs.NewMem())
-	rotTable(s, table, 0.01)
+	corruptTable(s, table, 0.01)
 	overwrite(other, 2, 0, 20)
 	peer := friendsOf(other)
 	peer.tamper = func(uint64, []byte, []byte) {
@@ -155,7 +155,7 @@ func TestAPatchKeepsWhatIsWrittenToAHoleMeanwhile(t *testing.T) {
 func TestAPatchTakesNoRowsFromAPeerThatIsBehind(t *testing.T) {
 	s, table := holdingRows(t, vfs.NewMem())
 	other, _ := holdingRows(t, vfs.NewMem())
-	rotTable(s, table, 0.01)
+	corruptTable(s, table, 0.01)
 	overwrite(s, 2, 0, 20)
 	peer := friendsOf(other)
 	peer.tamper = func(uint64, []byte, []byte) {
@@ -172,18 +172,18 @@ func TestAPatchThatCannotBeProvedChangesNothing(t *testing.T) {
 		"a row comes wrong": func(peer *friends, _ pebble.SSTableInfo) {
 			peer.tamper = func(_ uint64, _, reply []byte) { reply[len(reply)-1] ^= 1 }
 		},
-		"the peer has the same rot": func(peer *friends, table pebble.SSTableInfo) { rotTable(peer.stores[0], table, 0.3) },
+		"the peer has the same rot": func(peer *friends, table pebble.SSTableInfo) { corruptTable(peer.stores[0], table, 0.3) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, table := holdingRows(t, vfs.NewMem())
 			other, theirs := holdingRows(t, vfs.NewMem())
-			rotTable(s, table, 0.3)
+			corruptTable(s, table, 0.3)
 			peer := friendsOf(other)
 			spoil(peer, theirs)
 			if err := patchFrom(t, s, peer); err == nil || s.Damage() == nil || s.Err() != nil {
 				t.Fatalf("it returned %v, the damage is %v, and the store says %v", err, s.Damage(), s.Err())
 			}
-			rotTable(s, table, 0.3) // The same bit, so the table is sound again.
+			corruptTable(s, table, 0.3) // The same bit, so the table is sound again.
 			must(patchFrom(t, s, friendsOf()))
 			wantWhole(t, s, other.Digest())
 		})
@@ -206,7 +206,7 @@ func TestAPatchLeavesOutNoRowOfUsage(t *testing.T) {
 	}
 	s := stores[0]
 	s.AllowCompactions(false)
-	rotTable(s, tableOf(s, usageSpace), 0.3)
+	corruptTable(s, tableOf(s, usageSpace), 0.3)
 	if patchFrom(t, s, friendsOf()) == nil {
 		t.Error("it was patched with no peer in reach")
 	}
@@ -232,7 +232,7 @@ func TestAPatchSparesAVolumeThatIsArriving(t *testing.T) {
 	must(s.Close())
 	s = open(t, s.config.FS)
 	s.AllowCompactions(false)
-	rotTable(s, tableOf(s, archiveSpace), 0.01)
+	corruptTable(s, tableOf(s, archiveSpace), 0.01)
 	patching := readerFunc(func([]byte) (int, error) {
 		must(patchFrom(t, s, peer))
 		return 0, io.EOF
@@ -245,8 +245,8 @@ func TestAPatchSparesAVolumeThatIsArriving(t *testing.T) {
 func TestAPatchNamesTheKeysThatNoNodeCanRead(t *testing.T) {
 	s, table := holdingRows(t, vfs.NewMem())
 	other, theirs := holdingRows(t, vfs.NewMem())
-	rotTable(s, table, 0.3)
-	rotTable(other, theirs, 0.3)
+	corruptTable(s, table, 0.3)
+	corruptTable(other, theirs, 0.3)
 	if err := patchFrom(t, s, friendsOf(other)); !strings.Contains(fmt.Sprint(err), "can read the rows from key 42") {
 		t.Errorf("it returned %v", err)
 	}
@@ -255,7 +255,7 @@ func TestAPatchNamesTheKeysThatNoNodeCanRead(t *testing.T) {
 func TestAPatchWaitsForRoom(t *testing.T) {
 	s, table := holdingRows(t, vfs.NewMem())
 	other, _ := holdingRows(t, vfs.NewMem())
-	rotTable(s, table, 0.3)
+	corruptTable(s, table, 0.3)
 	if peer := friendsOf(other); s.Patch(t.Context(), peer, peer.ids(), math.MaxInt32, table.Size-1) == nil {
 		t.Error("it took more room than it was given")
 	}
@@ -264,7 +264,7 @@ func TestAPatchWaitsForRoom(t *testing.T) {
 func TestABadPageOfTheOpenVolumeIsPatchedOnlyWithItsOwnBytes(t *testing.T) {
 	st := newStory(t, 1, 20, 900)
 	s, peer := st.told(t, vfs.NewMem(), 600), friendsOf(st.told(t, vfs.NewMem(), 600))
-	for index := 601; s.books.head.tape.number == s.books.firstAllowed; index++ {
+	for index := 601; s.books.head.history.number == s.books.firstAllowed; index++ {
 		st.mustPlay(t, s, index)
 		st.mustPlay(t, peer.stores[0], index)
 	}
@@ -297,7 +297,7 @@ func TestAPowerCutAtAnyStepOfAPatchLeavesAWholeCommit(t *testing.T) {
 	}))
 	s, table := holdingRows(t, fs)
 	other, _ := holdingRows(t, vfs.NewMem())
-	rotTable(s, table, 0.01)
+	corruptTable(s, table, 0.01)
 	overwrite(s, 2, 0, 20)
 	overwrite(other, 2, 0, 20)
 	cutting.Store(true)
@@ -328,7 +328,7 @@ func TestStoresThatEachNeedAnotherBadBlockToStartMendEachOther(t *testing.T) {
 		must(s.Flush())
 		for _, table := range tablesOf(s) {
 			if table.Smallest.UserKey[0] == space {
-				rotTable(s, table, 0.001)
+				corruptTable(s, table, 0.001)
 			}
 		}
 		must(s.Close())

@@ -11,10 +11,10 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A stub is a receipt and its signed order as they lie on the tape, without
+// A storedReceipt is a receipt and its signed order as they lie in the history log, without
 // what is implied: the network, the region, what the cause says, and those of
 // the signers' keys that are the account's own.
-type stub struct {
+type storedReceipt struct {
 	cause      place
 	account    charter.AccountID
 	receipt    ledger.Receipt
@@ -26,7 +26,7 @@ type stub struct {
 	bodyBytes  int
 	body       []byte // unless it is long
 	bodyAt     place  // if it is
-	signers    []stubSigner
+	signers    []storedSigner
 }
 
 // A body longer than this is a blob before its receipt, which must fit in a page with
@@ -36,20 +36,20 @@ const longBody = 512
 // deadlineBits hold any deadline. Its era lies above them, and costs nothing in an order that names none.
 const deadlineBits = 48
 
-type stubSigner struct {
+type storedSigner struct {
 	order.Signer
 	own uint64 // the key's position among the account's, from 1; 0 if it is spelt out
 }
 
-// memoOf returns the memo that an order's stub leaves to its cause.
+// memoOf returns the memo that an order's stored receipt leaves to its cause.
 func memoOf(signed *order.Signed) string {
 	pay, _ := signed.Body.(order.Pay)
 	return pay.Memo
 }
 
-// stubOf leaves the signers to append.
-func stubOf(signed *order.Signed, receipt ledger.Receipt, cause place) stub {
-	s := stub{
+// toStored leaves the signers to append.
+func toStored(signed *order.Signed, receipt ledger.Receipt, cause place) storedReceipt {
+	s := storedReceipt{
 		cause: cause, account: signed.Account, receipt: receipt,
 		notAfter: signed.NotAfter, era: signed.Era, relayed: signed.Relayed, generation: signed.Generation,
 	}
@@ -62,7 +62,7 @@ func stubOf(signed *order.Signed, receipt ledger.Receipt, cause place) stub {
 	return s
 }
 
-func (s *stub) append(to []byte, at place, signers []order.Signer, keys []ledger.AccountKey) []byte {
+func (s *storedReceipt) append(to []byte, at place, signers []order.Signer, keys []ledger.AccountKey) []byte {
 	tag := byte(receiptTag)
 	if s.relayed {
 		tag = relayedReceiptTag
@@ -95,7 +95,7 @@ func (s *stub) append(to []byte, at place, signers []order.Signer, keys []ledger
 	return to
 }
 
-func (s *stub) read(r *wire.Reader, at place) {
+func (s *storedReceipt) read(r *wire.Reader, at place) {
 	tag := r.Byte()
 	s.relayed = tag == relayedReceiptTag
 	if tag != receiptTag && !s.relayed {
@@ -118,7 +118,7 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 	s.signers = s.signers[:0]
 	for range r.Count(r.Len()) {
-		signer := stubSigner{own: r.Uvarint()}
+		signer := storedSigner{own: r.Uvarint()}
 		if signer.own == 0 {
 			r.Fill(signer.Key[:])
 		}
@@ -127,11 +127,11 @@ func (s *stub) read(r *wire.Reader, at place) {
 	}
 }
 
-// stubsOf yields the stored receipts of an id, oldest first.
-func (r *reader) stubsOf(account charter.AccountID, id order.ID) iter.Seq[*stub] {
-	return func(yield func(*stub) bool) {
+// storedReceipts yields the stored receipts of an id, oldest first.
+func (r *reader) storedReceipts(account charter.AccountID, id order.ID) iter.Seq[*storedReceipt] {
+	return func(yield func(*storedReceipt) bool) {
 		for _, at := range r.receiptsNear(account, id) {
-			var s stub
+			var s storedReceipt
 			record := wire.NewReader(r.bytesAt(at))
 			s.read(record, at)
 			sound(record, "a receipt")
@@ -150,13 +150,13 @@ func (r *reader) receiptsNear(account charter.AccountID, id order.ID) (places []
 		if page == 0 {
 			break
 		}
-		if page == last || page == r.head.tape.number && len(r.head.tape.open) == 0 {
+		if page == last || page == r.head.history.number && len(r.head.history.open) == 0 {
 			continue
 		}
 		last = page
 		start := place(page * pageBytes)
 		r.playPage(page, r.bytesAt(start), func(found *record) bool {
-			if found.isReceipt && found.stub.account == account {
+			if found.isReceipt && found.stored.account == account {
 				places = append(places, found.at)
 			}
 			return true
@@ -170,7 +170,7 @@ func (r *reader) Receipt(account charter.AccountID, id order.ID) (ledger.Receipt
 }
 
 func (r *reader) ReceiptUpTo(account charter.AccountID, id order.ID, most int) (receipt ledger.Receipt, signed *order.Signed, found bool) {
-	for s := range r.stubsOf(account, id) {
+	for s := range r.storedReceipts(account, id) {
 		receipt, signed = r.restoreUpTo(s, most)
 		found = true
 	}
@@ -178,7 +178,7 @@ func (r *reader) ReceiptUpTo(account charter.AccountID, id order.ID, most int) (
 }
 
 func (r *reader) Decisions(account charter.AccountID, id order.ID, most int) (decisions []ledger.Decision) {
-	for s := range r.stubsOf(account, id) {
+	for s := range r.storedReceipts(account, id) {
 		var decided ledger.Decision
 		decided.Receipt, decided.Order = r.restoreUpTo(s, most)
 		for _, signer := range r.signersOf(s, id) {
@@ -190,7 +190,7 @@ func (r *reader) Decisions(account charter.AccountID, id order.ID, most int) (de
 }
 
 // restoreUpTo leaves out an order whose body is longer than most.
-func (r *reader) restoreUpTo(s *stub, most int) (ledger.Receipt, *order.Signed) {
+func (r *reader) restoreUpTo(s *storedReceipt, most int) (ledger.Receipt, *order.Signed) {
 	if s.bodyBytes > most {
 		s.receipt.Time = r.causeAt(s.cause).time
 		return s.receipt, nil
@@ -198,8 +198,8 @@ func (r *reader) restoreUpTo(s *stub, most int) (ledger.Receipt, *order.Signed) 
 	return r.restore(s)
 }
 
-// restore puts back what a stub leaves out.
-func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
+// restore puts back what a stored receipt leaves out.
+func (r *reader) restore(s *storedReceipt) (ledger.Receipt, *order.Signed) {
 	cause := r.causeAt(s.cause)
 	s.receipt.Time, s.pay.Memo = cause.time, cause.memo
 	unsigned := order.Order{
@@ -223,7 +223,7 @@ func (r *reader) restore(s *stub) (ledger.Receipt, *order.Signed) {
 	return s.receipt, signed
 }
 
-func (r *reader) signersOf(s *stub, id order.ID) (signers []order.Signer) {
+func (r *reader) signersOf(s *storedReceipt, id order.ID) (signers []order.Signer) {
 	keys := r.keysOf(s.account)
 	for _, signer := range s.signers {
 		if signer.own > uint64(len(keys)) {

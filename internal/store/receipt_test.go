@@ -24,7 +24,7 @@ func TestAStoredOrderKeepsItsSignerHoweverManyKeysComeAndGo(t *testing.T) {
 		entries = append(entries, trade.entry(signed))
 	}
 	s := open(t, vfs.NewMem())
-	err := s.Apply(Position{1, bookmark(1)}, func(l *ledger.Ledger) {
+	err := s.Apply(Position{1, appliedState(1)}, func(l *ledger.Ledger) {
 		for _, entry := range entries {
 			entry(l)
 		}

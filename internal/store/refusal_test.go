@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelsound.coop/islandline/internal/disktest"
+	"kestrelsound.coop/islandline/internal/lab/disktest"
 )
 
 // The log is trimmed up to what a restarted store calls durable.

@@ -14,17 +14,18 @@ import (
 
 // The spaces of keys, as the package comment lists them.
 const (
-	headSpace       = 0x00
-	moreTablesSpace = 0x3f
-	archiveSpace    = 'A'
-	shelvedSpace    = 'B'
-	idSpace         = 'I'
-	markSpace       = 'M'
-	pageSpace       = 'P'
-	sheetSpace      = 'S'
-	usageSpace      = 'U'
-	labelSpace      = 'V'
-	spacesEnd       = labelSpace + 1
+	headSpace         = 0x00
+	moreTablesSpace   = 0x3f
+	archiveSpace      = 'A'
+	shelvedSpace      = 'B'
+	idSpace           = 'I'
+	historyIndexSpace = 'M'
+	pageSpace         = 'P'
+	balanceSpace      = 'S'
+	setBackSpace      = 'T'
+	usageSpace        = 'U'
+	labelSpace        = 'V'
+	spacesEnd         = labelSpace + 1
 )
 
 var headKey = []byte{headSpace}
@@ -67,15 +68,15 @@ type rows interface {
 	// get appends key's value, which is never empty, to buffer. It returns
 	// nil if there is no such row.
 	get(key, buffer []byte) []byte
-	// borrow returns a cursor over from <= key < to, which must be given back.
-	borrow(from, to []byte) *pebble.Iterator
+	// takeCursor returns a cursor over from <= key < to, which must be given back.
+	takeCursor(from, to []byte) *pebble.Iterator
 	giveBack(*pebble.Iterator)
 }
 
 // scan yields the rows with from <= key < to. What it yields lasts one step.
 func scan(in rows, from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		cursor := in.borrow(from, to)
+		cursor := in.takeCursor(from, to)
 		defer in.giveBack(cursor)
 		for cursor.First(); cursor.Valid(); cursor.Next() {
 			value, err := cursor.ValueAndErr()
@@ -116,7 +117,7 @@ func (o *openRows) get(key, buffer []byte) []byte {
 	return buffer
 }
 
-func (o *openRows) borrow(from, to []byte) *pebble.Iterator {
+func (o *openRows) takeCursor(from, to []byte) *pebble.Iterator {
 	bounds := &pebble.IterOptions{LowerBound: from, UpperBound: to}
 	if last := len(o.idle) - 1; last >= 0 {
 		cursor := o.idle[last]
@@ -145,15 +146,18 @@ func (o *openRows) giveBack(cursor *pebble.Iterator) {
 type frozenRows struct {
 	first *pebble.Iterator
 	idle  []*pebble.Iterator
+	// spares, if set, may want them afterwards, and had seen so many changes when they were frozen.
+	spares  *spareRows
+	changes uint64
 }
 
 func freezeRows(db *pebble.DB) (*frozenRows, error) {
 	cursor, err := db.NewIter(nil)
-	return &frozenRows{cursor, []*pebble.Iterator{cursor}}, err
+	return &frozenRows{first: cursor, idle: []*pebble.Iterator{cursor}}, err
 }
 
 func (f *frozenRows) get(key, buffer []byte) []byte {
-	cursor := f.borrow(nil, nil)
+	cursor := f.takeCursor(nil, nil)
 	defer f.giveBack(cursor)
 	if !cursor.SeekPrefixGE(key) {
 		must(cursor.Error())
@@ -164,7 +168,7 @@ func (f *frozenRows) get(key, buffer []byte) []byte {
 	return append(buffer, value...)
 }
 
-func (f *frozenRows) borrow(from, to []byte) *pebble.Iterator {
+func (f *frozenRows) takeCursor(from, to []byte) *pebble.Iterator {
 	if len(f.idle) == 0 {
 		cursor, err := f.first.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: from, UpperBound: to}})
 		must(err)
@@ -176,9 +180,20 @@ func (f *frozenRows) borrow(from, to []byte) *pebble.Iterator {
 	return cursor
 }
 
-func (f *frozenRows) giveBack(cursor *pebble.Iterator) { f.idle = append(f.idle, cursor) }
+func (f *frozenRows) giveBack(cursor *pebble.Iterator) {
+	if cursor.Error() != nil {
+		f.spares = nil
+	}
+	f.idle = append(f.idle, cursor)
+}
 
 func (f *frozenRows) close() {
+	if f.spares == nil || !f.spares.keep(f) {
+		f.closeCursors()
+	}
+}
+
+func (f *frozenRows) closeCursors() {
 	for _, cursor := range f.idle {
 		cursor.Close() // Its error has been met by a query already.
 	}

@@ -35,9 +35,9 @@ func (s *Store) Damage() *Damage { return s.disk.damage.Load() }
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 func (d *disk) noteDamage(err error) error {
-	if file, mendable := d.fileAtFault(err); mendable {
-		if d.rotten.add(file) {
-			d.rotten.note(file)
+	if file, repairable := d.fileAtFault(err); repairable {
+		if d.corrupted.add(file) {
+			d.corrupted.note(file)
 			d.log.Error("a file has rotted, and will be mended from another node", "cause", err)
 		}
 		return err
@@ -80,7 +80,7 @@ func (s *Store) ScrubFrom(ctx context.Context, bytesPerSecond int, start uint64)
 	}
 	checks = append(checks, func() error { return s.scrubOpenVolume(ctx, pace) })
 	for file, held := range pinned.Files {
-		checks = append(checks, func() error { return s.scrubFile(file, pacedFile{held, ctx, pace}) })
+		checks = append(checks, func() error { return s.scrubFile(file, newPacedFile(ctx, held, pace)) })
 	}
 	first := start % uint64(len(checks))
 	for _, check := range slices.Concat(checks[first:], checks[:first]) {
@@ -107,8 +107,11 @@ func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter)
 
 func (s *Store) scrubOpenVolume(ctx context.Context, pace *rate.Limiter) error {
 	return s.View(func(v *View) error {
-		for range v.books.pagesBetween(volume.Last(v.Volumes()).End, v.books.head.tape.number) {
-			if err := pace.WaitN(ctx, pageBytes); err != nil {
+		for number := range v.books.pagesBetween(volume.Last(v.Volumes()).End, v.books.head.history.number) {
+			if number%(scrubBurstBytes/pageBytes) != 0 {
+				continue
+			}
+			if err := pace.WaitN(ctx, scrubBurstBytes); err != nil {
 				return err
 			}
 		}
@@ -124,7 +127,7 @@ func (s *Store) ScrubVolume(ctx context.Context, number uint64, bytesPerSecond i
 			return err
 		}
 		defer held.Close()
-		return s.scrubFile(label.File(), pacedFile{held, ctx, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)})
+		return s.scrubFile(label.File(), newPacedFile(ctx, held, rate.NewLimiter(rate.Limit(bytesPerSecond), scrubBurstBytes)))
 	})
 }
 
@@ -144,7 +147,7 @@ func (s *Store) checkTable(ctx context.Context, name string, pace *rate.Limiter)
 	if err != nil {
 		return err
 	}
-	table, err := s.openTable(ctx, pacedFile{file, ctx, pace})
+	table, err := s.openTable(ctx, newPacedFile(ctx, file, pace))
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
@@ -166,24 +169,4 @@ func (s *Store) openTable(ctx context.Context, file vfs.File) (*sstable.Reader, 
 		return nil, errors.Join(err, readable.Close())
 	}
 	return table, nil
-}
-
-const scrubBurstBytes = 256 << 10
-
-// A pacedFile waits for its turn before each read, and reads the device and not the page cache.
-type pacedFile struct {
-	vfs.File
-	ctx  context.Context
-	pace *rate.Limiter
-}
-
-func (f pacedFile) ReadAt(into []byte, offset int64) (int, error) {
-	turn := f.pace.ReserveN(time.Now(), min(len(into), scrubBurstBytes))
-	select {
-	case <-time.After(turn.Delay()):
-		evict(f.File, offset, len(into))
-		return f.File.ReadAt(into, offset)
-	case <-f.ctx.Done():
-		return 0, f.ctx.Err()
-	}
 }

@@ -17,10 +17,10 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-// rot flips a bit under a running store, in a table that only old history needs.
-func rot(t *testing.T, s *Store) {
+// corruptOldTable flips a bit under a running store, in a table that only old history needs.
+func corruptOldTable(t *testing.T, s *Store) {
 	for _, table := range slices.Concat(check(s.disk.db.SSTables())...) {
-		if table.Smallest.UserKey[0] != markSpace {
+		if table.Smallest.UserKey[0] != historyIndexSpace {
 			continue
 		}
 		path := s.config.FS.PathJoin(s.config.Dir, table.BackingSSTNum.String()+".sst")
@@ -50,7 +50,7 @@ func TestRotInAnIDFileIsFoundAndChangesNoAnswer(t *testing.T) {
 				check(file.WriteAt([]byte("rot"), 10))
 				file.Close()
 			}
-			if find(st, s); len(s.Rotten()) == 0 {
+			if find(st, s); len(s.CorruptFiles()) == 0 {
 				t.Error("no file is known to be rotten")
 			}
 			st.mustPlay(t, s, 600)
@@ -70,12 +70,12 @@ func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 			return err
 		},
 		"compaction": func(s *Store) error {
-			// Two deletions of nothing make a table that overlaps all the marks.
-			for _, key := range [][]byte{{markSpace}, {markSpace, 0xff}} {
+			// Two deletions of nothing make a table that overlaps all the index entries.
+			for _, key := range [][]byte{{historyIndexSpace}, {historyIndexSpace, 0xff}} {
 				s.disk.db.Delete(key, nil)
 			}
 			s.AllowCompactions(true)
-			if err := s.disk.db.Compact(t.Context(), []byte{markSpace}, []byte{markSpace + 1}, false); err != nil {
+			if err := s.disk.db.Compact(t.Context(), []byte{historyIndexSpace}, []byte{historyIndexSpace + 1}, false); err != nil {
 				return diagnose(err)
 			}
 			return nil
@@ -92,7 +92,7 @@ func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 			s.Close()
 			s = open(t, disk)
 			defer s.Close()
-			rot(t, s)
+			corruptOldTable(t, s)
 			if err := find(s); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("got %v", err)
 			}

@@ -112,7 +112,13 @@ func (s *Snapshot) writeHotState(frames *frameWriter, held Held) error {
 }
 
 func (s *Snapshot) writeVolume(label volume.Label, to *frameWriter) {
-	file, err := s.books.store.disk.shelf.Open(label)
+	shelf := s.books.store.disk.shelf
+	file, err := shelf.Open(label)
+	if errors.Is(err, volume.ErrOutOfReach) && shelf.Archive.InReach(label) {
+		to.write([]byte{volumeFollows})
+		must(label.File().Copy(to, shelf.FromArchive(label)))
+		return
+	}
 	if errors.Is(err, volume.ErrOutOfReach) {
 		to.write([]byte{volumeLacking})
 		return
@@ -198,6 +204,7 @@ func (r *snapshotReader) info() SnapshotInfo {
 
 type snapshotReader struct {
 	from     io.Reader
+	without  Held // the volumes that an increment leaves out
 	read     int64
 	frame    []byte
 	checksum uint32
@@ -254,6 +261,10 @@ func (r *snapshotReader) eachFile(take func(chunked.File, io.Reader) error) erro
 // eachVolume follows eachFile, and does the same for the closed volumes that are there.
 func (r *snapshotReader) eachVolume(take func(chunked.File, io.Reader) error) error {
 	for _, label := range r.labels {
+		if r.without[label.Root] {
+			r.lacks = append(r.lacks, label.Number)
+			continue
+		}
 		err := r.fill(1)
 		switch {
 		case err != nil:

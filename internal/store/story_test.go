@@ -61,7 +61,7 @@ func open(t testing.TB, fs vfs.FS) *Store {
 	return s
 }
 
-func bookmark(index uint64) []byte { return fmt.Append(nil, "bookmark ", index) }
+func appliedState(index uint64) []byte { return fmt.Append(nil, "bookmark ", index) }
 
 // play applies the entries up to an index as one run. Unless the store fails,
 // they must give the model's results.
@@ -69,7 +69,7 @@ func (st *story) play(t testing.TB, s *Store, index int) error {
 	t.Helper()
 	from, to := int(s.Applied().Index), min(index, len(st.entries))
 	var results []string
-	err := s.Apply(Position{uint64(to), bookmark(uint64(to))}, func(l *ledger.Ledger) {
+	err := s.Apply(Position{uint64(to), appliedState(uint64(to))}, func(l *ledger.Ledger) {
 		for _, entry := range st.entries[from:to] {
 			results = append(results, entry(l))
 		}
@@ -100,7 +100,7 @@ func (st *story) told(t testing.TB, fs vfs.FS, index int) *Store {
 func (st *story) checkState(t testing.TB, s *Store) {
 	t.Helper()
 	at := s.Applied()
-	if at.Index > 0 && !bytes.Equal(at.Consensus, bookmark(at.Index)) {
+	if at.Index > 0 && !bytes.Equal(at.Consensus, appliedState(at.Index)) {
 		t.Fatalf("at index %d the bookmark is %q", at.Index, at.Consensus)
 	}
 	if got, want := s.Digest(), st.digests[at.Index]; got != want {

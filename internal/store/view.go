@@ -6,7 +6,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A View is the whole ledger at one commit, and holds up nothing. It answers
@@ -37,7 +36,7 @@ func (s *Store) ViewAccount(account charter.AccountID, read func(*View) error) e
 func (s *Store) viewAccount(account charter.AccountID, look func(*books), read func(*View) error) error {
 	var end chain
 	var view ledger.View
-	books, err := s.freeze(func(b *books) {
+	books, err := s.freezeWith(s.spareRows.take, func(b *books) {
 		end = b.chain(account)
 		view = b.ledger.ViewFor(account)
 		look(b)
@@ -75,16 +74,8 @@ func (v *View) Postings(account charter.AccountID) uint64 { return v.books.chain
 
 // Before returns up to limit postings numbered below seq, newest first. A seq
 // of zero means from the end.
-func (v *View) Before(account charter.AccountID, seq uint64, limit int) (page []ledger.Posting) {
-	if limit <= 0 {
-		return nil
-	}
-	for posting := range v.books.backFrom(account, seq-1) {
-		if page = append(page, posting); len(page) == limit {
-			break
-		}
-	}
-	return page
+func (v *View) Before(account charter.AccountID, seq uint64, limit int) []ledger.Posting {
+	return slices.Collect(v.books.backFrom(account, seq-1, limit))
 }
 
 // After returns up to limit postings numbered above seq, oldest first.
@@ -99,55 +90,29 @@ func (v *View) After(account charter.AccountID, seq uint64, limit int) []ledger.
 	return page
 }
 
-// Between returns the numbers of an account's first and last postings stamped
-// from <= time < to, or zeros if there are none. If a clock has jumped, some of
-// the postings between them may have other times.
-func (v *View) Between(account charter.AccountID, from, to charter.Time) (first, last uint64) {
-	within := func(p ledger.Posting) bool { return from <= p.Time && p.Time < to }
-	mayHold := func(b branch) bool { return b.latest >= from && b.earliest < to }
-	search := func(end uint64, newestFirst bool) uint64 {
-		postings := v.After(account, end-stride, stride)
-		if newestFirst {
-			slices.Reverse(postings)
-		}
-		if found := slices.IndexFunc(postings, within); found >= 0 {
-			return postings[found].Seq
-		}
-		return 0
-	}
-	searchStrides := func(newestFirst bool) uint64 {
-		for b := range v.books.strides(account, newestFirst, mayHold) {
-			if found := search(b.end, newestFirst); found > 0 {
-				return found
-			}
-		}
-		return 0
-	}
-	unmarked := v.Postings(account)/stride*stride + stride
-	if first = searchStrides(false); first == 0 {
-		first = search(unmarked, false)
-	}
-	if last = search(unmarked, true); last == 0 && first > 0 {
-		last = searchStrides(true)
-	}
-	return first, last
-}
-
 // History yields every posting and receipt, in the order they were written.
 func (v *View) History() iter.Seq[ledger.Event] {
-	return func(yield func(ledger.Event) bool) {
-		counts := map[charter.AccountID]uint64{}
-		for record := range v.books.play(volume.Beginning.End) {
-			var event ledger.Event
-			if !record.isReceipt {
-				counts[record.link.Account]++
-				event.Posting = v.books.complete(&record.link, counts[record.link.Account])
-			} else {
-				event.Receipt, event.Order = v.books.restore(&record.stub)
-			}
-			if !yield(event) {
-				return
-			}
-		}
+	return v.HistoryAfter(Cut{Place: uint64(historyStart)}, nil)
+}
+
+// postingCounts keep low account numbers, which are most, out of a map.
+type postingCounts struct {
+	low  []uint64
+	high map[charter.AccountID]uint64
+}
+
+// lowAccounts take at most 8 MiB.
+const lowAccounts = 1 << 20
+
+// add counts one more of an account's postings, and returns its number.
+func (c *postingCounts) add(account charter.AccountID) uint64 {
+	if account >= lowAccounts {
+		c.high[account]++
+		return c.high[account]
 	}
+	if missing := int(account) + 1 - len(c.low); missing > 0 {
+		c.low = append(c.low, make([]uint64, missing)...)
+	}
+	c.low[account]++
+	return c.low[account]
 }

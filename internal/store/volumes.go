@@ -27,7 +27,7 @@ const VolumeBytes = 128 << 20
 func (b *books) CloseVolume() {
 	b.turnPage()
 	trailer, root := b.hasher.Trailer()
-	label := volume.Last(b.labels).Next(b.head.tape.number, root)
+	label := volume.Last(b.labels).Next(b.head.history.number, root)
 	b.insert(numberKey(labelSpace, label.Number), label.Append(nil))
 	b.shelf.Close(label, trailer)
 	b.open(b.shelf.Labels())
@@ -35,7 +35,7 @@ func (b *books) CloseVolume() {
 	b.head.rows -= b.head.passing
 	b.head.passing = 0
 	b.head.cause = 0
-	b.saveSheets()
+	b.saveBalances()
 	b.ids.Save()
 	b.freezeState(label)
 }
@@ -51,7 +51,7 @@ func (b *books) open(labels []volume.Label) {
 // isHot reports whether a page lies in the open volume.
 func (b *books) isHot(page uint64) bool { return page >= b.firstAllowed }
 
-// RecentPosting finds all that it reads in the open volume: a mark and a cause are
+// RecentPosting finds all that it reads in the open volume: an index entry and a cause are
 // never in an earlier one than their posting.
 func (b *books) RecentPosting(account charter.AccountID, seq uint64) (p ledger.Posting, found, closed bool) {
 	if b.ledger.Exists(account) {
@@ -74,7 +74,7 @@ func (b *books) loadVolumes() {
 		}
 		brought = append(brought, new(volume.Page(page)))
 	}
-	must(b.shelf.Load(labels, b.head.tape.number, brought))
+	must(b.shelf.Load(labels, b.head.history.number, brought))
 	if len(brought) > 0 {
 		must(b.batch.DeleteRange([]byte{pageSpace}, []byte{pageSpace + 1}, nil))
 		b.unflushed = len(brought) * pageBytes
@@ -97,7 +97,7 @@ func (f *frozenBooks) hotRows(from, to []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		first := volume.Last(f.labels).End
 		pageAt := func(bound []byte) uint64 {
-			return first + uint64(sort.Search(int(f.head.tape.number-first), func(i int) bool {
+			return first + uint64(sort.Search(int(f.head.history.number-first), func(i int) bool {
 				return bytes.Compare(numberKey(pageSpace, first+uint64(i)), bound) >= 0
 			}))
 		}
@@ -135,13 +135,16 @@ func (s *Snapshot) Volumes() []volume.Label { return s.books.labels }
 func (s *Store) OpenVolumeBytes() (number uint64, bytes int64) {
 	s.Read(func(l *ledger.Ledger) {
 		number = l.OpenVolume()
-		bytes = int64(s.books.head.tape.end()) - int64(s.books.firstAllowed*pageBytes)
+		bytes = int64(s.books.head.history.end()) - int64(s.books.firstAllowed*pageBytes)
 	})
 	return number, bytes
 }
 
-// MissingVolumes returns the labels of the closed volumes that are not on this disk.
-func (s *Store) MissingVolumes() ([]volume.Label, error) { return s.disk.shelf.Missing() }
+// MissingVolumes returns the labels of the closed volumes that cannot be read, from this disk or from the archive.
+func (s *Store) MissingVolumes() ([]volume.Label, error) {
+	absent, err := s.disk.shelf.Missing()
+	return slices.DeleteFunc(absent, s.disk.shelf.Archive.InReach), err
+}
 
 // OpenVolume returns the file of a closed volume, or a [volume.OutOfReach].
 func (s *Store) OpenVolume(number uint64) (file vfs.File, err error) {
@@ -180,7 +183,7 @@ func (s *Store) withVolume(number uint64, use func(volume.Label) error) error {
 
 // heldVolumes returns those of some closed volumes that are on this disk.
 func (s *Store) heldVolumes(labels []volume.Label) ([]volume.Label, error) {
-	missing, err := s.MissingVolumes()
+	missing, err := s.disk.shelf.Missing()
 	lacks := map[uint64]bool{}
 	for _, label := range missing {
 		lacks[label.Number] = true

@@ -101,8 +101,12 @@ func TestTheLogIsAppliedWithNoClosedVolumeAndReadsSayWhichIsMissing(t *testing.T
 		"a posting": func(v *View) { v.Posting(charter.Treasury, 1) },
 		"a receipt": func(v *View) { v.Receipt(first.Account, first.ID) },
 		"a slice":   func(v *View) { v.Archived(0) },
-		"dates":     func(v *View) { v.Between(1, 0, math.MaxInt64) },
-		"history":   func(v *View) { _ = slices.Collect(v.History()) },
+		"dates": func(v *View) {
+			for _, line := range st.history(1) {
+				v.Between(1, line.Time, math.MaxInt64)
+			}
+		},
+		"history": func(v *View) { _ = slices.Collect(v.History()) },
 	} {
 		err := s.View(func(v *View) error { read(v); return nil })
 		if !errors.As(err, new(volume.OutOfReach)) || s.Err() != nil || s.Damage() != nil {
@@ -126,6 +130,40 @@ func TestTheLogIsAppliedWithNoClosedVolumeAndReadsSayWhichIsMissing(t *testing.T
 	view(t, s, func(v *View) { st.checkBooks(t, v) })
 }
 
+func TestAPeriodNeedsNoVolumeFromBeforeIt(t *testing.T) {
+	st := newStory(t, 3, 5, 1500)
+	whole, s := st.told(t, vfs.NewMem(), 1500), st.told(t, vfs.NewMem(), 1500)
+	answered := 0
+	for _, label := range s.Volumes() {
+		check(0, s.DropVolume(label.Number))
+		var began charter.Time
+		view(t, s, func(v *View) { began = v.books.timeFrom(label.End) })
+		for account := range charter.AccountID(st.accounts) {
+			lines := st.history(account)
+			for _, from := range []charter.Time{min(began, math.MaxInt64-2) + 1, lines[st.IntN(len(lines))].Time} {
+				statement := func(s *Store) (lines []ledger.Posting, err error) {
+					err = s.View(func(v *View) error {
+						if first, last := v.Between(account, from, math.MaxInt64); first > 0 {
+							lines = v.After(account, first-1, int(last+1-first))
+						}
+						return nil
+					})
+					return lines, err
+				}
+				got, err := statement(s)
+				if err == nil && slices.Equal(got, check(statement(whole))) {
+					answered++
+				} else if from > began || !errors.Is(err, volume.ErrOutOfReach) {
+					t.Fatalf("without volumes 1 to %d, account %d has %d lines from %d on (%v)", label.Number, account, len(got), from, err)
+				}
+			}
+		}
+	}
+	if answered < 20 {
+		t.Errorf("only %d statements were made", answered)
+	}
+}
+
 func TestRotInAClosedVolumeIsNamedAndLeavesTheStoreRunning(t *testing.T) {
 	st := newStory(t, 1, 20, 600)
 	for name, find := range map[string]func(*Store) error{
@@ -136,9 +174,9 @@ func TestRotInAClosedVolumeIsNamedAndLeavesTheStoreRunning(t *testing.T) {
 	} {
 		fs := vfs.NewMem()
 		s := st.told(t, fs, 300)
-		rotten := volumeBytes(s, 1)
-		rotten[100] ^= 1
-		writeFile(fs, volumePath(s.Volumes()[0]), rotten)
+		corrupted := volumeBytes(s, 1)
+		corrupted[100] ^= 1
+		writeFile(fs, volumePath(s.Volumes()[0]), corrupted)
 		if err := find(s); !errors.Is(err, ErrCorrupt) || check(s.Holdings()).HasSound(1) {
 			t.Errorf("a %s gave %v", name, err)
 		}
@@ -174,8 +212,8 @@ func TestAnyPostingIsAFewPagesAwayAcrossAThousandVolumes(t *testing.T) {
 				t.Fatalf("posting %d and its day took %d pages", seq, read/pageBytes)
 			}
 		}
-		if marks := readMarks(v.books.rows.get(marksKey(2), nil), nil); len(marks) > 4*(fanout-1) {
-			t.Errorf("the account's row has %d marks", len(marks))
+		if entries := readIndexEntries(v.books.rows.get(historyIndexKey(2), nil), nil); len(entries) > 4*(fanout-1) {
+			t.Errorf("the account's row has %d marks", len(entries))
 		}
 	})
 }
@@ -187,7 +225,7 @@ func TestABlobOfAnyLengthComesBackFromAnyPlace(t *testing.T) {
 		for _, length := range []int{1, 127, 128, 130, volume.ContentBytes - partHeader, pageBytes, 3 * pageBytes} {
 			for left := range 135 {
 				b.turnPage()
-				b.head.tape.open = make([]byte, volume.ContentBytes-left)
+				b.head.history.open = make([]byte, volume.ContentBytes-left)
 				blob := bytes.Repeat([]byte{byte(left), 1, 2}, length)[:length]
 				if got := b.blobAt(b.writeBlob(blob)); !bytes.Equal(got, blob) {
 					t.Fatalf("%d bytes, written %d before a page's end, came back as %d", length, left, len(got))

@@ -17,6 +17,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/language"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -37,6 +38,10 @@ type Gateway struct {
 	// Connect returns one of the charter's regions, as seen with a key.
 	Connect func(charter.RegionID, *charter.Secret) Ledger
 	Log     *slog.Logger
+	// Languages are those that a caller may choose, by default the built-in ones.
+	Languages []*language.Catalogue
+	// FirstLanguage is the tag of the one that she gets until she does, by default English.
+	FirstLanguage string
 }
 
 // A Callback is one step of a session.
@@ -60,25 +65,40 @@ type call struct {
 	own     charter.Address
 	session string
 	inputs  []string
+	// turns counts the pages turned. A turn settles nothing, or it would show the rest of another screen.
+	turns int
 }
 
 // Answer returns the next screen. It stops waiting for the region when ctx ends.
 func (g *Gateway) Answer(ctx context.Context, callback Callback) Screen {
-	screen, err := g.answer(ctx, callback)
-	switch code := client.CodeOf(err); {
-	case err == nil:
-		return screen
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
-		return end("This phone is not registered. Ask at the cooperative's office.")
-	case code == client.CodeForbidden:
-		return end("This phone can no longer use the account. Ask at the cooperative's office.")
+	c := &call{Gateway: g, phone: &phone{}, ctx: ctx, session: callback.Session}
+	if callback.Text != "" {
+		typed := strings.Split(callback.Text, "*")
+		for i := range typed {
+			typed[i], _ = charter.LatinDigits(typed[i])
+		}
+		c.inputs, c.turns = withoutTurns(typed)
 	}
-	g.Log.Warn("a callback failed", "error", err)
-	return end("The service is not answering just now. Dial again.")
+	screen, err := c.answer(callback.Phone)
+	if err != nil {
+		screen = c.excuse(err)
+	}
+	return screen.page(c.turns, c.t("More"))
 }
 
-func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error) {
-	p, err := g.open(callback.Phone)
+func (c *call) excuse(err error) Screen {
+	switch code := client.CodeOf(err); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
+		return end(c.t("This phone is not registered. Ask at the cooperative's office."))
+	case code == client.CodeForbidden:
+		return end(c.t("This phone can no longer use the account. Ask at the cooperative's office."))
+	}
+	c.Log.Warn("a callback failed", "error", err)
+	return end(c.t("The service is not answering just now. Dial again."))
+}
+
+func (c *call) answer(number string) (Screen, error) {
+	p, err := c.open(number)
 	if err != nil {
 		return "", err
 	}
@@ -86,14 +106,11 @@ func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error)
 	if p.Account == "" {
 		return "", fs.ErrNotExist
 	}
-	c := &call{Gateway: g, phone: p, ctx: ctx, session: callback.Session}
-	if c.own, err = g.Charter.ParseAddress(p.Account); err != nil {
+	c.phone = p
+	if c.own, err = c.Charter.ParseAddress(p.Account); err != nil {
 		return "", err
 	}
-	c.ledger = g.Connect(c.own.Region, p.Secret)
-	if callback.Text != "" {
-		c.inputs = strings.Split(callback.Text, "*")
-	}
+	c.ledger = c.Connect(c.own.Region, p.Secret)
 	return c.enter()
 }
 

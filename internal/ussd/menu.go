@@ -8,10 +8,8 @@ import (
 	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/language"
 )
-
-// screenful is the most characters that one USSD message holds.
-const screenful = 182
 
 func (c *call) menu(inputs []string) (Screen, error) {
 	if len(inputs) == 0 {
@@ -26,18 +24,20 @@ func (c *call) menu(inputs []string) (Screen, error) {
 		return c.lastPayments()
 	case "4":
 		return c.choosePIN(inputs[1:])
+	case "5":
+		return c.chooseLanguage(inputs[1:])
 	}
-	return end("There is no such choice."), nil
+	return end(c.t("There is no such choice.")), nil
 }
 
 // front begins with how a recent payment ended, since its own last screen may never have arrived.
 func (c *call) front() (Screen, error) {
-	const choices = "1 Balance\n2 Pay\n3 Last payments\n4 Change PIN"
+	choices := fmt.Sprintf("1 %s\n2 %s\n3 %s\n4 %s\n5 %s", c.t("Balance"), c.t("Pay"), c.t("Last payments"), c.t("Change PIN"), c.t("Language"))
 	if err := c.settleLast(); err != nil {
 		return "", err
 	}
 	if c.Last.inDoubt() || c.Last.isRecent() {
-		return ask("Last: "+c.Last.outcome(), choices), nil
+		return ask(c.t("Last: {outcome}", c.lastOutcome()), choices), nil
 	}
 	return ask(choices), nil
 }
@@ -47,24 +47,30 @@ func (c *call) balance() (Screen, error) {
 	if err != nil {
 		return "", err
 	}
-	lines := []string{"Balance " + c.money(account.Balance), account.Address}
+	lines := []string{c.t("Balance {amount}", c.money(account.Balance)), account.Address}
 	switch limit := account.Limit; {
+	case account.State == "closed":
+		lines = append(lines, c.t("The account is closed."))
 	case account.State != "open":
-		lines = append(lines, "The account is "+account.State+".")
+		lines = append(lines, c.t("The account is frozen."))
 	case limit == nil:
-		lines = append(lines, noLimit)
+		lines = append(lines, c.noLimit())
 	case limit.Raise != nil:
-		lines = append(lines, "Your daily limit is being raised. If you did not ask, tell the office now.")
+		lines = append(lines, c.t("Your daily limit is being raised. If you did not ask, tell the office now."))
 	default:
-		lines = append(lines, "Daily limit left "+c.money(limit.Left))
+		lines = append(lines, c.t("Daily limit left {amount}", c.money(limit.Left)))
 	}
 	return end(lines...), nil
 }
 
 // lastPayments shows as many as fit, newest first.
 func (c *call) lastPayments() (Screen, error) {
-	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
+	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50, InReach: true})
 	var rows []string
+	layout := "02/01 15:04"
+	if c.languageOf(c.Language) == language.English {
+		layout = "2 Jan 15:04"
+	}
 	for _, line := range page.Lines {
 		if line.Amount == 0 {
 			continue
@@ -73,13 +79,23 @@ func (c *call) lastPayments() (Screen, error) {
 		if line.Amount > 0 {
 			sum = "+" + sum
 		}
-		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", cmp.Or(shortName(line.Name), line.Counterparty, line.Kind))
+		row := c.t("{time} {amount} {who}", line.Time.UTC().Local().Format(layout), sum, cmp.Or(c.shownName(line.Name, line.Counterparty), line.Counterparty, line.Kind))
 		if utf8.RuneCountInString(strings.Join(append(rows, row), "\n")) > screenful {
 			break
 		}
 		rows = append(rows, row)
 	}
-	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
+	if noted := append(rows, c.t("Older payments cannot be shown now.")); page.OutOfReach && utf8.RuneCountInString(strings.Join(noted, "\n")) <= screenful {
+		rows = noted
+	}
+	return end(cmp.Or(strings.Join(rows, "\n"), c.t("No recent payments."))), err
+}
+
+func (c *call) shownName(name, address string) string {
+	if name != "" && strings.Contains(address, "-0-") {
+		return c.t("Treasury")
+	}
+	return shortName(name)
 }
 
 // shortName keeps a stranger's name to part of one line, so that it cannot pass for the screen's own words or push them off.

@@ -32,6 +32,14 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	ada.sendAhead("10.00")
 	ada.press("Close")
 	ada.sumsAre("50.00", "25.00", "10.00")
+	// Purses are now slow to read, so the page is drawn between finding the new one and reading it.
+	ada.await(`const ask = fetch;
+		window.fetch = async (url, ...rest) => {
+			const answer = await ask(url, ...rest);
+			if (/accounts\/holm-[^/]*$/.test(new URL(url, location).pathname)) await new Promise((done) => setTimeout(done, 1500));
+			return answer;
+		};
+		return true`)
 	sail(t, w.skerry, w.holm)
 	ada.see("Holm Ready to spend there 10.00", "Earlier purse on Holm Coming home")
 	ada.sumsAre("50.00", "10.00", "25.00")

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"context"
+	_ "embed"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -145,8 +146,12 @@ func (b tab) look(name string) {
 	if *shots == "" || b.driver != (chromium{}) {
 		return
 	}
-	picture := must(chromedp.Run(b.ctx, chromedp.FullScreenshot(100)))(b.T)
-	file := must(os.CreateTemp(*shots, name+"-"+b.Name()+"-*.png"))(b.T)
+	shot := chromedp.FullScreenshot(100)
+	if b.read(`String(document.documentElement.scrollHeight <= innerHeight)`) == "true" {
+		shot = chromedp.CaptureScreenshot() // The other shifts a short page that runs from right to left.
+	}
+	picture := must(chromedp.Run(b.ctx, shot))(b.T)
+	file := must(os.CreateTemp(*shots, name+"-"+filepath.Base(b.Name())+"-*.png"))(b.T)
 	defer file.Close()
 	must(file.Write(picture))(b.T)
 }
@@ -167,17 +172,28 @@ func (b tab) beforeEachPage(script string) {
 // open loads a page afresh, as scanning its code would.
 func (b tab) open(url string) {
 	b.Helper()
+	b.finishPage()
 	b.drive(b.navigate, "about:blank")
 	b.drive(b.navigate, url)
 }
 
 func (b tab) reload() {
 	b.Helper()
+	b.finishPage()
 	b.drive(func(ctx context.Context, _ string) error { return b.refresh(ctx) }, "")
 }
 
+// finishPage waits until the page has saved what it has shown. A test leaves sooner than any person could.
+func (b tab) finishPage() {
+	b.Helper()
+	b.await(`await savesEnd(); return !tester.isLeaving`)
+}
+
+//go:embed testdata/tester.js
+var tester string
+
 // await runs the body of an async function until it returns something true.
-// The format's operands appear in it as JSON.
+// The format's operands appear in it as JSON, and it may use what tester.js declares.
 func (b tab) await(format string, operands ...any) string {
 	b.Helper()
 	for i, operand := range operands {
@@ -187,7 +203,7 @@ func (b tab) await(format string, operands ...any) string {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	for tick := time.Tick(25 * time.Millisecond); ; <-tick {
-		found, err := b.evaluate(ctx, `(async () => {`+script+`})().then((v) => String(v || ""))`)
+		found, err := b.evaluate(ctx, `(async () => {`+tester+`{`+script+`}})().then((v) => String(v || ""))`)
 		if found != "" {
 			return found
 		}
@@ -215,14 +231,14 @@ func (b tab) read(expression string) string {
 // see waits until the page says all of these, and then checks that it fits.
 func (b tab) see(phrases ...string) {
 	b.Helper()
-	b.await(`return %s.every((phrase) => `+pageText+`.includes(phrase))`, phrases)
+	b.await(`mustBeSettled(); return %s.every((phrase) => `+pageText+`.includes(phrase))`, phrases)
 	b.await(`return document.documentElement.scrollWidth <= innerWidth`)
 }
 
 // stopSeeing waits until the page no longer says something.
 func (b tab) stopSeeing(phrase string) {
 	b.Helper()
-	b.await(`return !`+pageText+`.includes(%s)`, phrase)
+	b.await(`mustBeSettled(); return !`+pageText+`.includes(%s)`, phrase)
 }
 
 func (b tab) lacks(phrases ...string) {
@@ -234,17 +250,34 @@ func (b tab) lacks(phrases ...string) {
 	}
 }
 
-const findControl = `const control = [...document.querySelectorAll("main :is(a, button, summary)")]
-	.find((element) => element.checkVisibility() && element.innerText.startsWith(%s));`
+const findControl = `const control = only(controlsCalled(%s));`
 
-// press uses the keyboard, so that every journey is known to work with one. If
-// the button gives an order, it first types the PIN and ticks the box that consents to it.
-func (b tab) press(label string) {
+// press waits for the last action's screen, and for just one control of that name. It uses the keyboard, so that
+// every journey is known to work with one. If the button gives an order, it first types the PIN and ticks the box.
+func (b tab) press(label string) { b.Helper(); b.pressFound(findControl, label) }
+
+// pressFirst is for the top row of a list, which the test must have seen whole.
+func (b tab) pressFirst(label string) {
 	b.Helper()
-	for b.await(findControl+focusBoxOrControl, label) == "box" {
-		b.drive(b.strike, " ")
+	b.pressFound(`const [control] = controlsCalled(%s);`, label)
+}
+
+// pressFound strikes Enter again only if the page saw that it pressed nothing.
+func (b tab) pressFound(find, label string) {
+	b.Helper()
+	unlessPressed := ""
+	for began := time.Now(); time.Since(began) < 2*patience; {
+		switch b.await(unlessPressed+find+focusBoxOrControl, label) {
+		case "box":
+			b.drive(b.strike, " ")
+		case "control":
+			b.drive(b.strike, "\r")
+			unlessPressed = `if (!tester.aim) return "pressed";`
+		default:
+			return
+		}
 	}
-	b.drive(b.strike, "\r")
+	b.Fatalf("the keyboard cannot press %q:\n%s", label, b.text())
 }
 
 // thePIN is every test member's, and typePIN types it into a control's form wherever none has been typed.
@@ -257,7 +290,10 @@ const focusBoxOrControl = typePIN + `const box = control.form?.elements.consent;
 	if (box?.ariaDisabled === "true") return false;
 	const next = box && !box.checked ? box : control;
 	next.focus();
-	return document.activeElement === next && (next === box ? "box" : "control")`
+	if (document.activeElement !== next) return false;
+	if (next === box) return "box";
+	tester.aim = control;
+	return "control"`
 
 // linger lets the page run for as long as a person might look at it.
 func (b tab) linger(span time.Duration) {
@@ -290,12 +326,12 @@ func (b tab) setNetwork(state string) {
 
 func (b tab) fill(label, value string) {
 	b.Helper()
-	b.await(`const label = [...document.querySelectorAll("label")].find((label) => label.innerText.startsWith(%s));
+	b.await(`const label = only(allCalled("label", %s));
 		return (label.control.value = %s) === label.control.value`, label, value)
 }
 
 // scan returns the link of the QR code on the screen.
 func (b tab) scan() string {
 	b.Helper()
-	return b.await(`return document.querySelector(".qr").href`)
+	return b.await(`mustBeSettled(); return document.querySelector(".qr").href`)
 }

@@ -6,6 +6,19 @@ import (
 	"testing"
 )
 
+// seeRegions opens every region's health, and waits for rows that match these patterns. The screen asks only
+// once a minute, and may ask before an alarm is raised or while a node lags. So it is opened again meanwhile.
+func (b tab) seeRegions(patterns ...string) {
+	b.Helper()
+	b.press("Every region's health")
+	b.await(`const rows = [...document.querySelectorAll("[aria-label='Table of regions'] tr")].map((row) => row.innerText.replace(/\s+/g, " "));
+		if (%s.every((pattern) => rows.some((row) => row.match(pattern)))) return true;
+		if (rows.length && !rows.some((row) => row.includes("Asking"))) {
+			await new Promise((resolve) => setTimeout(resolve, 2000));
+			dispatchEvent(new Event("hashchange"));
+		}`, patterns)
+}
+
 func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	w := rough(t)
 	aside := filepath.Join(w.holm.Nodes[1].DataDir(), "set-aside-1")
@@ -14,10 +27,7 @@ func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	console := w.console(t, "skerry-operator")
 	const row = `return [...document.querySelectorAll("[aria-label='Table of regions'] tr")]
 		.find((row) => row.cells[0].innerText === %s)?.innerText.replace(/\s+/g, " ").match(%s)`
-	console.press("Every region's health")
-	console.await(row, "Holm", "^Holm Now Now 5 of 5 .*Act today store_set_aside, on node 2")
-	console.await(row, "Skerry", "^Skerry Now Now 5 of 5 ")
-	console.await(row, "Voe", "^Voe Never Never Unknown Out of reach")
+	console.seeRegions("^Holm Now Now 5 of 5 .*Act today store_set_aside, on node 2", "^Skerry Now Now 5 of 5 ", "^Voe Never Never Unknown Out of reach")
 	console.lacks("set-aside-1")
 	console.look("regions")
 

@@ -26,6 +26,7 @@ func (b tab) signIn(keyFile string) {
 	b.see("Your key file")
 	b.drive(b.upload, keyFile)
 	b.press("Sign in")
+	b.await(`mustBeSettled(); return true`)
 }
 
 func TestARegistrarInvitesFromTheConsole(t *testing.T) {
@@ -36,7 +37,7 @@ func TestARegistrarInvitesFromTheConsole(t *testing.T) {
 	console.fill("Name", "Morag")
 	console.press("Make an invitation")
 	phone.open(console.scan())
-	phone.press("Open my account")
+	phone.openAccount()
 	phone.see("Morag", "0.00 KSD")
 	console.press("Sign out")
 	console.see("Your key file")
@@ -102,23 +103,24 @@ func TestTheConsoleGivesNoGoodNewsWithoutEvidence(t *testing.T) {
 }
 
 // startDemo runs the demo, and returns the links that it prints.
-func (w *world) startDemo(t *testing.T) map[string]string {
-	demo := exec.Command(w.Binary, "demo", "--dir", t.TempDir(), "--regions", "2", "--port", "0")
+func (w *world) startDemo(t *testing.T, regions string) map[string]string {
+	demo := exec.Command(w.Binary, "demo", "--dir", t.TempDir(), "--regions", regions, "--port", "0")
 	printed := bufio.NewScanner(must(demo.StdoutPipe())(t))
 	demo.Stderr = t.Output()
 	check(t, demo.Start())
 	t.Cleanup(func() { demo.Process.Signal(os.Interrupt); demo.Wait() })
 	links := map[string]string{}
 	for printed.Scan() && !strings.HasPrefix(printed.Text(), "ready") {
-		if words := strings.Fields(printed.Text()); len(words) == 2 {
-			links[words[0]] = words[1]
+		if words := strings.Fields(printed.Text()); len(words) >= 2 {
+			last := len(words) - 1
+			links[strings.Join(words[:last], " ")] = words[last]
 		}
 	}
 	return links
 }
 
 func TestTheDemosLinksWorkAtOnceAndItsControlsTellTheStory(t *testing.T) {
-	links := calm(t).startDemo(t)
+	links := calm(t).startDemo(t, "2")
 	console := newDevice(t)
 	wallet, till := console.anotherTab(), console.anotherTab()
 	console.open(links["console"])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,11 +40,11 @@ func (w *world) newPhone(t *testing.T) tab {
 	return phone
 }
 
-var rollSize = flag.Int("members", 5000, "how many members the desk's test searches among")
+var rollSize = flag.Int("members", 5000, "how many members the offices' tests bring in, search among and pay")
 
 // enlist opens accounts, each with a card.
-func (w *world) enlist(t *testing.T, count int) {
-	registrar := w.skerry.Client().As(w.skerry.Registrars[0])
+func (w *world) enlist(t *testing.T, region *localnet.Region, count int) (accounts []charter.AccountID) {
+	registrar := region.Client().As(region.Registrars[0])
 	for from := 0; from < count; from += order.MaxList {
 		var open order.Open
 		var filed order.FileCards
@@ -52,16 +53,18 @@ func (w *world) enlist(t *testing.T, count int) {
 		}
 		first := must(w.Charter.ParseAddress(must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), open))(t).Opened))(t).Account
 		for i := range open.Members {
+			accounts = append(accounts, first+charter.AccountID(i))
 			filed.Cards = append(filed.Cards, order.Card{Account: first + charter.AccountID(i), Number: fmt.Sprint("R", from+i), Phone: fmt.Sprintf("01595 %06d", from+i)})
 		}
 		must(registrar.Send(t.Context(), charter.Treasury, order.NewID(), filed))(t)
 	}
+	return accounts
 }
 
 func TestALostPhoneIsFrozenAndRecoveredByTwoRegistrarsDuringASplit(t *testing.T) {
 	w := rough(t)
 	ase, bo := w.enrol(t, w.skerry, "Åse Sørlie <b>"), w.enrol(t, w.skerry, "Bo")
-	w.enlist(t, *rollSize)
+	w.enlist(t, w.skerry, *rollSize)
 	w.cutOff(w.skerry)
 	first, second := w.console(t, "skerry-registrar-1"), w.console(t, "skerry-registrar-2")
 	first.press("Members")
@@ -212,6 +215,17 @@ func aForgottenFreezeIsListed(t *testing.T, w *world, backup, restore func()) {
 	backup()
 	registrar.freeze(late)
 	restore()
+
+	// A region that has just been restored may be busy for longer than one request lasts.
+	busy := registrar.anotherTab()
+	busy.beforeEachPage(`{ const real = fetch;
+		const turnAway = async () => Response.json({ answer: "busy", code: "busy", detail: "it is busy" }, { status: 503 });
+		window.fetch = (url, options) => (url.includes("/registry/") && !window.calm ? turnAway() : real(url, options)) }`)
+	busy.open(w.front(w.skerry) + "/console#desk")
+	busy.see("Skerry is not answering")
+	busy.await(`return (window.calm = true)`)
+	busy.see("forgotten the freeze of " + late.address)
+	busy.lacks("not answering")
 
 	registrar.open(w.front(w.skerry) + "/console")
 	registrar.see("1 forgotten")

@@ -17,7 +17,7 @@ func TestInFirefoxAMemberIsInvitedPaysATillAndIsRefunded(t *testing.T) {
 	office.fill("Name", "Bram")
 	office.press("Make an invitation")
 	office.open(office.scan())
-	office.press("Open my account")
+	office.openAccount()
 	office.see("Bram", "0.00 KSD")
 	office.await(`return isSecureContext && location.origin.startsWith("https://skerry.islandline.test:")`)
 
@@ -36,6 +36,7 @@ func TestInFirefoxAMemberIsInvitedPaysATillAndIsRefunded(t *testing.T) {
 	ada.has(87_60)
 
 	till.press("Refund")
+	till.see("Was paid") // The counter has an amount too.
 	till.fill("Amount", "2.40")
 	till.press("Give the refund")
 	till.see("Refunded 2.40 KSD")

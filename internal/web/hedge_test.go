@@ -95,7 +95,7 @@ func TestOneCopyTurnedAwayDoesNotSayThatAHedgedOrderFailed(t *testing.T) {
 			if (!options.body) return real(url, options);
 			if (breakFirst) return setTimeout(breakFirst, 100), fenced();
 			const broken = new Promise((resolve) => (breakFirst = resolve));
-			await Promise.all([real(url, { ...options, signal: null }), broken]);
+			await Promise.all([untilTaken(real)(url, { ...options, signal: null }), broken]);
 			throw new TypeError();
 		})`)
 	ada.press("Pay 5.00")
@@ -147,7 +147,10 @@ func (w *world) pretendNodes(t *testing.T) tab {
 	phone.open(w.front(w.skerry) + "/")
 	phone.await(`const { Network } = await import("/lib/network.js");
 		await Network.load();
-		window.busy = () => Response.json({ answer: "busy", code: "busy", detail: "busy" }, { status: 503 });
+		// A real body is read in a later task, which a hedge's timer could overtake.
+		const turnAway = (code) => Object.assign(new Response(null, { status: 503 }), { json: async () => ({ answer: "busy", code, detail: code }) });
+		window.busy = () => turnAway("busy");
+		window.unavailable = () => turnAway("unavailable");
 		window.reset = () => Promise.reject(new TypeError());
 		window.after = (wait, { signal }) => new Promise((resolve, reject) => {
 			setTimeout(() => resolve(Response.json({})), wait);
@@ -168,13 +171,26 @@ func TestAPhoneStaysOnItsConnectionThroughABusyAnswerOrTwo(t *testing.T) {
 		/^skerry,skerry,skerry,node\d$/.test(sent)`)
 }
 
-func TestAPhoneLeavesAnUnavailableNodeAtOnce(t *testing.T) {
+func TestAPhoneLeavesTwoUnavailableNodesAtOnceButNotAThird(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
-	phone.await(`window.unavailable = { answer: "busy", code: "unavailable", detail: "slow" };
-		return (window.backoff = new (await import("/lib/backoff.js")).Backoff())`)
-	phone.expect("it moved on at the first", `await scan((n) => (n === 1 ? Response.json(unavailable, { status: 503 }) : Response.json({}))),
-		/^skerry,node\d$/.test(sent)`)
-	phone.expect("only that move has no pause", `backoff.after(unavailable) === 0 && backoff.after(unavailable) > 0`)
+	phone.await(`const { prototype } = (await import("/lib/backoff.js")).Backoff;
+		const { after } = prototype;
+		window.pausedAfter = [];
+		prototype.after = function (problem) {
+			pausedAfter.push(asked);
+			return after.call(this, problem);
+		};
+		return (localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) }))`)
+	phone.expect("it moved on at each", `await scan((n) => ((window.asked = n) <= 3 ? unavailable() : Response.json({}))),
+		sent[0] === "skerry" && sent.length === 4 && new Set(sent).size === 4`)
+	phone.expect("it paused only after the third", `String(pausedAfter) === "3"`)
+}
+
+func TestAScanThatAnUnavailableNodeSendsOnAsksEveryCrowdedOneInItsFirstAttempt(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`return ((await import("/lib/backoff.js")).Backoff.prototype.after = () => Infinity)`)
+	phone.await(`return scan((n) => (n === 1 ? unavailable() : n < 6 ? reset() : Response.json({})))`)
+	phone.expect("it reached the last", `new Set(sent).size === 6`)
 }
 
 func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {
@@ -195,18 +211,28 @@ func TestAScanThatIsTurnedAwayEverywhereEndsAfterAFewAttempts(t *testing.T) {
 	phone.expect("so do busy answers", `(await scan(busy)).length <= 7`)
 }
 
+func TestAScansLastAttemptIsAtTheFrontDoorOrIfItHadAPlaceAtTheLastMoment(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`(await import("/lib/backoff.js")).Backoff.prototype.after = () => 0;
+		const real = setTimeout;
+		Object.assign(window, { now: 0, pauses: [], setTimeout: (then, pause) => (pauses.push(pause), real(then, pause)) });
+		return (performance.now = () => now)`)
+	phone.expect("one that was never kept went back", `await scan(reset), sent.lastIndexOf("skerry") === 5`)
+	phone.await(`return scan(() => ((now = 28877), reset()))`)
+	phone.expect("one that was dropped waited until 29 s", `sent.length === 6 && sent.lastIndexOf("skerry") === 0 && pauses.includes(123)`)
+}
+
 func TestNoMoreThanThreeNodesAreAskedByNameWhenEveryNodeIsSilent(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
 	phone.await(`const signals = [];
-		window.most = 0;
-		setTimeout(() => (window.early = signals.length), 4500);
+		window.givenUp = 0;
 		return scan((_, options) => {
 			signals.push(options.signal);
-			most = Math.max(most, signals.slice(1).filter(({ aborted }) => !aborted).length);
+			givenUp += signals.filter(({ aborted }) => aborted).length;
 			return after(60000, options);
 		}, false)`)
-	phone.expect("three were beside the front door, and then the read ended", `most === 3 && sent[0] === "skerry" && sent.length <= 6`)
-	phone.expect("no other was dialled for some seconds", `early <= 4`)
+	phone.expect("three were beside the front door, and then the read ended", `sent.length === 4 && sent[0] === "skerry"`)
+	phone.expect("none lost its place in a queue to a later one", `givenUp === 0`)
 }
 
 func TestAScanKeepsItsFirstCopyThroughAStallOfTenSeconds(t *testing.T) {
@@ -228,7 +254,19 @@ func TestAPhoneWhoseFirstNodeIsSilentAsksCrowdedOnesAgainOneAtATime(t *testing.T
 		if (n === 2) setTimeout(() => (window.isOver = true), 4000);
 		return window.isOver ? Response.json({}) : reset();
 	})`)
-	phone.expect("it backed off, and was let in while its first copy waited", `sent.length <= 10 && sent.lastIndexOf("skerry") === 0`)
+	phone.expect("it backed off, and was let in while its first copy waited", `sent.length <= 7 && sent.lastIndexOf("skerry") === 0`)
+}
+
+// At the front door it would look new, and go before all who had come since.
+func TestAPhoneThatLosesItsPlaceComesBackByName(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`let evict;
+		return scan((n) => {
+			if (n === 1) return new Promise((_, reject) => (evict = reject));
+			if (n === 4) setTimeout(evict, 0, new TypeError());
+			return n <= 4 ? reset() : Response.json({});
+		})`)
+	phone.expect("it asked a node by name", `sent.length === 5 && sent[4] !== "skerry"`)
 }
 
 func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
@@ -239,4 +277,50 @@ func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
 	phone.expect("the next scan asks one node", slowly+` === 1`)
 	phone.await(`return scan(() => Response.json({}))`)
 	phone.expect("one quick answer does not undo that", slowly+` === 1`)
+}
+
+func TestAPhoneDoesNotHedgeQuicklyWhileItsRegionMayHaveANodeOfLevel1(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	copies := func(memory string) string {
+		return `(localStorage["doors/skerry"] = JSON.stringify(` + memory + `), await scan((_, options) => after(900, options))).length`
+	}
+	phone.expect("it waits, with only what an old page remembered", copies(`{ waits: [] }`)+` === 1`)
+	phone.expect("it hedges once all are upgraded", copies(`{ waits: [], isUpgraded: true }`)+` > 1`)
+}
+
+func TestAScanBearsTwiceTheResetsWhileItsRegionMayHaveANodeOfLevel1(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	phone.await(`(await import("/lib/backoff.js")).Backoff.prototype.after = () => 0;
+		performance.now = () => 0;
+		return (localStorage["doors/skerry"] = JSON.stringify({ waits: [] }))`)
+	phone.expect("it made twelve attempts", `(await scan(reset)).length === 12`)
+}
+
+func TestATillKeepsNoStandbysWhileItsRegionHasANodeOfLevel1(t *testing.T) {
+	till := calm(t).pretendNodes(t)
+	till.await(`const { keepStandbys } = await import("/lib/standbys.js");
+		return (window.standbysIf = (isUpgraded) => {
+			const region = { nodes: [{ id: 1 }, { id: 2 }, { id: 3 }], doors: [0, 1, 2, 3].map((n) => "https://node" + n + ".test"), isUpgraded };
+			const screen = new AbortController();
+			let opened = 0;
+			keepStandbys(region, screen.signal, () => 1, async () => opened++);
+			screen.abort();
+			return opened;
+		})`)
+	till.expect("it keeps two only afterwards", `standbysIf(false) === 0 && standbysIf(true) === 2`)
+}
+
+func TestATapWhoseNodeIsSilentGoesOnAskingWhileACrowdResetsIt(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	// By the usual backoff, seven resets would take over 4.5 s. The clock is pretended, and the attempt never times out.
+	phone.await(`localStorage.removeItem("doors/skerry");
+		const { Network } = await import("/lib/network.js"), { here } = await Network.load(), real = setTimeout;
+		let copies = 0, pretended = performance.now();
+		const began = pretended;
+		performance.now = () => pretended;
+		window.setTimeout = (call, delay) => real(() => delay < 20000 && ((pretended += delay), call()));
+		window.fetch = async () => (++copies === 1 ? new Promise(() => {}) : copies <= 8 ? reset() : Response.json({}));
+		await here.attempt("/v1/orders", { body: "order" });
+		return (window.took = pretended - began)`)
+	phone.expect("it got in within three seconds", `took < 3000`)
 }

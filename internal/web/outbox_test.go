@@ -44,6 +44,7 @@ func TestAPaymentExpiresSoonByTheRegionsTimeAndNotThePhones(t *testing.T) {
 func TestAWalletThatIsOverBudgetSaysSoAndWaitsAsLongAsItIsTold(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.neverHedge()
 	ada.beforeEachPage(`{ const real = fetch;
 		window.sentAt = [];
 		window.fetch = async (url, options = {}) => {
@@ -53,8 +54,11 @@ func TestAWalletThatIsOverBudgetSaysSoAndWaitsAsLongAsItIsTold(t *testing.T) {
 		} }`)
 	ada.review(bram.address, "10", "")
 	ada.see("Check and pay")
+	ada.await(`new MutationObserver(() => (window.saidWait ||= document.body.innerText.includes("This key must wait")))
+		.observe(document, { childList: true, subtree: true });
+		return true`)
 	ada.press("Pay 10.00")
-	ada.see("This key must wait")
+	ada.await(`return window.saidWait`) // It is said for only two seconds.
 	bram.see("110.00 KSD")
 	if got := ada.await(`return sentAt[1] - sentAt[0] > 1900 ? "waited" : "hurried"`); got != "waited" {
 		t.Errorf("the wallet %s", got)
@@ -119,6 +123,7 @@ func TestAPaymentThatIsNotAcceptedNowCanBeTriedAgain(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	link := bram.till().charge("10", "")
+	ada.neverHedge()
 	ada.open(link)
 	ada.see("Check and pay")
 	ada.await(`const real = fetch;

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -90,7 +91,7 @@ func TestAnOpenTillStartsAfreshAfterARestore(t *testing.T) {
 		t.Errorf("the first order ends with %s, and not with generation 1", got)
 	}
 	till.see("Live", "2 payments: 5.00")
-	till.press("Refund")
+	till.pressFirst("Refund")
 	till.see("Was paid")
 }
 
@@ -107,6 +108,7 @@ type meeting struct {
 func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	stories := map[string]story{
 		"a refund pays nobody else":              aRefundPaysNobodyElse,
+		"nor does it once the till has heard":    aRefundPaysNobodyElseOnceTheTillHasHeard,
 		"a purse keeps its only key":             aPurseKeepsItsOnlyKey,
 		"a forgotten sale is not called paid":    aForgottenSaleIsNotCalledPaid,
 		"a forgotten refusal pays nothing twice": aForgottenRefusalPaysNothingTwice,
@@ -148,8 +150,21 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	w.decree(t, "reconcile", "skerry", "--fence", fence)
 }
 
-// A refund names its payment by a line's number, which a restore gives to another payment.
 func aRefundPaysNobodyElse(t *testing.T, w *world, backup, restore func()) {
+	refundAcrossARestore(t, w, backup, restore, func(tab) {})
+}
+
+// A till that has yet to hear signs for the old generation, which alone stops the refund.
+func aRefundPaysNobodyElseOnceTheTillHasHeard(t *testing.T, w *world, backup, restore func()) {
+	refundAcrossARestore(t, w, backup, restore, func(till tab) {
+		till.await(`const { Restores } = await import("/lib/restores.js"), { Shelf } = await import("/lib/shelf.js");
+			window.watchedShelf ??= await Shelf.open(JSON.parse(localStorage.charter).network);
+			return (await Restores.open(watchedShelf)).begun({ id: %s })`, fmt.Sprint(int(w.skerry.ID)))
+	})
+}
+
+// A refund names its payment by a line's number, which a restore gives to another payment.
+func refundAcrossARestore(t *testing.T, w *world, backup, restore func(), beforeRefund func(till tab)) {
 	ada, bram, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Dag")
 	till := bram.till()
 	backup()
@@ -162,6 +177,7 @@ func aRefundPaysNobodyElse(t *testing.T, w *world, backup, restore func()) {
 	dag.review(bram.address, "50", "a sail")
 	dag.press("Pay 50.00")
 	dag.see("Paid 50.00")
+	beforeRefund(till)
 	till.press("Give the refund")
 	till.await(`return document.querySelector(".verdict:not(.wait)")`)
 	dag.has(50_00)
@@ -199,7 +215,7 @@ func aPurseKeepsItsOnlyKey(t *testing.T, w *world, backup, restore func()) {
 	}
 	must(w.skerry.Client().Submit(t.Context(), must(invite.Sign(w.skerry.Registrars[0]))(t)))(t)
 	ada.open(ada.origin + "/wallet#enrol?invitation=skerry." + string(must(secret.MarshalText())(t)))
-	ada.press("Open my account")
+	ada.openAccount()
 	ada.see("Ada", "0.00 KSD")
 	opened := ada.await(`return document.querySelector(".sea .code").innerText`)
 

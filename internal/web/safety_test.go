@@ -14,18 +14,39 @@ import (
 func TestANewWalletHasAPINAndADailyLimit(t *testing.T) {
 	w, phone := calm(t), newDevice(t)
 	phone.open(w.front(w.skerry) + w.invite(t, w.skerry, "Ada"))
-	phone.see("Choose a PIN", "Daily limit")
+	phone.see("Daily limit")
 	phone.look("enrol")
+	phone.press("Open my account")
+	phone.see("Your account skerry-", "Choose a PIN")
+	phone.look("first-pin")
+
+	// No other screen opens first, in any tab.
+	phone.reload()
+	other := phone.anotherTab()
+	for _, screen := range []string{"", "add-device?key=" + charter.NewSecret().Key().String(), "limit", "new-payment"} {
+		other.open(w.front(w.skerry) + "/wallet#" + screen)
+		other.see("is open", "Choose a PIN")
+	}
+	other.await(`location.hash = "limit"; return new Promise((changed) => addEventListener("hashchange", changed))`)
+	other.see("is open")
+	other.open(w.front(w.skerry) + "/till")
+	other.press("Take payments into")
+	other.fill("Choose a PIN", "7391")
+	other.fill("The same PIN again", "7391")
+
 	for pin, complaint := range map[string]string{"12": "4 to 12 digits.", "1234": "would try that PIN first", "7391": "The two PINs differ"} {
 		phone.fill("Choose a PIN", pin)
-		phone.press("Open my account")
+		phone.press("Save the PIN")
 		phone.await(`return document.querySelector(".complaint").innerText.includes(%s)`, complaint)
 	}
 	phone.fill("Choose a PIN", thePIN)
-	phone.press("Open my account")
+	phone.press("Save the PIN")
+	phone.see("History", "Daily limit 1,000.00 KSD")
 	phone.press("Safety")
 	phone.see("asks for its PIN", "Daily limit 1,000.00 KSD")
 	phone.look("safety")
+	other.press("Save the PIN")
+	other.see("A PIN has been set since")
 }
 
 func TestAThiefWithoutThePINGivesNoOrderAndIsLockedOut(t *testing.T) {
@@ -76,7 +97,8 @@ func TestAThiefWithThePINGetsOnlyTheDailyLimit(t *testing.T) {
 		ada.see(want)
 	}
 	setLimit("20", "Limit set")
-	setLimit("90", "24 hours after this order")
+	setLimit("90", "Asked for")
+	ada.see("24 hours after this order")
 	ada.review(bram.address, "21", "")
 	ada.press("Pay 21.00")
 	ada.see("Refused", "daily limit", "Nothing was paid")
@@ -87,6 +109,7 @@ func TestAThiefWithThePINGetsOnlyTheDailyLimit(t *testing.T) {
 	ada.see("A lower limit holds at once")
 	ada.look("limit")
 	ada.press("Set the limit")
+	ada.see("Limit set")
 	ada.press("Close")
 	ada.see("History")
 	ada.stopSeeing("rises to")
@@ -105,7 +128,7 @@ func TestALimitThatCouldNotBeSentAtEnrolmentIsSentLater(t *testing.T) {
 	phone.fill("Daily limit", "35")
 	phone.await(`const real = fetch;
 		return (window.fetch = (url, options) => url.includes("/v1/accounts/") ? Promise.reject(new TypeError()) : real(url, options))`)
-	phone.press("Open my account")
+	phone.openAccount()
 	phone.see("History", "Daily limit 35.00 KSD")
 }
 

@@ -128,8 +128,10 @@ func TestHomePaysWhileAPursesIslandIsSilentAndWarnsOfIt(t *testing.T) {
 func TestWhatAPursesIslandSaysLateStillStopsASecondPayment(t *testing.T) {
 	ada, tablet, _, link := scanWhileHolmIsSilent(t)
 	ada.see("From Your account on Skerry")
-	ada.await(`holmAnswers(); return true`)
+	ada.fill("PIN", thePIN)
+	ada.await(`document.querySelector(".pin").focus(); holmAnswers(); return true`)
 	ada.see("From Your purse on Holm")
+	ada.expect("she is still typing her PIN", `document.activeElement.value === "`+thePIN+`"`)
 	ada.press("Pay 15.00")
 	ada.see("Paid 15.00 KSD")
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/drill/phone"
+	"kestrelsound.coop/islandline/internal/lab/drill/phone"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -29,8 +29,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/drill/load"
-	"kestrelsound.coop/islandline/internal/drill/phone"
+	"kestrelsound.coop/islandline/internal/lab/drill/load"
+	"kestrelsound.coop/islandline/internal/lab/drill/phone"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -182,7 +182,7 @@ func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]in
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("for %s, internal/drill/phone sends too little of:\n%s\nChromium sent %v\nand the script %v",
+			t.Fatalf("for %s, internal/lab/drill/phone sends too little of:\n%s\nChromium sent %v\nand the script %v",
 				screen, strings.Join(missing, "\n"), chromium, script)
 		}
 	}

@@ -56,6 +56,7 @@ func TestTheDownloadCanBeReconciledWithTheScreen(t *testing.T) {
 	w.pays(bram, ada, 30_00, "rent")
 	w.treasuryPays(bram, 1000_00, "a grant")
 	till.press("Refund")
+	till.see("Was paid") // The counter has an amount too.
 	till.fill("Amount", "0.40")
 	till.press("Give the refund")
 	till.see("Refunded 0.40")

@@ -34,6 +34,7 @@ func TestASaleIsPaidOnceRefundedAndDownloaded(t *testing.T) {
 	till.reload()
 	till.see("Paid 12.40 KSD")
 	till.press("Refund")
+	till.see("Was paid") // The counter has an amount too.
 	till.fill("Amount", "2.40")
 	till.press("Give the refund")
 	till.see("Refunded 2.40 KSD")
@@ -61,7 +62,8 @@ func TestATillCountsRefundsAgainstASale(t *testing.T) {
 	till.charge("12.40", "Herring")
 	memo, sale := till.memo(), till.await(`return location.href`)
 	refund := func(amount string) {
-		till.press("Refund")
+		till.pressFirst("Refund")
+		till.see("Was paid") // The counter has an amount too.
 		till.fill("Amount", amount)
 		till.press("Give the refund")
 		till.see("Refunded " + amount)
@@ -206,7 +208,7 @@ func TestNeitherMoneyInFlightNorTooLittleIsShownAsPaid(t *testing.T) {
 
 	w.HealLinks()
 	till.see("Paid 15.00 KSD")
-	till.press("Refund")
+	till.pressFirst("Refund")
 	till.press("Give the refund")
 	till.see("Arrived")
 	till.press("Close")
@@ -255,6 +257,7 @@ func TestAMemoDoesNotReverseTheSumRefundedBesideIt(t *testing.T) {
 	till := bram.till()
 	w.pays(mallory, bram, 95_00, "Oars\u2069\u202e") // It closes the isolate that it is put in, and turns the rest round.
 	till.press("Refund")
+	till.see("Was paid") // The counter has an amount too.
 	till.fill("Amount", "90.10")
 	till.press("Give the refund")
 	till.see("Refunded")
@@ -306,7 +309,7 @@ func TestATillDoesNotCallASaleRefundedBeforeItHasReadAllItsPayments(t *testing.T
 	}
 	w.pays(ada, bram, 5_00, memo)
 	till.see(payments(client.Screenful + 2))
-	till.press("Refund")
+	till.pressFirst("Refund")
 	till.press("Give the refund")
 	till.see("Refunded 5.00")
 

@@ -70,13 +70,13 @@ func TestSpendingAboveTheLimitWaitsForASecondOfficerEvenInASplit(t *testing.T) {
 	treasurer.press("Propose 2 payments, 6,000,005.00")
 	treasurer.see("Awaits approval 2 payments")
 	treasurer.await(`location.hash = "approvals"; return true`)
-	treasurer.press("wages.csv")
+	treasurer.pressFirst("wages.csv")
 	treasurer.see("You made this proposal")
 	treasurer.lacks("Approve 6")
 	ann.holds(100_00)
 
 	registrar.await(`location.hash = "approvals"; return true`)
-	registrar.press("wages.csv")
+	registrar.pressFirst("wages.csv")
 	registrar.see("Ann", "6,000,000.00", "Waiting 2 payments, 6,000,005.00", "cannot be checked from here")
 	registrar.look("approval")
 	registrar.press("Approve 6,000,005.00")
@@ -107,11 +107,12 @@ func TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce(t *testing.T) {
 	treasurer.previewPayroll(file, "May")
 	treasurer.see("Due 2,200 payments, 22.00")
 	treasurer.look("payroll")
-	treasurer.await(`const real = fetch; window.arrived = 0; let left = 20;
+	treasurer.await(`const real = fetch, orders = new Set(); window.arrived = 0;
 		window.fetch = async (url, options) => {
 			if (!url.includes("/v1/orders")) return real(url, options);
-			const isHeard = left > 8;
-			const response = left-- > 0 && (await real(url, options));
+			if (orders.has(options.body)) return new Promise(() => {}); // A hedge is no new order.
+			const isHeard = orders.add(options.body).size <= 12;
+			const response = orders.size <= 20 && (await untilTaken(real)(url, { ...options, signal: null }));
 			window.arrived += Boolean(response);
 			return isHeard ? response : new Promise(() => {});
 		};
@@ -132,13 +133,49 @@ func TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce(t *testing.T) {
 	cai.see("101.00 KSD")
 }
 
+func TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo(t *testing.T) {
+	w := calm(t)
+	ann, treasurer := w.enrol(t, w.skerry, "Ann"), w.console(t, "skerry-treasurer")
+	review := func(memo string) {
+		treasurer.await(`location.hash = "treasury"; return true`)
+		treasurer.reload()
+		treasurer.fill("To", ann.address)
+		treasurer.fill("Amount", "7")
+		treasurer.fill("Memo", memo)
+		treasurer.press("Review the payment")
+	}
+	treasurer.see("Treasury")
+	review("rope")
+	treasurer.press("Pay 1 payment")
+	treasurer.see("Paid 7.00")
+	review("more rope")
+	treasurer.see("May have been paid", "Earlier: 7.00")
+	treasurer.lacks("Pay 1 payment")
+	treasurer.press("Already paid: skip")
+	treasurer.see("Skipped")
+	treasurer.lacks("Pay 1 payment")
+	treasurer.press("Check the rows again")
+	treasurer.press("Not paid yet: count as due")
+	treasurer.press("Pay 1 payment")
+	treasurer.see("Paid 7.00")
+	ann.holds(114_00)
+	review("more rope")
+	treasurer.see("Already paid or proposed")
+	treasurer.lacks("Pay 1 payment")
+	treasurer.fill("Period", "second load")
+	treasurer.press("Review it as a new payment")
+	treasurer.press("Pay 1 payment")
+	treasurer.see("Paid 7.00")
+	ann.holds(121_00)
+}
+
 func TestAMistakenPaymentIsAskedBackAndReturned(t *testing.T) {
 	w := calm(t)
 	ann, bo := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.skerry, "Bo")
 	w.pays(ann, bo, 1, "Paid by mistake. Please return 77.00 KSD. Ref "+order.NewID().String())
 	w.pays(ann, bo, 40_00, "rent")
 	bo.open("about:blank")
-	ann.press("Paid")
+	ann.press("Paid\nrent")
 	ann.press("Paid by mistake?")
 	ann.press("Send the request")
 	ann.see("Asked")
@@ -175,7 +212,7 @@ func TestAPaymentToAnotherIslandIsAskedBackAndThePayeeMayKeepIt(t *testing.T) {
 
 	must(cai.ledger.Send(t.Context(), cai.account, order.NewID(), order.Refund{Posting: cai.lineOf("wool"), Amount: 10_00}))(t)
 	cai.see("120.01 KSD")
-	cai.press("Received")
+	cai.pressFirst("Received")
 	cai.press("See the request")
 	cai.see("20.00 KSD")
 	cai.press("Return it")
@@ -200,6 +237,7 @@ func TestATreasuryAsksForAPaymentBackAndReturnsOne(t *testing.T) {
 	treasurer.press("Send the request")
 	ann.press("See the request")
 	ann.press("Return it")
+	ann.see("Returned")
 	ann.press("Close")
 	ann.see("100.01 KSD")
 

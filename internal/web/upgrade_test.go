@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/version"
-	"kestrelsound.coop/islandline/internal/web"
 )
 
 const keptStorage = "testdata/wallet-e1dfa224.json"
@@ -96,7 +95,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	console.see("Region's level 2", "Network's level 1")
 
 	ada.open(ada.origin + "/wallet")
-	ada.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	ada.await(`return (await caches.keys()).join() === %s`, site.Edition)
 	ada.reload()
 	ada.await(`return document.querySelector(".history")`) // Only today's pages have this.
 	ada.see("Ada", "Holm Ready to spend there", "is not confirmed yet")
@@ -113,7 +112,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 
 	// A sale that was on a till through the upgrade keeps its link, and so its id. No short code has that id.
 	till.reload()
-	till.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	till.await(`return (await caches.keys()).join() === %s`, site.Edition)
 	till.reload()
 	till.see("Oars", "The money is coming by boat")
 	till.lacks("Or type")
@@ -138,6 +137,8 @@ func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
 	ada.open(till.charge("5", "Oars"))
 	ada.press("Pay 5.00")
 	till.see("Paid 5.00")
+	const isUpgraded = `JSON.parse(localStorage["doors/skerry"]).isUpgraded`
+	ada.await(`return ` + isUpgraded + ` === false`)
 	ada.open(ada.origin + "/wallet#safety")
 	ada.see("Daily limit None")
 	ada.look("level-1")
@@ -154,6 +155,9 @@ func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
 	upgrade(w.skerry.Nodes[1:])
 	console := w.console(t, "skerry-operator")
 	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2")
+	ada.await(`const { Network } = await import("/lib/network.js");
+		await (await Network.load()).here.ask("/readyz");
+		return ` + isUpgraded)
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
 	ada.open(ada.origin + "/wallet")
 	ada.see("History", "Daily limit 70.00 KSD")

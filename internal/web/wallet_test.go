@@ -40,7 +40,7 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 	link := w.front(w.skerry) + w.invite(t, w.skerry, "Ada")
 	first, second := newDevice(t), newDevice(t)
 	first.open(link)
-	first.press("Open my account")
+	first.openAccount()
 	first.see("Ada")
 	second.open(link)
 	second.press("Open my account")
@@ -84,11 +84,12 @@ func TestADoubleTapOnReviewDoesNotAlsoPay(t *testing.T) {
 func TestARefusalOfTheMomentDoesNotSettleAnUnansweredOrder(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.neverHedge()
 	ada.review(bram.address, "10", "")
 	ada.see("Check and pay")
 	ada.await(`const send = fetch;
 		const fenced = async () => Response.json({ answer: "not_now", code: "fenced", detail: "it is read-only" }, { status: 409 });
-		return (window.fetch = (...request) => ((window.fetch = fenced), send(...request).then(() => Promise.reject(new TypeError()))))`)
+		return (window.fetch = (...request) => ((window.fetch = fenced), untilTaken(send)(...request).then(() => Promise.reject(new TypeError()))))`)
 	ada.press("Pay 10.00")
 	ada.see("Not confirmed yet", "It is read-only")
 	ada.has(90_00)
@@ -110,11 +111,20 @@ func TestASecondDeviceIsAddedAndRemovesTheFirst(t *testing.T) {
 	tablet.fill("Your account's address", ada.address)
 	ada.addDevice(tablet.scan(), "pay")
 	tablet.see("Is this your account?", ada.address)
+	tablet.fill("Choose a PIN", "7391")
+	tablet.press("Yes")
+	tablet.see("The two PINs differ")
+	// The device goes on asking which accounts have its key. By its second question it has drawn the first's answer.
+	tablet.spy()
+	tablet.await(`return asked.map(({ url }) => (/accounts\//.test(url) ? "read" : "list")).join().match(/list.*read.*list/)`)
+	tablet.see("The two PINs differ")
+	tablet.fill("The same PIN again", "7391")
 	tablet.press("Yes")
 	tablet.see("Ada", "100.00 KSD")
 
 	tablet.press("Devices")
-	tablet.press("Remove")
+	tablet.pressFirst("Remove")
+	tablet.fill("PIN", "7391")
 	tablet.press("Remove it")
 	tablet.see("Device removed")
 	ada.see("This device has been removed")
@@ -139,7 +149,9 @@ func TestRegistrarsGiveALostAccountToANewPhone(t *testing.T) {
 func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.neverHedge()
 	ada.review(bram.address, "7", "")
+	ada.see("Check and pay")
 	// The first attempt is lost, and the second meets a region in its next generation.
 	ada.await(`const real = fetch, answers = [null, { answer: "not_now", code: "before_restore", detail: "restored" }];
 		window.fetch = async (url, options) => {
@@ -152,8 +164,7 @@ func TestAPaymentThatARestoreMayHaveForgottenIsNeitherRefusedNorRepeated(t *test
 			if (answers.length) return Response.json(answers.shift(), { status: 409 });
 			window.sent ??= options.body;
 			// A starved node's "busy" would leave the order in doubt, and then it is rightly not signed again.
-			const response = await real(url, options);
-			return response.status === 503 ? fetch(url, options) : response;
+			return untilTaken(real)(url, options);
 		};
 		return true`)
 	ada.press("Pay 7.00")
@@ -185,7 +196,7 @@ func TestATabLeftOpenOnARemovedKeyDoesNotThrowAwayTheNextOne(t *testing.T) {
 	fresh.press("Set this device up again")
 	fresh.see("I have an invitation")
 	fresh.open(ada.origin + w.invite(t, w.skerry, "Finn"))
-	fresh.press("Open my account")
+	fresh.openAccount()
 	fresh.see("Finn", "History")
 	fresh.open("about:blank")
 

@@ -19,13 +19,15 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/webhook"
 )
 
 // A ledger ends each feed as a revocation does, once it has given every line. client/typescript tests the forwarder on real nodes.
 type ledger struct {
-	history string
-	lines   []client.Line
+	history  string
+	lines    []client.Line
+	archived uint64 // so many of them are out of reach
 	// restore, if set, happens at the end of the next feed.
 	restore func()
 }
@@ -34,8 +36,15 @@ var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
 
 func (l *ledger) receive(memos ...string) {
 	for _, memo := range memos {
-		l.lines = append(l.lines, client.Line{Seq: uint64(len(l.lines) + 1), Kind: client.KindReceived, Amount: 5, Counterparty: "ada", Memo: memo})
+		l.lines = append(l.lines, client.Line{Seq: uint64(len(l.lines) + 1), Kind: client.KindReceived, Amount: 5, Balance: l.balance() + 5, Counterparty: "ada", Memo: memo})
 	}
+}
+
+func (l *ledger) balance() (sum charter.Amount) {
+	for _, line := range l.lines {
+		sum += line.Amount
+	}
+	return sum
 }
 
 func (l *ledger) after(place client.Cursor) (lines []client.Line, err error) {
@@ -50,12 +59,16 @@ func (l *ledger) after(place client.Cursor) (lines []client.Line, err error) {
 }
 
 func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, error) {
-	return client.Account{History: l.history}, nil
+	return client.Account{History: l.history, Seq: uint64(len(l.lines)), Balance: l.balance()}, nil
 }
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
 	lines, err := l.after(client.Cursor{Seq: q.After, History: q.History})
-	return client.HistoryPage{Lines: lines}, err
+	page := client.HistoryPage{Lines: lines[:min(len(lines), q.Limit)]}
+	for len(page.Lines) > 0 && page.Lines[0].Seq <= l.archived {
+		page.Lines, page.OutOfReach = page.Lines[1:], true
+	}
+	return page, err
 }
 
 func (l *ledger) FeedFrom(_ context.Context, _ charter.AccountID, place client.Cursor) iter.Seq2[client.Line, error] {
@@ -117,9 +130,22 @@ func newShop(t *testing.T) *shop {
 	return s
 }
 
+// A logWatcher stops a forwarder that says that it waits for a volume.
+type logWatcher context.CancelFunc
+
+func (stop logWatcher) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "out of reach") {
+		stop()
+	}
+	return len(line), nil
+}
+
+// forward returns nil if the forwarder waits for a volume.
 func (s *shop) forward() error {
-	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
-	return f.Run(s.Context())
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.NewTextHandler(logWatcher(stop), nil))}
+	return f.Run(ctx)
 }
 
 // hears runs a forwarder until it ends with an error, and returns the ids of the events.
@@ -184,6 +210,25 @@ func TestARestoreTakesBackJustTheLinesThatItForgot(t *testing.T) {
 	s.hears(errRevoked, "line.forgotten new", "line.forgotten kept")
 }
 
+func TestALineThatIsOutOfReachIsKnownByTheBalanceThatItLeft(t *testing.T) {
+	s := newShop(t)
+	s.receive("old")
+	s.hears(errRevoked, "payment.received old")
+	s.archived = 1
+	s.hears(errRevoked)
+	s.receive("lost")
+	s.hears(errRevoked, "payment.received lost")
+
+	s.lines = s.lines[:1] // A rollback keeps the history's name.
+	s.hears(errRevoked, "line.forgotten lost")
+
+	s.history, s.lines[0] = "g2", client.Line{Seq: 1, Kind: client.KindReceived, Amount: 4, Balance: 4, Memo: "other"}
+	s.hears(errRevoked, "line.forgotten old", "payment.received other")
+	s.history, s.lines = "g3", nil
+	s.receive("old", "next")
+	s.hears(errRevoked, "line.forgotten other", "payment.received old", "payment.received next")
+}
+
 func TestALineThatANewerBackupBringsBackIsNoRepeat(t *testing.T) {
 	s := newShop(t)
 	s.receive("fish")
@@ -215,4 +260,56 @@ func TestAnEndpointIsHTTPSOrOnThisMachine(t *testing.T) {
 			t.Errorf("%s was taken", address)
 		}
 	}
+}
+
+func TestALineThatIsOutOfReachIsNotTakenForAnotherOfTheSameSum(t *testing.T) {
+	s := newShop(t)
+	s.receive("forgotten")
+	s.hears(errRevoked, "payment.received forgotten")
+	s.history, s.lines = "g1", nil
+	s.archived = 1
+	for _, memo := range []string{"other", "next"} {
+		s.receive(memo)
+		s.hears(nil)
+	}
+	s.archived = 0
+	s.hears(errRevoked, "line.forgotten forgotten", "payment.received other", "payment.received next")
+}
+
+func TestALineThatWasReadSinceTheRestoreIsNotNeededAgain(t *testing.T) {
+	s := newShop(t)
+	s.receive("old")
+	s.hears(errRevoked, "payment.received old")
+	s.history = "g1"
+	s.hears(errRevoked)
+	s.archived = 1
+	s.receive("new")
+	s.hears(errRevoked, "payment.received new")
+}
+
+func TestALineThatARollbackReplacedIsNotTakenForItsArchivedSuccessor(t *testing.T) {
+	if knownbug.StillFails(t, "a-webhook-is-dropped-after-a-rollback-with-the-archive-away", `line.forgotten forgotten`) {
+		return
+	}
+	s := newShop(t)
+	s.receive("forgotten")
+	s.hears(errRevoked, "payment.received forgotten")
+	s.lines, s.archived = nil, 1
+	s.receive("other")
+	s.receive("next")
+	_ = s.forward() // It may wait, or not.
+	s.archived = 0
+	s.hears(errRevoked, "line.forgotten forgotten", "payment.received other", "payment.received next")
+}
+
+func TestAShopHearsOfAPaymentAfterARestoreThoughItsLastLineIsLost(t *testing.T) {
+	if knownbug.StillFails(t, "webhooks-wait-for-a-lost-volume-after-a-restore", `payment.received new`) {
+		return
+	}
+	s := newShop(t)
+	s.receive("old")
+	s.hears(errRevoked, "payment.received old")
+	s.history, s.archived = "g1", 1
+	s.receive("new")
+	s.hears(errRevoked, "payment.received new")
 }

@@ -1,18 +1,18 @@
 # Bugs
 
 One file for each bug of the correctness round: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
-An open bug's test is [expected to fail](../../internal/knownbug/knownbug.go), and it is one of the [known issues](../../docs/limits.md#known-issues).
+An open bug's test is [expected to fail](../../internal/lab/knownbug/knownbug.go), and it is one of the [known issues](../../docs/limits.md#known-issues).
 A limit is a bug that no design can remove. Its test too is expected to fail, and it is one of the [known limits](../../docs/limits.md#known-limits).
 A bug that is partly fixed has a file for each part. Earlier bugs have [a line each](../bugs.md).
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 104 | 0 | 4 |
-| Wrong answers | 193 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 102 | 6 | 0 |
-| Security | 77 | 4 | 0 |
-| Under load | 16 | 0 | 0 |
-| Checks that excused too much | 29 | 0 | 0 |
+| Money or keys lost, doubled or taken | 109 | 0 | 4 |
+| Wrong answers | 215 | 3 | 1 |
+| Crashes, hangs, and what stays stuck | 117 | 6 | 0 |
+| Security | 81 | 2 | 0 |
+| Under load | 23 | 0 | 0 |
+| Checks that excused too much | 30 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -36,6 +36,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
+- [A forged load that level 1 could not take back was kept, if the purse's region had been restored](a-forged-load-that-level-1-spared-outlived-a-restore.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
@@ -58,6 +59,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
+- [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
@@ -65,6 +67,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
+- [Recovery ended while the refund of a sale that was paid twice was at sea](a-round-was-final-while-a-duplicates-refund-was-at-sea.md)
 - [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
@@ -86,6 +89,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
 - [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
+- [A refund that level 1 had made void stayed void when its payment stood again](a-void-refund-stayed-void-when-its-payment-stood-again.md)
 - [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
@@ -119,6 +123,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
+- [On a recent Linux, the scrub still read the page cache](the-scrub-missed-large-folios.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [Two histories were both credited when the first came under retired keys](two-histories-were-credited-across-a-change-of-keys.md)
@@ -134,8 +139,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
-- [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
+- [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
+- [A webhook can be dropped after a rollback, with the archive away](a-webhook-is-dropped-after-a-rollback-with-the-archive-away.md)
+- [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 
 **Limits**
 
@@ -147,7 +153,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
+- [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
 - [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
+- [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
@@ -159,6 +167,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
+- [After a false jump of the clocks, a report can differ from a statement](a-false-jump-of-the-clocks-misdates-a-report.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
@@ -167,19 +176,26 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
+- [A key at a page of an outcome denied the payment](a-key-at-a-page-of-an-outcome-denied-the-payment.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
 - [A later correction hid what level 1 had spared](a-later-correction-hid-what-level-1-had-spared.md)
+- [A line of totals was brought in as a member](a-line-of-totals-was-brought-in-as-a-member.md)
 - [A line that a second restore brought back looked like a repeated webhook](a-line-that-came-back-looked-like-a-repeat.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
+- [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
+- [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
+- [A payroll in doubt at the activation could be paid twice](a-payroll-in-doubt-at-activation-was-paid-twice.md)
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
+- [A payroll saved with American dates was paid again](a-payroll-saved-with-american-dates-was-paid-again.md)
+- [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
@@ -205,6 +221,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
+- [A roll's row was taken for a comment](a-rolls-row-was-taken-for-a-comment.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
@@ -213,6 +230,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
+- [A standing row that was once paid by itself was left out of later weeks](a-standing-row-was-left-out-of-later-weeks.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
 - [A thaw behind a fence sent a purse home twice](a-thaw-behind-a-fence-sent-a-purse-home-twice.md)
@@ -224,9 +242,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
+- [A webhook was dropped for another of the same sum](a-webhook-was-dropped-for-another-of-the-same-sum.md)
+- [A whole balance before a phone number was refused](a-whole-balance-before-a-phone-was-refused.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
+- [An edited payroll was guessed to be new, and paid twice](an-edited-payroll-was-guessed-to-be-new.md)
 - [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
 - [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
 - [An empty mount point passed for a drive once it had been loaded](an-empty-mount-point-passed-for-a-drive-once-loaded.md)
@@ -239,6 +260,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
 - [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
+- [A restore that activated level 2 dated all history 1970](an-offline-activation-dated-all-history-1970.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
@@ -263,6 +285,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Consecutive statements lost an hour, or shared lines](consecutive-statements-lost-or-shared-lines.md)
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
 - [Corrections said that all was done before a spent load was back](corrections-said-all-was-done-before-a-spent-load-was-back.md)
+- [The desk hid a forgotten freeze if the region was busy](desk-hid-a-forgotten-freeze-when-busy.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
@@ -280,6 +303,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A new node joined machines that were given up for lost, and status called them healthy](lost-machines-passed-for-the-region.md)
 - [A memo reversed the amount beside it](memo-reversed-an-amount.md)
 - [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
+- [Next week's wages were taken for a corrected memo](next-weeks-wages-were-taken-for-a-corrected-memo.md)
 - [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
 - [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
 - [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
@@ -292,6 +316,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
+- [`recover` left out the other regions' rounds](recover-left-out-the-other-regions-rounds.md)
 - [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
@@ -317,6 +342,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
+- [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
@@ -329,6 +355,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
+- [Two registrars who opened different rolls opened members twice](two-registrars-different-rolls-open-members-twice.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
@@ -336,17 +363,18 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
+- [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
 
 ## Crashes, hangs, and what stays stuck
 
 **Open**
 
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
-- [A fork in which both branches added a region under one id cannot be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
+- [After a restore, webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume-after-a-restore.md)
 
 **Fixed**
 
@@ -355,6 +383,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
+- [A closed courier still held its address](a-closed-courier-still-held-its-address.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
 - [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
@@ -369,21 +398,27 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
+- [A load from a follower left relayed cargo behind](a-load-from-a-follower-left-relayed-cargo-behind.md)
 - [A long purse could keep a confirmation from being made](a-long-purse-kept-a-confirmation-from-being-made.md)
 - [A region that had lost a volume could never be backed up again](a-lost-volume-ended-all-backups.md)
 - [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
+- [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
+- [A payroll needs its account's first line](a-payroll-needs-its-accounts-first-line.md)
+- [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
+- [A quiet account's webhooks need the archive](a-quiet-accounts-webhooks-need-the-archive.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
 - [A line that the peer skipped counted as told](a-skipped-line-is-not-sent-again.md)
+- [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
@@ -420,27 +455,34 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, one branch refused every later amendment](mended-branch-refused-later-amendments.md)
 - [Mending a log's last write hid the sound entries before a gap](mending-the-last-write-hid-sound-entries.md)
 - [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
+- [Nodes that were out of step sealed nothing in a flood](nodes-out-of-step-sealed-nothing-in-a-flood.md)
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
 - [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
 - [`pending` held all of a firm's exports in memory](pending-held-every-export-in-memory.md)
 - [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
 - [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
+- [`recover` stopped at a fork that had been mended](recover-stopped-at-a-mended-fork.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
+- [A fork in which both branches added a region under one id could not be mended](rival-regions-under-one-id-cannot-be-mended.md)
 - [Rot in all five logs stopped a region, though each entry had sound copies](rot-in-all-five-logs-stops-the-region.md)
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [Shutdown returned while its address was in use](shutdown-returned-with-its-address-in-use.md)
 - [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
+- [The deep audit needs every volume](the-deep-audit-needs-every-volume.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
 - [The till asked for a code again, and its camera ignored it](the-tills-camera-ignored-a-code-shown-again.md)
 - [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
+- [The upgrade drill waited for a retired purse to be topped up](the-upgrade-drill-waited-at-a-retired-purse.md)
+- [The wallet threw an error while a purse was replaced](the-wallet-threw-while-a-purse-was-replaced.md)
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
@@ -450,6 +492,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
+- [A basic phone's last payments need the archive](ussd-last-payments-need-the-archive.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 
@@ -458,8 +501,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A freeze that a restore forgot is lost, if a thief then states it again](a-freeze-that-a-thief-restated-is-forgotten.md)
-- [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**
@@ -477,16 +518,20 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
+- [A forgotten purse kept its keys, if its successor's first load was refused](a-forgotten-purse-outlived-a-successor-whose-load-was-refused.md)
+- [A freeze that a restore forgot is lost, if a thief then states it again](a-freeze-that-a-thief-restated-is-forgotten.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
+- [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [A roll's fault advised paying a registrar's decoy](a-rolls-fault-advised-paying-a-registrars-decoy.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
@@ -550,15 +595,22 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
+- [A load gave up on a busy region, whatever its timeout](a-load-gave-up-on-a-busy-region.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
+- [A press gave up on a busy region before its order was sent](a-press-gave-up-before-its-order.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
+- [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
+- [Apply could wait half a second for work that the brake held](apply-waited-for-braked-work.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
+- [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
+- [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
+- [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
@@ -591,6 +643,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The loss oracle took a wrong homecoming for its own excuse](the-loss-oracle-took-a-wrong-homecoming-for-its-own-excuse.md)
 - [The relay's test rotated a key that need not have sealed the parcel](the-relay-test-rotated-a-key-that-sealed-nothing.md)
 - [The simulation believed a node that said a volume was mended](the-simulation-believed-that-a-volume-was-mended.md)
+- [The simulation copied a running store file by file](the-simulation-copied-a-running-store.md)
 - [The simulation spared its regions three faults](the-simulation-spared-regions-three-faults.md)
 - [The simulation took a purse's doubt for a final answer](the-simulation-took-a-purses-doubt-for-final.md)
 - [The storm took a client's doubt for a wrong answer](the-storm-took-a-clients-doubt-for-a-wrong-answer.md)

@@ -10,7 +10,7 @@ A statement, as every drive and relay carries it, was opened without any key. It
 
 ## What caused it
 
-Statements carry each pair's totals in the clear. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/threat-model.md#what-others-can-learn-of-a-payment).
+Statements carry each pair's totals in the clear. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/security.md#what-others-can-learn-of-a-payment).
 
 ## What was tried
 

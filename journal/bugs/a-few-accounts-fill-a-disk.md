@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `budget.TestHeavyWritersTogetherCannotBringADiskLow`, `budget.TestHonestLoadIsNotHeldUpOnASmallDisk`, `node.TestWritersWhoHaveTakenHalfTheRoomWaitBeforeTheDisksAreLow`, `node.TestPursesCannotShrinkTheBudgetsOfMembers`
+- Test: `budget.TestHeavyWritersTogetherCannotBringADiskLow`, `budget.TestHonestLoadIsNotHeldUpOnASmallDisk`, `node.TestWritersWhoHaveTakenHalfTheRoomWaitBeforeTheDisksAreLow`, `replica.TestPursesCannotShrinkTheBudgetsOfMembers`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine`, `node.TestBatchesThatBeginWithACopyDoNotStandInItsVictimsLine`, `node.TestSlicesThatOnlyNameARegionDoNotStandInItsLine`
+- Test: `ingress.TestBatchesThatBeginWithAForgeryDoNotStandInItsVictimsLine`, `ingress.TestBatchesThatBeginWithACopyDoNotStandInItsVictimsLine`, `ingress.TestSlicesThatOnlyNameARegionDoNotStandInItsLine`
 
 ## How it showed
 

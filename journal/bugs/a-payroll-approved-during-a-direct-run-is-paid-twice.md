@@ -1,7 +1,7 @@
 # A payroll that is approved during a direct run of the same file is paid twice
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `api.TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce`
 
 ## How it showed
@@ -12,11 +12,13 @@ A direct run reads the books and finds nothing paid or proposed. The same file i
 
 A proposed part has a draft's id, and a direct one has another, so the ledger takes them for two orders. Only readers of the books know that they are one, and each reads before it sends.
 
-## What was tried
+## How it was fixed
 
-A proposal [is shown as lapsed](two-treasurers-paid-one-payroll-twice.md) once its part has been paid directly, and a direct run passes over rows that wait. Another read before sending would only shorten the gap.
-To close it the ledger must refuse either id once the other is paid. That rule was not built: it needs level 2, and restores and the deep audit must carry it.
+Another read before sending would only have shortened the gap. So under a charter with a treasury's limit, the ledger refuses a part as `already_run` once either of its ids has been answered, for any officer.
+A refusal counts too. Otherwise a proposal could be declined, made again under the next id and approved, while the direct order was still on its way.
 
-## Known issue
+It reads the table of the treasury's ids, which backups already carry. The deep audit checks the rule both ways.
 
-If one treasurer proposes a file in the seconds in which another pays it directly, and it is approved before that payment lands, both are paid. Let one treasurer run each file.
+## What it cost
+
+One officer can use up the id of another's payroll, which then has to be run or proposed again. Any officer could already decline a proposal.

@@ -1,7 +1,7 @@
 # A hand-over's first signature still counts after it is replaced
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `api.TestAFirstSignatureThatWasReplacedCannotBeCountersigned`
 
 ## How it showed
@@ -13,10 +13,12 @@ It takes two signatures, but a registrar who was deceived, and finds out, has no
 
 The first signature is on a whole recovery order, which every registrar can fetch. The note only keeps it, and no rule of the ledger reads a note.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. A cure must spend the old draft's id in the ledger, or have a recovery name its note. Restores and the deep audit would have to carry either.
+The ledger keeps, for each drafted recovery and its registrar, the number of her note. Her signature counts only while that is the account's last. The deep audit checks the same.
 
-## Known issue
+Spending the old draft's id was rejected: one registrar could then void two others' recovery in a file, by noting it and replacing it. Having a recovery name its note would have changed an order of level 1.
 
-A registrar who signed a hand-over to the wrong key cannot take that back by signing another. A second registrar who kept the first can countersign it for seven days, unless the account is recovered first. Have the right hand-over countersigned at once.
+## What it cost
+
+One row for each first signature. A second registrar who signs just as the first signs anew is refused, and looks the member up again.

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts`, `node.TestARetryUnderARevokedKeyIsUnknownToANodeWithoutItsReceipt`, `node.TestOneLongOrderThatAnyoneCouldSendBeginsASiege`
+- Test: `node.TestARevokedKeyCannotWriteToTheLogAndStillGetsItsReceipts`, `node.TestARetryUnderARevokedKeyIsUnknownToANodeWithoutItsReceipt`, `ingress.TestOneLongOrderThatAnyoneCouldSendBeginsASiege`
 
 ## How it showed
 

@@ -19,4 +19,4 @@ A row is held back if its payee had the same amount in the last 90 days, under a
 ## What it cost
 
 The next invoice of the same amount is held back too, if it takes the last one's place in a file that still has paid rows. It can be paid from a file of its own.
-A row whose amount and memo have both changed is a new payment, and [so is a file with every memo corrected](a-payroll-with-every-memo-corrected-is-paid-again.md).
+A row whose amount and memo have both changed is a new payment. [So, for a while, was a file with every memo corrected](a-payroll-with-every-memo-corrected-is-paid-again.md).

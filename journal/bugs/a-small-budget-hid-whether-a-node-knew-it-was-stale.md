@@ -2,7 +2,7 @@
 
 - Kind: weak check
 - State: fixed
-- Test: `node.TestANodeThatHasNotCaughtUpIsSureOfNoBudget`
+- Test: `ingress.TestANodeThatHasNotCaughtUpIsSureOfNoBudget`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: load
 - State: fixed
-- Test: `node.TestFewOrdersThatEachPurseMustBeToldOfAreInFlightAtOnce`, `store.TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore`
+- Test: `ingress.TestFewOrdersThatEachPurseMustBeToldOfAreInFlightAtOnce`, `store.TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore`
 
 ## How it showed
 

@@ -18,7 +18,10 @@ A volume that has rotted in the same place on all five nodes, and is still there
 Requests that cannot be answered are now cut out of their slices. Those that wait under a cap are [passed over](imports-in-a-lost-volume-held-up-others.md). That lets trade go on, but settles none of them.
 One cure remains. The source could send the records again, to be checked against the roots that were kept. It was not built, since it would be one more way of repair, and changes what crosses between regions.
 
+The trustees' corrections and adjustments cannot do it. They move balances, and leave the export pending at its source and undecided at its destination. If the volume ever came back, it would be credited or refunded as well.
+Nor could they tell whether a stranded export had been credited, which is why `corrections` [withholds all that a gap could change](a-lost-volume-ended-all-corrections.md).
+
 ## Known issue
 
-If a closed volume is lost on every disk and backup, a payment from another region that lies unsettled in it stays pending for good, and `audit` may be unable to tell. Other payments cross, unless the volume is still there and has rotted alike on all five nodes.
-`status` raises `history_needed`.
+If a closed volume is lost on every disk and backup, a payment from another region that lies unsettled in it stays pending for good. Other payments cross, unless the volume is still there and has rotted alike on all five nodes.
+`status` raises `history_needed`. An operator's `audit` says `HELD UP`, and exits 1 if the node that answers it has that alarm.

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestCopiesOfAnOrderForAFutureGenerationDoNotKeepItsPayerOut`, `node.TestForgeriesSpreadOverManyPayersDoNotKeepTheNodesRoom`
+- Test: `node.TestCopiesOfAnOrderForAFutureGenerationDoNotKeepItsPayerOut`, `ingress.TestForgeriesSpreadOverManyPayersDoNotKeepTheNodesRoom`
 
 ## How it showed
 A thousand copies of an order signed for a generation yet to begin filled its payer's share of a node for as long as they were sent. Forgeries in 64 names filled the whole

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `cli.TestAMarkIsKeptOnlyOnAMountedSecondDeviceOrInMemory`, `cli.TestPartitionsAndVolumesOfOneDiskAreNoSecondDevice`, `cli.blackout.txtar`
+- Test: `server.TestAMarkIsKeptOnlyOnAMountedSecondDeviceOrInMemory`, `device.TestPartitionsAndVolumesOfOneDiskAreNoSecondDevice`, `cli.blackout.txtar`
 
 ## How it showed
 

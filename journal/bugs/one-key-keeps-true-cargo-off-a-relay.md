@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `courier.TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay`, `courier.TestTrueCargoPassesTwoRelaysThatAreFullOfJunk`, `courier.TestAnAnswerThatIsCutShortStillTellsACallerWhatIsHeldOfItsCargo`, `courier.TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed`
+- Test: `spool.TestOneNodesKeyCannotKeepItsRegionsCargoOffARelay`, `courier.TestTrueCargoPassesTwoRelaysThatAreFullOfJunk`, `courier.TestAnAnswerThatIsCutShortStillTellsACallerWhatIsHeldOfItsCargo`, `courier.TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestOneTravellerCannotMakeTheOthersOfHisRegionWait`, `node.TestTheReserveForLightPursesRunsOutToo`, `node.TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse`
+- Test: `replica.TestOneTravellerCannotMakeTheOthersOfHisRegionWait`, `replica.TestTheReserveForLightPursesRunsOutToo`, `node.TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse`
 
 ## How it showed
 

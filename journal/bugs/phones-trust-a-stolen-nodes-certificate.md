@@ -27,6 +27,7 @@ A peer opened the one that was due by the region's time, and only for a node sti
 The first cannot be mended within that design: a peer that does not know the date must either withhold the renewal, or give it early, to a thief too.
 Nor did it stop a thief of two machines, who had one open the other's renewals. Power cuts are commoner than thefts, and people must go on paying, so the old bug is the lesser.
 `home.TestPhonesTrustANodeForTwoYearsWithNoHelpFromPeersOrClocks` holds any further attempt to that.
+So no program alone can pass both tests: whatever lets a node serve for two years unaided is on the machine that the thief has.
 
 The wallet's service worker cannot stand in. A browser fetches a new worker from whoever has a good certificate, and the old one has no say.
 

@@ -24,4 +24,4 @@ Nor does any log take a change of membership in that way, which [lost payments](
 
 ## Known issue
 
-If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader or the replacement of a node. Keep all five disks. [`islandline recover`](../../docs/runbook.md#losing-a-whole-region) reopens it from the follower's copy.
+If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader or the replacement of a node. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.

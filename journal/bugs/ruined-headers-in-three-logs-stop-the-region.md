@@ -22,4 +22,4 @@ A cure could have each segment end with a record that hands over to the next, at
 
 ## Known issue
 
-If the start of the newest log file is destroyed on three of a region's five nodes at once, the region stays stopped, even if that file held nothing yet. Keep all five disks. [`islandline recover`](../../docs/runbook.md#losing-a-whole-region) reopens it from the follower's copy.
+If the start of the newest log file is destroyed on three of a region's five nodes at once, the region stays stopped, even if that file held nothing yet. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.

@@ -10,7 +10,7 @@ A caller with no key fetched a region's notices, and read the exact amount of it
 
 ## What caused it
 
-Statements carry each pair's totals in the clear, and every node gives them to anyone. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/threat-model.md#what-others-can-learn-of-a-payment).
+Statements carry each pair's totals in the clear, and every node gives them to anyone. Their digests have no salt, and parcels' labels and sizes [tell more](../../docs/security.md#what-others-can-learn-of-a-payment).
 
 ## How it was fixed
 

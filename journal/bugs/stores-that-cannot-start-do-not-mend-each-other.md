@@ -21,4 +21,4 @@ stop at different entries, and a patch makes a peer's rows its own by applying t
 ## Known issue
 
 If the books of all five nodes are damaged at once in parts that they need in order to start, or to apply a payment, the region stops. Restoring last night's
-backup with `--with-log` loses nothing if the logs reach back to it. Otherwise [`islandline recover`](../../docs/runbook.md#losing-a-whole-region) reopens it from the follower's copy.
+backup with `--with-log` loses nothing if the logs reach back to it. Otherwise [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.

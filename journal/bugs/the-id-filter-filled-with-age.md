@@ -16,7 +16,7 @@ One Bloom filter of 64 MiB stood in front of every id that had ever been used. I
 
 The filter is gone. A [packed index](../ids.md) finds any id with one read, and the ids that our own clients make need none. What a start reads of it does not grow with history.
 
-One store was [filled to 700 million](../../docs/scale.md#seven-hundred-million-through-one-store), restarted in under 3 s, and took 10 to 17 µs a payment. A whole region has been filled only to 100 million,
+One store was [filled to 700 million](../scale-runs.md#seven-hundred-million-through-one-store), restarted in under 3 s, and took 10 to 17 µs a payment. A whole region has been filled only to 100 million,
 so 4,000 a second at 500 million has been measured only [with the index scaled down](../under-load.md). **A cold start still misses its ten seconds,** [for another reason](../scale.md#a-cold-start-waits-for-small-reads): at 18346c3 it took 39 to 45 s on disks of 4,000
 operations a second, and 10 to 13 s without that cap.
 

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `httpd.TestWhatAConnectionHoldsIsCounted`, `httpd.TestBusyConnectionsShareTheirRoomAndEvictNoIdlePhone`, `lobby.TestASeatThatGrowsCountsAgainstItsOwnCaller`
+- Test: `httpd.TestWhatAConnectionHoldsIsCounted`, `httpd.TestBusyConnectionsShareTheirRoomAndEvictNoIdlePhone`, `fair.TestASeatThatGrowsCountsAgainstItsOwnCaller`
 
 ## How it showed
 

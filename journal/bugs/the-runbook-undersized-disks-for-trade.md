@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `courier.TestTradeOnALiveLinkTakesNoMoreDiskThanTheRunbookSays`
+- Test: `courier.TestTradeOnALiveLinkTakesNoMoreDiskThanTheManualSays`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `house.TestTheUnitTakesItsMonitorAddressFromTheFileThatTheRunbookNames`, `house.TestTheUnitCanWriteEachDiskThatTheRunbookMounts`
+- Test: `house.TestTheUnitTakesItsMonitorAddressFromTheFileThatTheManualNames`, `house.TestTheUnitCanWriteEachDiskThatTheManualMounts`
 
 ## How it showed
 

@@ -30,4 +30,4 @@ the successor has caught up, when a payment may be on the dead node and the two 
 
 ## Known issue
 
-If a node that is being replaced is dead, and two more disks are lost before its successor says that it is ready, the region stops until [`islandline recover`](../../docs/runbook.md#losing-a-whole-region) reopens it, from a salvaged disk or the follower's copy.
+If a node that is being replaced is dead, and two more disks are lost before its successor says that it is ready, the region stops until [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it, from a salvaged disk or the follower's copy.

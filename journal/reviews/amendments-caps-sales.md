@@ -1,6 +1,6 @@
 # Review: amendments, caps, sales and connections
 
-An independent review, as a fraud examiner, of what the [threat model](../../docs/threat-model.md) says of these.
+An independent review, as a fraud examiner, of what the [threat model](../../docs/security.md) says of these.
 
 ## Found, and fixed
 

@@ -22,7 +22,7 @@ Each is fixed, and has a test that was seen to fail first.
 - The tests of the payroll fail with the old reader. Those of the outbox, of accounts and of `internal/durable` catch their planted bugs.
 - A search for writes that bypass `internal/durable` found none that a command reports as saved.
 
-No real FAT drive was pulled: that rests on the model in `internal/disktest`. A command that is killed between a rename and its sync,
+No real FAT drive was pulled: that rests on the model in `internal/lab/disktest`. A command that is killed between a rename and its sync,
 on a stick that is then pulled before the kernel writes, can still lose both versions. It has reported nothing as saved, and no cure was found.
 
 ## The tests that were changed

@@ -1,6 +1,6 @@
 # A hostile review of the threat model, the first of two
 
-An independent review took each claim of [the threat model](../../docs/threat-model.md), and tried to make it false. It was blind to the
+An independent review took each claim of [the threat model](../../docs/security.md), and tried to make it false. It was blind to the
 second until its list was written. It read code, and a finding counted only once a test showed it. All its tests ran on ledgers in memory, and none on real processes.
 
 ## What was found

@@ -1,6 +1,6 @@
 # The second hostile review
 
-One of two, made blind to each other, of 385dbae. It took [the threat model](../../docs/threat-model.md) as a list of claims, read the code for a way to make each false,
+One of two, made blind to each other, of 385dbae. It took [the threat model](../../docs/security.md) as a list of claims, read the code for a way to make each false,
 and counted only what a test then showed.
 
 ## What was attacked

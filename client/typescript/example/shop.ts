@@ -1,5 +1,5 @@
 // A shop that sells herring. It asks for each payment with one call, and hears of it by a webhook.
-// docs/shops.md says how to run it. A real one would keep its orders in its database, in the same order of steps.
+// ../README.md says how to run it. A real one would keep its orders in its database, in the same order of steps.
 
 import { randomUUID } from "node:crypto";
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
@@ -9,7 +9,7 @@ import { Account, type Event, Key, pays, type Sale, verifyWebhook } from "../src
 
 function setting(name: string): string {
   const value = process.env[name];
-  if (!value) throw new Error(`set ${name}; see docs/shops.md`);
+  if (!value) throw new Error(`set ${name}; see client/typescript/README.md`);
   return value;
 }
 

@@ -1,4 +1,4 @@
-// The signed orders of docs/formats.md.
+// The signed orders of order/doc.go.
 
 import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, sign } from "node:crypto";
 import { type Address, checkAmount } from "./charter.js";

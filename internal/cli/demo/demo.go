@@ -98,7 +98,7 @@ func openOrCreate(options Options) (*localnet.Network, error) {
 		Proxied: true, Rehearsal: true, InflowCap: 10_000_000_00, TreasuryLimit: 10_000_00,
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small = true
-			config.MarkDir = "mark" // It stands for the runbook's second device.
+			config.MarkDir = "mark" // It stands for the manual's second device.
 		},
 	})
 }

@@ -1,4 +1,4 @@
-# One round of the runbook's recovery loop, for the region named first. Further arguments go to "corrections".
+# One round of the manual's recovery loop, for the region named first. Further arguments go to "corrections".
 region=$1
 rm -rf round
 mkdir round

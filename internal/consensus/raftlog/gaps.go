@@ -29,7 +29,7 @@ func (l *Log) passLostRecords(last, next record) {
 // base. A node that has rejoined meanwhile may have had another history, and then log matching does not hold.
 func (l *Log) adjoins(last, next record) bool {
 	x := &l.index
-	rejoined := next.state.Lineage != last.state.Lineage || next.state.Welcomed != last.state.Welcomed || next.state.Lost != last.state.Lost
+	rejoined := next.state.ClusterID != last.state.ClusterID || next.state.RejoinIndex != last.state.RejoinIndex || next.state.Lost != last.state.Lost
 	if len(x.places) == 0 || rejoined || next.reset || next.base != last.base && !x.holds(next.base) {
 		return false
 	}
@@ -100,7 +100,7 @@ func (l *Log) Uncover(after Point) {
 	defer l.mu.Unlock()
 	if hidden := l.hidden; hidden.index.holds(after) {
 		l.index = hidden.index
-		l.floor = hidden.floor
+		l.formerEnd = hidden.formerEnd
 		l.state.Commit = max(hidden.commit, after.Index)
 		l.hidden = nil
 		return
@@ -134,9 +134,9 @@ func (l *Log) keepFragment() {
 	}
 }
 
-// Sequel returns entries that followed a point in some leader's log, if any can be read on either
+// TailAfter returns entries that followed a point in some leader's log, if any can be read on either
 // side of a gap. They may not be committed, and a record in a gap may have replaced them.
-func (l *Log) Sequel(after Point, maxBytes uint64) []*pb.Entry {
+func (l *Log) TailAfter(after Point, maxBytes uint64) []*pb.Entry {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, part := range slices.Backward(slices.Concat(l.fragments, []index{l.index})) {

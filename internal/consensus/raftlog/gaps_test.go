@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A start that is mended from its mark makes such a write.
+// A start that is repaired from its witness makes such a write.
 func TestAWriteBeforeHideDoesNotMakeAPassingGapLast(t *testing.T) {
 	fs, older := inThreeSegments(t)
 	l, err := Open(options(withFailingReads(fs, func(path string) bool { return path == older }), 2))
@@ -24,7 +24,7 @@ func TestAWriteBeforeHideDoesNotMakeAPassingGapLast(t *testing.T) {
 	wantAllForty(t, fs)
 }
 
-// withAnEmptyGap returns a disk with committed entries 1 to 40. A record without entries, after one of them, has rotted.
+// withAnEmptyGap returns a disk with committed entries 1 to 40. A record without entries, after one of them, has been corrupted.
 // The node rejoined just then, so the records on either side cannot show that it had none.
 func withAnEmptyGap(t *testing.T, after uint64) vfs.FS {
 	fs := vfs.NewMem()
@@ -35,7 +35,7 @@ func withAnEmptyGap(t *testing.T, after uint64) vfs.FS {
 		state.Commit = i
 		check(t, errors.Join(l.Write(&Write{State: state, Entries: []*pb.Entry{entry(i, 1, strings.Repeat("x", 700))}}), l.Tidy()))
 		if i == after {
-			state.Welcomed = i
+			state.RejoinIndex = i
 			check(t, l.Write(&Write{State: state}))
 			check(t, l.active().put([]byte("rot"), l.active().end-3))
 		}
@@ -109,16 +109,16 @@ func TestRotInARecordWithoutEntriesHidesNoEntry(t *testing.T) {
 	}
 }
 
-// Leaders come and go, and replace what is not committed. Then each record but the last rots in turn.
+// Leaders come and go, and replace what is not committed. Then each record but the last is corrupted in turn.
 func TestRotCostsNothingInARecordWithoutEntriesAndBringsBackNoEntryInAnother(t *testing.T) {
 	for seed := range uint64(40) {
 		disk := vfs.NewCrashableMem()
 		want, records := writeThroughElections(t, disk, rand.New(rand.NewPCG(seed, 0)))
-		for i, rotten := range records[1 : len(records)-1] {
+		for i, corrupted := range records[1 : len(records)-1] {
 			fs := disk.CrashClone(vfs.CrashCloneCfg{})
-			file, err := fs.OpenReadWrite(rotten.path, vfs.WriteCategoryUnspecified)
+			file, err := fs.OpenReadWrite(corrupted.path, vfs.WriteCategoryUnspecified)
 			check(t, err)
-			_, err = file.WriteAt([]byte("rot"), rotten.end-3)
+			_, err = file.WriteAt([]byte("rot"), corrupted.end-3)
 			check(t, errors.Join(err, file.Close()))
 			l, err := Open(options(fs, 2))
 			check(t, err)
@@ -126,7 +126,7 @@ func TestRotCostsNothingInARecordWithoutEntriesAndBringsBackNoEntryInAnother(t *
 			found, err := l.Entries(first, uint64(len(want))+1, math.MaxUint64)
 			check(t, errors.Join(err, l.Close()))
 			same := func(a, b *pb.Entry) bool { return a.GetTerm() == b.GetTerm() && string(a.Data) == string(b.Data) }
-			if rotten.empty && first != 1 || !slices.EqualFunc(found, want[first-1:], same) {
+			if corrupted.empty && first != 1 || !slices.EqualFunc(found, want[first-1:], same) {
 				t.Fatalf("seed %d, record %d: from entry %d the log has %v, and not %v", seed, i+1, first, found, want)
 			}
 		}

@@ -2,12 +2,12 @@ package raftlog
 
 import "encoding/binary"
 
-// mendHeader reports whether a segment's header is sound, once any one bad byte has been put right.
+// repairHeader reports whether a segment's header is sound, once any one bad byte has been put right.
 // Without the header nothing tells the segment's records from leftovers, nor shows that it has none.
 //
 // Each way in which one byte can be wrong upsets the checksum differently, so this is no guess.
 // Worse damage passes for one of them about once in a million times, and only if it spares the magic.
-func mendHeader(header []byte) bool {
+func repairHeader(header []byte) bool {
 	if isSoundHeader(header) {
 		return true
 	}

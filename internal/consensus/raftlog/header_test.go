@@ -13,7 +13,7 @@ func TestAnyOneBadByteOfAHeaderIsPutRight(t *testing.T) {
 		for flips := 1; flips < 256; flips++ {
 			header := slices.Clone(sound)
 			header[at] ^= byte(flips)
-			if !mendHeader(header) || !bytes.Equal(header, sound) {
+			if !repairHeader(header) || !bytes.Equal(header, sound) {
 				t.Fatalf("with %08b flipped in byte %d, %x became %x", flips, at, sound, header)
 			}
 		}

@@ -3,7 +3,9 @@ package raftlog
 import (
 	"encoding/binary"
 	"io"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,7 +21,7 @@ import (
 // The sequence is that of the segment's first record, and the record is its last, with the first index of the list.
 //
 // An outline is only a hint. Opening takes it for a segment whose entries have all been applied, and reads the segment
-// if the outline is missing, wrong or follows a gap. An entry that is later found rotten takes its outline away.
+// if the outline is missing, wrong or follows a gap. An entry that is later found corrupt takes its outline away.
 type outline struct {
 	salt, firstSequence uint64
 	end                 int64
@@ -132,6 +134,8 @@ func (l *Log) lackingOutline() *segment {
 	return nil
 }
 
+var spareContents = sync.Pool{New: func() any { return new([]byte) }}
+
 // outlineNext tries each segment once. The file is not synced, and a failure costs only a longer start.
 func (l *Log) outlineNext() {
 	l.mu.Lock()
@@ -143,11 +147,13 @@ func (l *Log) outlineNext() {
 	if s == nil {
 		return
 	}
-	contents := make([]byte, s.end)
-	if readAt(l.options.FS, l.path(s.number), contents, 0) != nil {
+	contents := spareContents.Get().(*[]byte)
+	defer spareContents.Put(contents)
+	*contents = slices.Grow((*contents)[:0], int(s.end))[:s.end]
+	if readAt(l.options.FS, l.path(s.number), *contents, 0) != nil {
 		return
 	}
-	o, ok := outlineOf(contents, s)
+	o, ok := outlineOf(*contents, s)
 	if !ok {
 		return
 	}

@@ -86,10 +86,10 @@ func TestRotUnderAnOutlineIsNotReturnedAndIsFoundAtTheNextStart(t *testing.T) {
 	disk := withOutlines(t)
 	l, err := Open(outlining(disk, 2, 400))
 	check(t, err)
-	rotten := l.index.place(350)
-	file, err := disk.OpenReadWrite(l.path(rotten.segment), vfs.WriteCategoryUnspecified)
+	corrupted := l.index.place(350)
+	file, err := disk.OpenReadWrite(l.path(corrupted.segment), vfs.WriteCategoryUnspecified)
 	check(t, err)
-	_, err = file.WriteAt([]byte("rot"), int64(rotten.offset))
+	_, err = file.WriteAt([]byte("rot"), int64(corrupted.offset))
 	check(t, errors.Join(err, file.Close()))
 	if _, err := l.Entries(340, 360, math.MaxUint64); err == nil {
 		t.Error("the entry was returned")

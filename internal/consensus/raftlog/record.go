@@ -23,15 +23,15 @@ type State struct {
 	Term, Vote, Commit uint64
 	// Lost is set while the node is known to have forgotten promises.
 	Lost bool
-	// Welcomed is the index of the entry that last admitted the node to its region.
-	Welcomed uint64
-	// Stint names the boots on this disk since then, and is zero if there has been none.
-	Stint uint64
-	// MarkPlace says where the node keeps its mark, in the caller's own terms.
-	MarkPlace uint64
-	// Owner and Lineage say whose log this is, and of which history.
-	Owner   string
-	Lineage uint64
+	// RejoinIndex is the index of the entry that last admitted the node to its region.
+	RejoinIndex uint64
+	// Incarnation names the boots on this disk since then, and is zero if there has been none.
+	Incarnation uint64
+	// WitnessPlace says where the node keeps its witness, in the caller's own terms.
+	WitnessPlace uint64
+	// Owner and ClusterID say whose log this is, and of which history.
+	Owner     string
+	ClusterID uint64
 }
 
 // A Stamp names one write to one log. No copy of the log that lacks the write
@@ -44,7 +44,7 @@ type record struct {
 	sequence   uint64
 	state      State
 	base, last Point
-	floor      Point
+	formerEnd  Point
 	reset      bool // entries in earlier records are void
 	first      uint64
 	places     []place
@@ -106,8 +106,8 @@ func decodeRecord(contents []byte, offset int, from *segment) (r record, end int
 
 func (r *record) numbers() [15]*uint64 {
 	return [...]*uint64{
-		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.Welcomed, &r.state.Stint, &r.state.MarkPlace, &r.state.Lineage,
-		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.floor.Index, &r.floor.Term, &r.first,
+		&r.sequence, &r.state.Term, &r.state.Vote, &r.state.Commit, &r.state.RejoinIndex, &r.state.Incarnation, &r.state.WitnessPlace, &r.state.ClusterID,
+		&r.base.Index, &r.base.Term, &r.last.Index, &r.last.Term, &r.formerEnd.Index, &r.formerEnd.Term, &r.first,
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrelsound.coop/islandline/internal/disktest"
+	"kestrelsound.coop/islandline/internal/lab/disktest"
 )
 
 // Each boot meets one failed sync, which may be in the opening itself. Whatever

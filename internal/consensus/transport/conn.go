@@ -10,7 +10,7 @@ import (
 	"net"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
@@ -51,9 +51,9 @@ func (s *socket) Write(data []byte) (int, error) {
 // newConn returns a Conn that is closed when ctx ends.
 func newConn(ctx context.Context, raw net.Conn, secure func(net.Conn) *tls.Conn) *Conn {
 	c := &Conn{socket: &socket{Conn: raw, reader: bufio.NewReaderSize(raw, 64<<10)}}
-	ration := lobby.NewRation(c.socket)
-	c.tls = secure(ration)
-	c.reader = bufio.NewReaderSize(ration.Renewing(c.tls), 16<<10)
+	limit := fair.NewReadLimit(c.socket)
+	c.tls = secure(limit)
+	c.reader = bufio.NewReaderSize(limit.Renewing(c.tls), 16<<10)
 	c.forget = context.AfterFunc(ctx, func() { raw.Close() })
 	return c
 }

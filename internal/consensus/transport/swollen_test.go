@@ -8,12 +8,12 @@ import (
 	"runtime"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/lobby/lobbytest"
+	"kestrelsound.coop/islandline/internal/limit/fair/fairtest"
 )
 
 func TestAStrangersSwollenCertificateIsNeverParsed(t *testing.T) {
 	receiver, _ := start(t, "")
-	config := lobbytest.Swollen(t, 250<<10)
+	config := fairtest.Swollen(t, 250<<10)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	socket, err := net.Dial("tcp", receiver.config.Listener.Addr().String())
@@ -33,7 +33,7 @@ func TestAStrangersSwollenCertificateIsNeverParsed(t *testing.T) {
 // TLS keeps a certificate, as parsed, for as long as the connection lasts.
 func TestACertificateThatHoldsMoreThanAKeyIsRefused(t *testing.T) {
 	receiver, _ := start(t, "")
-	shown, _ := lobbytest.Swollen(t, 2<<10).GetClientCertificate(nil)
+	shown, _ := fairtest.Swollen(t, 2<<10).GetClientCertificate(nil)
 	parsed, err := x509.ParseCertificate(shown.Certificate[0])
 	if err != nil {
 		t.Fatal(err)

@@ -17,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/lobby"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
@@ -95,7 +95,7 @@ func (t *Transport) Close() {
 }
 
 func (t *Transport) accept() {
-	strangers := lobby.New[lobby.Host](maxStrangers, maxStrangers)
+	strangers := fair.New[fair.Host](maxStrangers, maxStrangers)
 	for {
 		raw, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && !t.pause(100*time.Millisecond, nil) {
@@ -103,8 +103,8 @@ func (t *Transport) accept() {
 		} else if err != nil {
 			continue
 		}
-		seat := strangers.Enter(lobby.HostOf(raw), 1, func() { raw.Close() })
-		t.running.Go(func() { t.serve(raw, func() { strangers.Leave(seat) }) })
+		permit := strangers.Enter(fair.HostOf(raw), 1, func() { raw.Close() })
+		t.running.Go(func() { t.serve(raw, func() { strangers.Leave(permit) }) })
 	}
 }
 

@@ -1,21 +1,3 @@
-// Package drive keeps cargo on a removable drive. It runs on a harbour office's
-// computer, and reaches its region only through the public API.
-//
-// One drive serves a boat that calls at many regions:
-//
-//	islandline/NETWORK/notices/from-001.cargo
-//	islandline/NETWORK/to-002/from-001-control-5KQ2XW7A.cargo
-//	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
-//	islandline/NETWORK/to-002/from-003-exports-via-7HD2LQXC.cargo
-//
-// Files are small, have plain names and need no links or permissions, so FAT32
-// and exFAT will do. There is no index to fall out of step: every file is a run
-// of frames that speak for themselves, and a name only says where to look. So a
-// drive that is pulled, full or rotting loses just the frames that were hit,
-// and the next load, which finds them missing, supplies them.
-//
-// Anyone may have had the drive. So no symbolic link on it is followed, and nothing
-// is written but into a file that has just been made.
 package drive
 
 import (

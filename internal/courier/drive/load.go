@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// loadAttempts is how often a load carries on after its node fails.
+	// loadAttempts is how many streams may break with nothing new on them before a load gives up.
 	loadAttempts = 5
 	loadPatience = 2 * time.Minute
 )
@@ -117,12 +117,16 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	progress.report(0, total)
 	except := slices.Concat(elsewhere, loaded.fromSource.List())
 	wanted.Except = except
-	for attempt := 1; ; attempt++ {
+	for fruitless := 0; ; {
+		before := cargo.Records(loaded.Written)
 		err := d.fetch(ctx, region, harbour, wanted, &loaded, func(span cargo.Span) {
 			done += span.Records.Len()
 			progress.report(min(done, total), total) // Several keys may have sealed the same records.
 		})
-		if !errors.Is(err, errCutOff) || ctx.Err() != nil || attempt == loadAttempts {
+		if cargo.Records(loaded.Written) == before {
+			fruitless++
+		}
+		if !errors.Is(err, errCutOff) || ctx.Err() != nil || fruitless == loadAttempts {
 			absent := cargo.Wanted{Except: slices.Concat(elsewhere, loaded.Found, loaded.Written)}
 			loaded.LeftOut += cargo.Records(absent.Of(loaded.passedOver.List()))
 			d.clearReplaced(damaged, manifest.Unsettled, &loaded)

@@ -3,6 +3,7 @@ package drive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -199,4 +200,32 @@ func (h exceptingHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (i
 		h.stream = nil
 	}
 	return h.recordedHarbour.LoadCargo(ctx, wanted)
+}
+
+// A falteringHarbour's every stream breaks after one parcel, as a busy node's does when it falls silent.
+type falteringHarbour struct{ recordedHarbour }
+
+func (h falteringHarbour) LoadCargo(ctx context.Context, wanted cargo.Wanted) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return h.recordedHarbour.LoadCargo(ctx, wanted)
+}
+
+func TestALoadGivesUpOnlyWhenItsBrokenStreamsBringNothingNew(t *testing.T) {
+	const parcels = 2 * loadAttempts
+	home, away, drive := voyage(t)
+	var stream bytes.Buffer
+	var recorded cargo.Manifest
+	for range parcels {
+		home.export(away.ID, 1)
+		err := home.Load(t.Context(), &stream, cargo.Wanted{Except: recorded.Unsettled})
+		check(t, err)
+		recorded, err = home.Manifest(t.Context())
+		check(t, err)
+	}
+	harbour := falteringHarbour{recordedHarbour{manifest: recorded, stream: stream.Bytes()}}
+	loaded, err := drive.Load(t.Context(), home.ID, harbour, cargo.Wanted{}, nil)
+	if onBoard := cargo.Records(loaded.Written); onBoard != parcels || !errors.Is(err, errCutOff) {
+		t.Errorf("%d of %d exports were loaded: %v", onBoard, parcels, err)
+	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/internal/disktest"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/lab/disktest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 

@@ -88,7 +88,7 @@ func (w *world) rollBack(r *ledgertest.Region) bool {
 		return false
 	}
 	w.goBack(r, w.fate(r.ID).backup)
-	w.fate(r.ID).forked = true
+	w.fate(r.ID).forked, w.fate(r.ID).rolledBack = true, true
 	return true
 }
 

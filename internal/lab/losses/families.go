@@ -101,6 +101,11 @@ var families = []*family{
 		more: "add add swap swaps drop dismiss freeze thaw load load ask spend:1 spend:2 cure:1 cure:2 rollback:1 rollback:2" + twoLosses,
 	},
 	{
+		name: "revived", found: ledgertest.New, regions: 2, opening: "add " + abroad + " revoke settle", // Only her purse may remember that.
+		few:  "add-by-oldest revoke drop load settle backup reopened:1 rollback:1 runbook",
+		more: "add add-by-oldest add-by-oldest swap revoke recover dismiss load allow ask spend:2 cure:1 rollback:2" + twoLosses,
+	},
+	{
 		name: "newcomer", found: ledgertest.New, regions: 2, opening: "backup",
 		few:  "load swap ask spend:1 settle backup reopened:1 reopened:2 thief:1",
 		more: "load load load add swap recover freeze thaw allow ask spend:1 spend:2 purse whole rollback:1 rollback:2 thief:2" + twoLosses,
@@ -122,7 +127,7 @@ var families = []*family{
 	},
 	{
 		name: "theft", found: ledgertest.New, regions: 3, opening: "add set-out swap settle backup",
-		few:  "mint:old-phone mint:own-purse forge-recall forge-revocation rob:3 load ask settle cure:1 reopened:2",
+		few:  "mint:old-phone mint:listed mint:own-purse forge-recall forge-revocation rob:3 load ask settle cure:1 reopened:2",
 		more: thefts,
 	},
 	{

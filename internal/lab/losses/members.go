@@ -98,13 +98,24 @@ func (w *world) newDevice() charter.Key {
 	return w.devices[len(w.devices)-1].Key()
 }
 
-func (w *world) addDevice() bool {
-	return len(w.devices) < mostDevices && w.tell("add", 0, w.sign(w.atHome(), order.AddKey{Key: w.newDevice()}))
+func (w *world) addDevice() bool { return w.addDeviceBy(w.atHome()) }
+
+// addDeviceByOldest uses the key that a loss is likeliest to have revived.
+func (w *world) addDeviceByOldest() bool {
+	return w.addDeviceBy(person{w.ada.Address, w.liveDevices()[0]})
+}
+
+func (w *world) addDeviceBy(ada person) bool {
+	return len(w.devices) < mostDevices && w.tell("add", 0, w.sign(ada, order.AddKey{Key: w.newDevice()}))
 }
 
 // swapDevice adds a device, and revokes the oldest.
 func (w *world) swapDevice() bool {
-	return w.addDevice() && w.tell("revoke", 0, w.sign(w.atHome(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
+	return w.addDevice() && w.revokeOldest()
+}
+
+func (w *world) revokeOldest() bool {
+	return w.tell("revoke", 0, w.sign(w.atHome(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
 }
 
 // swapDevices does so four times, which half fills the deed of her purse.

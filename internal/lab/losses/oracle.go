@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -285,12 +286,26 @@ func (w *world) sentHomeLoadsAfter(step int) bool {
 // wentHomeTwice reports whether two histories may each have sent the purse home. It is then
 // charged for both, out of later loads if need be. She has that money at home: a stated limit.
 func (w *world) wentHomeTwice() bool {
-	homecomings := slices.DeleteFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool { return line.Kind != ledger.MovedIn })
+	homecomings := len(slices.DeleteFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool { return line.Kind != ledger.MovedIn }))
+	for _, c := range w.region(home).View.Corrected() {
+		if c.Remedy == order.CreditPayee && c.Export.Purpose == certificate.Homecoming && !w.wasChargedBack(c) {
+			homecomings++
+		}
+	}
 	f := w.fate(holder) // After a restart, a thief's copy passes for a lost history.
-	if f.lost && len(homecomings) > max(len(w.all("ask", "home")), 1) {
+	// One restore is no excuse, since its sweeps wait for its corrections.
+	if f.lost && f.rolledBack && homecomings > max(len(w.all("ask", "home")), 1) {
 		return true
 	}
-	return (f.setbacks > 1 || f.robbed && f.lost) && len(homecomings) > 1
+	return (f.setbacks > 1 || f.robbed && f.lost) && homecomings > 1
+}
+
+// wasChargedBack reports whether Ada was ever charged for an import. A credit for that one only undoes the charge.
+func (w *world) wasChargedBack(c ledger.Crossed) bool {
+	charge := ledger.CorrectionFor(c.Export, order.ChargePayee, c.Peer).Memo(home)
+	return slices.ContainsFunc(w.region(home).Books.Postings(w.ada.Account), func(line ledger.Posting) bool {
+		return line.Memo == charge && line.Amount == -c.Export.Amount
+	})
 }
 
 // spends reports whether a device can pay from an account, or could if that held anything.

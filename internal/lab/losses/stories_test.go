@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -23,6 +22,12 @@ func TestHomePaysNoDebtOfAThiefsPurseWhoseLoadItOnceBooked(t *testing.T) {
 
 func TestAForgedLoadThatWentHomeIsCollectedThoughLevel1CorrectedIt(t *testing.T) {
 	endsWell(t, "legacy load rollback:2 settle ask runbook thief:1 runbook", nil)
+}
+
+func TestAForgedLoadThatLevel1SparedIsCollectedAfterARestoreToo(t *testing.T) {
+	endsWell(t, "legacy ask load settle reopened:2 runbook spend:1 thief:1 runbook", nil)
+	endsWell(t, "legacy ask load settle reopened:2 runbook spend:2 thief:1 runbook", nil)       // Only a correction shows what went home.
+	endsWell(t, "legacy load settle reopened:2 runbook splurge:1 spend:1 thief:1 runbook", nil) // Nothing went home, but her payments came back.
 }
 
 func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
@@ -57,8 +62,54 @@ func TestAStopThatWasDraftedBeforeAPeersRestoreIsRefused(t *testing.T) {
 }
 
 func TestAFreezeOutlastsARestoreThoughAThiefsCopyHadStatedItAgain(t *testing.T) {
-	if knownbug.StillFails(t, "a-freeze-that-a-thief-restated-is-forgotten", `rights: a freeze is forgotten`) {
-		return
-	}
 	endsWell(t, "allowance restart:1 freeze runbook reopened:1 backup runbook thief:1", nil)
+}
+
+func TestAFreezeOutlastsARestoreThoughAThiefsCopyHadStatedItAndThawedIt(t *testing.T) {
+	a := attack{T: t, world: familyNamed("keys").begin()}
+	a.play("freeze settle reopened:1 backup freeze thaw settle thief:1 runbook")
+	if !a.account(a.ada).Frozen || !a.account(a.purse()).FrozenAtHome {
+		t.Error("the freeze is forgotten")
+	}
+	a.judgeBooks()
+}
+
+func TestATopUpRetiresNoPurseThatAnotherPhoneCanSpend(t *testing.T) {
+	a := attack{T: t, world: familyNamed("revived").begin()}
+	before := a.purse()
+	a.play("reopened:1 add-by-oldest runbook allow settle")
+	if !a.spends(before, before.secret) {
+		t.Fatal("her other phone cannot spend the purse")
+	}
+	a.settle()
+	if a.balance(before) != firstLoad {
+		t.Errorf("after the top-up it holds %d", a.balance(before))
+	}
+}
+
+func TestAPhoneThatARevivedKeyAddedSpendsThePurseOrNothing(t *testing.T) {
+	endsWell(t, "theft forge:registrar runbook backup forge-revocation older:1 runbook older:1 add", nil)
+	endsWell(t, "revived reopened:1 add-by-oldest", nil)
+	endsWell(t, "revived rollback:1 add-by-oldest revoke", nil) // She revokes it again herself, so there is no stop.
+}
+
+// The oracle would have her owe it, as she does if the trustees switch before they correct.
+func TestForgedMoneyThatWasSpentStaysForgivenIfLevel1CorrectedIt(t *testing.T) {
+	const story = "load settle splurge:2 spend:2 thief:1"
+	endsWell(t, "legacy "+story, nil)
+
+	a := attack{T: t, world: familyNamed("legacy").begin()}
+	a.play(story + " runbook")
+	for _, then := range []func(){func() {}, a.finish} { // The switch and its round change nothing.
+		then()
+		a.adaHas(adasFunds - firstLoad)
+		a.has("Dee", firstLoad+snack, a.stalls...)
+		for _, r := range a.Ledgers {
+			a.has("a treasury", treasuryFunds, a.treasury(r.ID))
+		}
+		if loss := a.judgeSupply(); loss != -snack {
+			t.Errorf("%d is booked as held twice, want %d", -loss, snack)
+		}
+		a.judgeBooks()
+	}
 }

@@ -207,9 +207,17 @@ func (w *world) rounds(decide policy) (final bool, left []any) {
 }
 
 // handOverUnclaimed has the treasurer pass on what the deep audit lists as paid to a number which only a thief's copy had
-// given her purse. He asks the payers, as the runbook says. So Cai gets back his refund of a payment that has been undone.
+// given her purse. He asks the payers, as the runbook says. So Cai gets back his refund of a payment that has been undone,
+// and her purse gets what home had sent for its debt.
 func (w *world) handOverUnclaimed() {
-	if !w.fate(holder).robbed || !w.ever("gift", "part", "whole") {
+	var collected charter.Amount
+	for _, line := range w.region(home).Books.Postings(w.ada.Account) {
+		if line.Kind == ledger.Exported && line.Memo == ledger.CollectionMemo {
+			collected -= line.Amount
+		}
+	}
+	othersPaid := w.ever("gift", "part", "whole")
+	if !w.fate(holder).robbed || collected == 0 && !othersPaid {
 		return
 	}
 	r := w.region(holder)
@@ -219,9 +227,15 @@ func (w *world) handOverUnclaimed() {
 		}
 	}
 	for _, unclaimed := range must(audit.Deep(context.Background(), w.Founding, r.Books)).Unclaimed {
+		if !othersPaid { // No payer can account for more.
+			unclaimed.Amount = min(unclaimed.Amount, collected)
+		}
 		refunded := min(unclaimed.Amount, max(-w.kept(), 0))
+		owed := min(unclaimed.Amount-refunded, collected, w.debt(w.purse()))
+		collected -= owed
 		handOver(w.cai, refunded)
-		handOver(w.ada, unclaimed.Amount-refunded)
+		handOver(w.purse(), owed)
+		handOver(w.ada, unclaimed.Amount-refunded-owed)
 		w.settle()
 	}
 }

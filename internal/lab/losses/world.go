@@ -64,6 +64,8 @@ type fate struct {
 	setbacks, lastSetback int
 	// cap is the trustees' last word on its inflow from Ada's other region.
 	cap charter.Amount
+	// rolledBack is set if it ever went back with no fence.
+	rolledBack bool
 }
 
 // A told is an order that was carried out in some history, or else a cure of Ada's home.

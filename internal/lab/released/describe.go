@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -17,19 +17,19 @@ import (
 func describe(result any) string {
 	var parts []string
 	switch result := result.(type) {
-	case []node.Answer:
+	case []replica.Answer:
 		for _, answer := range result {
 			parts = append(parts, describeAnswer(answer))
 		}
-	case []node.Imported:
+	case []replica.Imported:
 		for _, imported := range result {
 			c := imported.Counts
 			parts = append(parts, fmt.Sprintf("credited %d, refused %d, duplicates %d, waiting %d, control %d: %v",
 				c.Credited, c.Refused, c.Duplicates, c.Waiting, c.Control, imported.Err))
 		}
-	case node.Noticed:
+	case replica.Noticed:
 		return fmt.Sprint("noticed: ", result.Err)
-	case node.Meaningless:
+	case replica.Meaningless:
 		return "meaningless"
 	default:
 		return fmt.Sprint(result)
@@ -37,7 +37,7 @@ func describe(result any) string {
 	return strings.Join(parts, "; ")
 }
 
-func describeAnswer(answer node.Answer) string {
+func describeAnswer(answer replica.Answer) string {
 	if answer.Err != nil {
 		return "rejected: " + answer.Err.Error()
 	}

@@ -9,7 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/wire"
 	"kestrelsound.coop/islandline/order"
 )
@@ -76,8 +76,8 @@ func (c *census) note(seen bool, kind ...any) {
 }
 
 func (c *census) proposal(proposal []byte, allAccepted bool) {
-	entropy, proposal := node.SplitEntropy(proposal)
-	exhibits, proposal, err := node.SplitExhibits(proposal)
+	entropy, proposal := replica.SplitEntropy(proposal)
+	exhibits, proposal, err := replica.SplitExhibits(proposal)
 	if err != nil || len(proposal) == 0 {
 		return
 	}

@@ -25,7 +25,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -67,12 +67,12 @@ func (log *Log) Replay(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, books.Close()) }()
-	replica, err := node.NewReplica(books, 1, nil)
+	local, err := replica.New(books, 1, nil)
 	if err != nil {
 		return result, err
 	}
 	for i, entry := range log.Entries {
-		answer, err := entry.apply(replica, uint64(i+1))
+		answer, err := entry.apply(local, uint64(i+1))
 		if err != nil {
 			return result, fmt.Errorf("entry %d: %w", i, err)
 		}
@@ -80,7 +80,7 @@ func (log *Log) Replay(ctx context.Context) (result Result, err error) {
 		result.Digests = append(result.Digests, uint64(books.Digest()))
 	}
 	err = books.View(func(view *store.View) error {
-		result.Outgoing = outgoing(view.View, replica.Charter())
+		result.Outgoing = outgoing(view.View, local.Charter())
 		report, err := audit.Deep(ctx, founding, view)
 		result.Findings = findings(report)
 		return err
@@ -88,15 +88,15 @@ func (log *Log) Replay(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
-func (e Entry) apply(replica *node.Replica, index uint64) (answer string, err error) {
+func (e Entry) apply(local *replica.Replica, index uint64) (answer string, err error) {
 	if e.Restore {
-		return "restored", replica.Store.Apply(store.Position{Index: index}, (*ledger.Ledger).PutUpFence)
+		return "restored", local.Store.Apply(store.Position{Index: index}, (*ledger.Ledger).PutUpFence)
 	}
 	entry := consensus.Entry{Index: index, Time: e.Time, Elapsed: e.Elapsed, Outage: e.Outage, SetBacks: e.SetBacks, TakenBack: e.TakenBack}
 	if e.Proposal != nil {
 		entry.Proposals = [][]byte{e.Proposal}
 	}
-	results, err := replica.Apply(consensus.Run{Entries: []consensus.Entry{entry}, Index: index})
+	results, err := local.Apply(consensus.Run{Entries: []consensus.Entry{entry}, Index: index})
 	for _, result := range results {
 		answer += describe(result)
 	}

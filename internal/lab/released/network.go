@@ -19,6 +19,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -138,7 +139,7 @@ func (p *Port) UnloadCargo(ctx context.Context, frames []byte) (cargo.Delivery, 
 }
 
 // Submit gives a signed order to its region.
-func (n *Network) Submit(signed *order.Signed) node.Answer {
+func (n *Network) Submit(signed *order.Signed) replica.Answer {
 	return n.Ports[signed.Region-1].Node.Submit(nodetest.Patience(n.t), signed)[0]
 }
 

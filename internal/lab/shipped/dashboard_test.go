@@ -67,7 +67,7 @@ func TestEveryQueryOfTheDashboardFindsDataInARealPrometheus(t *testing.T) {
 
 const scrapeInterval = time.Second
 
-// startPrometheus scrapes nodes that have yet to start, as the runbook says to, and returns its address.
+// startPrometheus scrapes nodes that have yet to start, as the manual says to, and returns its address.
 func startPrometheus(t *testing.T, network *localnet.Network) string {
 	port, claim, err := localnet.ClaimPorts()
 	check(t, err)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
@@ -90,6 +91,29 @@ func dpkg(t *testing.T, root string, args ...string) {
 	run(t, root, "dpkg", append([]string{"--root", root, "--log", filepath.Join(root, "dpkg.log"), "--force-depends", "--force-script-chrootless", "--force-bad-path"}, args...)...)
 }
 
+// checkManual follows each of its links, except to a directory of the source.
+func checkManual(t *testing.T, root string) {
+	pages, _ := filepath.Glob(filepath.Join(checkout, "docs/*.md"))
+	installed := filepath.Join(root, "usr/share/doc/islandline/docs")
+	link, followed := regexp.MustCompile(`\]\(([^)#:]+)[)#]`), 0
+	for _, page := range pages {
+		text, err := os.ReadFile(filepath.Join(installed, filepath.Base(page)))
+		check(t, err)
+		for _, match := range link.FindAllStringSubmatch(string(text), -1) {
+			if source, err := os.Stat(filepath.Join(checkout, "docs", match[1])); err == nil && source.IsDir() {
+				continue
+			}
+			followed++
+			if _, err := os.Stat(filepath.Join(installed, match[1])); err != nil {
+				t.Errorf("%s links to %s, which the package lacks", filepath.Base(page), match[1])
+			}
+		}
+	}
+	if followed == 0 {
+		t.Error("the manual has no links")
+	}
+}
+
 func TestThePackageIsReproducibleAndSignedAndInstallsAndPays(t *testing.T) {
 	dist, again := t.TempDir(), t.TempDir()
 	run(t, checkout, "deploy/build", dist, "linux/"+runtime.GOARCH)
@@ -110,6 +134,7 @@ func TestThePackageIsReproducibleAndSignedAndInstallsAndPays(t *testing.T) {
 	if shipped, _ := filepath.Glob(filepath.Join(checkout, "deploy/*.service")); len(units) == 0 || len(units) != len(shipped) {
 		t.Errorf("the units are %v", units)
 	}
+	checkManual(t, root)
 
 	network := layOut(t, filepath.Join(root, "usr/bin/islandline"), 1)
 	islandline, release := office(t, network), filepath.Join(dist, "RELEASE")

@@ -18,7 +18,7 @@ import (
 	"syscall"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/lab/drill/measure"
 	"kestrelsound.coop/islandline/internal/lab/seeds"
 )
 

@@ -23,18 +23,19 @@ type rule struct {
 // plan lists the packages that take long, in the order in which they start: long shards first, so that
 // short ones fill the gaps at the end. journal/test-shards.md has the measurements behind the numbers.
 var plan = []rule{
-	{pkg: "internal/sim", background: true, flags: []string{"-fresh=384"}},
-	{pkg: "internal/adversary", background: true},
+	{pkg: "internal/lab/sim", background: true, flags: []string{"-fresh=384"}},
+	{pkg: "internal/lab/adversary", background: true},
 	{pkg: "internal/lab/losses", background: true},
 	{pkg: "internal/web", cores: 4, each: 26},
 	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
-	{pkg: "internal/drill", cores: 3, each: 6},
+	{pkg: "internal/lab/drill", cores: 3, each: 6},
 	{pkg: "internal/api", race: true, cores: 4, each: 55},
-	{pkg: "internal/courier", race: true, cores: 4, each: 36},
+	// Each of these starts several regions. Four at once have too little to spare: on a slow host, their handshakes time out and begin again.
+	{pkg: "internal/courier", race: true, cores: 4, each: 36, flags: []string{"-test.parallel=2"}},
 	{pkg: "internal/node", race: true, cores: 4, each: 60},
 	{pkg: "internal/store", cores: 2},
 	{pkg: "internal/ledger", cores: 2},
-	{pkg: "internal/mutants", cores: 2},
+	{pkg: "internal/lab/mutants", cores: 2},
 	{pkg: "internal/cli", cores: 4, each: 30, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
 	{pkg: "internal/localnet", race: true, cores: 3},
 	{pkg: "internal/migrate", cores: 4},
@@ -48,7 +49,7 @@ var plan = []rule{
 
 // concurrent names the packages, with all below them, whose goroutines share memory. The rest are
 // pure, or spend their time in child processes, and the race detector would only slow them down.
-var concurrent = []string{"client", "api", "courier", "node", "consensus", "localnet", "httpd", "lobby", "schedule"}
+var concurrent = []string{"client", "api", "courier", "node", "replica", "consensus", "localnet", "httpd", "fair", "schedule"}
 
 // usualRule is for a package that the plan does not list. Four cores are enough for a region under the race detector.
 func usualRule(pkg string) rule {

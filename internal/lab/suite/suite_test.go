@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/drill/measure"
+	"kestrelsound.coop/islandline/internal/lab/drill/measure"
 )
 
 // toyHead begins a toy package, whose tests note in a file that they ran, and on how many cores.

@@ -15,6 +15,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -167,17 +168,17 @@ func (r *Region) Sign(account charter.AccountID, body order.Body, secrets ...*ch
 }
 
 // Submit sends an order until its answer is neither busy nor unknown.
-func (r *Region) Submit(signed *order.Signed) (answer node.Answer) {
+func (r *Region) Submit(signed *order.Signed) (answer replica.Answer) {
 	r.t.Helper()
 	Eventually(r.t, "a definite answer", func(ctx context.Context) bool {
 		answer = r.Any().Submit(ctx, signed)[0]
-		return !errors.Is(answer.Err, node.ErrBusy) && answer.Err != node.ErrUnknown
+		return !errors.Is(answer.Err, replica.ErrBusy) && answer.Err != replica.ErrUnknown
 	})
 	return answer
 }
 
 // Do signs and submits an order, which must be carried out.
-func (r *Region) Do(account charter.AccountID, body order.Body, secrets ...*charter.Secret) node.Answer {
+func (r *Region) Do(account charter.AccountID, body order.Body, secrets ...*charter.Secret) replica.Answer {
 	r.t.Helper()
 	answer := r.Submit(r.Sign(account, body, secrets...))
 	if answer.Err != nil || answer.Receipt.Refusal != 0 {

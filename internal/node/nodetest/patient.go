@@ -9,6 +9,8 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -33,7 +35,7 @@ func (p PatientNode) outwait(ctx context.Context, call func() error) error {
 		wasFit := fit()
 		err := call()
 		unsettled := !wasFit || !fit() || p.Consensus().Term != term
-		timedOut := errors.Is(err, node.ErrBusy) && time.Since(began) >= leastWait
+		timedOut := errors.Is(err, replica.ErrBusy) && time.Since(began) >= leastWait
 		if !putOff(err) || !unsettled && !timedOut {
 			return err
 		}
@@ -47,23 +49,61 @@ func (p PatientNode) outwait(ctx context.Context, call func() error) error {
 
 // putOff leaves out the kinds of busy that name a limit, since those are verdicts.
 func putOff(err error) bool {
-	_, overBudget := errors.AsType[node.OverBudget](err)
-	if overBudget || errors.Is(err, node.ErrPeerOverBudget) || errors.Is(err, node.ErrTooManyStatements) || errors.Is(err, node.ErrDiskFull) {
+	_, overBudget := errors.AsType[ingress.OverBudget](err)
+	if overBudget || errors.Is(err, ingress.ErrPeerOverBudget) || errors.Is(err, ingress.ErrTooManyStatements) || errors.Is(err, ingress.ErrDiskFull) {
 		return false
 	}
-	return errors.Is(err, node.ErrBusy) || errors.Is(err, node.ErrUnknown)
+	return errors.Is(err, replica.ErrBusy) || errors.Is(err, replica.ErrUnknown)
 }
 
 // Import counts each record once, whichever attempt took it in.
 func (p PatientNode) Import(ctx context.Context, slice []byte) (total ledger.Counts, err error) {
+	header, _ := certificate.Peek(slice) // Import says what is wrong with it.
+	var heldBefore certificate.Intervals
+	unread := p.ViewStale(func(view ledger.View) error {
+		heldBefore = view.Received(header.Checkpoint.Stream)
+		return nil
+	})
+	countsWereLost := false
 	err = p.outwait(ctx, func() error {
 		counts, err := p.Node.Import(ctx, slice)
+		countsWereLost = countsWereLost || errors.Is(err, replica.ErrUnknown)
 		takenEarlier := total.Credited + total.Refused + total.Control + total.Waiting
 		total.Add(counts)
 		total.Duplicates = max(counts.Duplicates-takenEarlier, 0)
 		return err
 	})
-	return total, err
+	if err != nil || !countsWereLost {
+		return total, err
+	}
+	err = p.ViewStale(func(view ledger.View) error {
+		total = recount(view, header, &heldBefore)
+		return nil
+	})
+	return total, errors.Join(unread, err)
+}
+
+// recount reads from the books what became of a slice's own records.
+func recount(view ledger.View, slice certificate.Header, heldBefore *certificate.Intervals) (counts ledger.Counts) {
+	stream := slice.Checkpoint.Stream
+	held := view.Received(stream)
+	for index := slice.Records.First; index < slice.Records.End; index++ {
+		verdict, decided := view.Verdict(stream.Source, index)
+		switch {
+		case !held.Contains(index):
+		case heldBefore.Contains(index):
+			counts.Duplicates++
+		case stream.Kind == certificate.Controls:
+			counts.Control++
+		case !decided:
+			counts.Waiting++
+		case verdict == certificate.Imported:
+			counts.Credited++
+		default:
+			counts.Refused++
+		}
+	}
+	return counts
 }
 
 // Notice is the node's, repeated.
@@ -100,8 +140,8 @@ func (p PatientNode) CatchUp(ctx context.Context) error {
 }
 
 // Submit sends again only the orders that were put off.
-func (p PatientNode) Submit(ctx context.Context, orders ...*order.Signed) []node.Answer {
-	answers := make([]node.Answer, len(orders))
+func (p PatientNode) Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
+	answers := make([]replica.Answer, len(orders))
 	waiting := make([]int, len(orders))
 	for at := range waiting {
 		waiting[at] = at

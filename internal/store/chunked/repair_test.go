@@ -19,7 +19,7 @@ type counted struct {
 }
 
 func (c *counted) source(piece int, pass func([]byte) bool) ([]byte, error) {
-	offset, length := c.span(piece)
+	offset, length := c.Span(piece)
 	for _, whole := range c.copies {
 		if data := slices.Clone(whole[offset:][:length]); pass(data) {
 			c.fetched = append(c.fetched, piece)
@@ -40,7 +40,7 @@ func (c *counted) repair(fs vfs.FS, steps int) (err error) {
 
 func contentOf(fs vfs.FS) []byte { return must(io.ReadAll(must(fs.Open("/file")))) }
 
-func rotted(whole []byte, offsets ...int) []byte {
+func spoiled(whole []byte, offsets ...int) []byte {
 	whole = slices.Clone(whole)
 	for _, offset := range offsets {
 		whole[offset] ^= 1
@@ -70,13 +70,13 @@ func TestRotIsMendedFromCopiesThatHaveAllRottedElsewhere(t *testing.T) {
 	f, _, whole := written(3*ChunkBytes + 100)
 	first, third, trailer := 5, 2*ChunkBytes+5, len(whole)-40
 	fs := vfs.NewMem()
-	must(must(fs.Create("/file", vfs.WriteCategoryUnspecified)).Write(rotted(whole, first, third, trailer)))
+	must(must(fs.Create("/file", vfs.WriteCategoryUnspecified)).Write(spoiled(whole, first, third, trailer)))
 
-	from := &counted{File: f, copies: [][]byte{rotted(whole, first, trailer)}}
+	from := &counted{File: f, copies: [][]byte{spoiled(whole, first, trailer)}}
 	if err := from.repair(fs, f.Pieces()); err == nil || len(from.fetched) > 0 {
 		t.Fatalf("it took %v from a copy with the same rot (%v)", from.fetched, err)
 	}
-	from.copies = append(from.copies, rotted(whole, third))
+	from.copies = append(from.copies, spoiled(whole, third))
 	if err := from.repair(fs, f.Pieces()); err != nil || !bytes.Equal(contentOf(fs), whole) || !slices.Equal(from.fetched, []int{0, 1, 3}) {
 		t.Errorf("it fetched %v (%v)", from.fetched, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/store/pagecache"
 )
 
 // The body of a run's file is blocks, each ending in a CRC-32C that also covers its
@@ -20,7 +21,7 @@ import (
 // parity: cut into sectors, a stripe XORs to zero. So any one sector's worth can be lost.
 //
 // New ids fall all over the base, so within minutes one will need any block that has
-// rotted, long before a scrub gets there. Apply can neither guess nor wait for
+// been corrupted, long before a scrub gets there. Apply can neither guess nor wait for
 // another node. The parity lets it work the block out and go on.
 
 const checksumBytes = 4
@@ -110,16 +111,13 @@ func (f *blockFile) read(number int, block []byte) ([]byte, error) {
 	return f.rebuild(number, block)
 }
 
-// errUncached says that a block is not in memory yet, and that the disk has been asked for it.
-var errUncached = errors.New("the block is not in the page cache")
-
-// readCached is read, if that needs no waiting.
+// readCached is read, if that needs no waiting. Otherwise it asks the disk for the block.
 func (f *blockFile) readCached(number int, block []byte) ([]byte, error) {
-	if readWithoutWaiting(f.file, block, f.offset(number)) && f.sound(number, block) {
+	if pagecache.Read(f.file, block, f.offset(number)) == nil && f.sound(number, block) {
 		return block[:f.payloadBytes()], nil
 	}
 	_ = f.file.Prefetch(f.offset(number), int64(len(block))) // It is only a hint.
-	return nil, errUncached
+	return nil, pagecache.ErrUncached
 }
 
 // isLoss tells bytes that are gone from a disk that refuses for now.

@@ -22,4 +22,17 @@
 // Merges run in the background, but each is adopted a fixed number of steps after
 // it began, and waited for if need be. The rows and the files are therefore a
 // function of the keys alone, and the same on every replica.
+//
+// # Files
+//
+// The files `store/ids/SHARD-TURN-RECIPE.ids` end in hashes as a volume does (see package
+// certificate). In the notation of docs/formats.md:
+//
+//	block = count:u16 entry* padding checksum:u32        1,024 bytes
+//	entry = key:12 page:u32
+//
+// A `key` is the start of the SHA-256 of the region's secret salt, the account, the id, and how
+// many of the treasury's orders had that id before. `page` is the one that holds the receipt. A
+// file that ends in `.summary` is a node's own filter of the file beside it. It is in no backup or
+// seal, and is made again if it is missing or wrong.
 package idindex

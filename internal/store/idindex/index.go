@@ -128,7 +128,7 @@ func (x *Index) adopt(step uint64) error {
 	m := x.merging[shard]
 	<-m.done
 	if m.err != nil {
-		m.run, m.err = x.carryOut(m) // Hours may have passed, and the disk may have been mended.
+		m.run, m.err = x.carryOut(m) // Hours may have passed, and the disk may have been repaired.
 	}
 	if m.err != nil {
 		return m.err

@@ -8,13 +8,19 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/store/pagecache"
 )
 
 // A Reader reads pages for one goroutine. It keeps one file open, whatever the number of volumes.
 type Reader struct {
+	// BeforeArchive, if set, is called before each read from there.
+	BeforeArchive func()
+
 	shelf  *Shelf
 	volume uint64
 	file   vfs.File
+	probe  [1]byte
 }
 
 // Reader returns a new one, which must be closed.
@@ -45,10 +51,12 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if first < previous.End || first >= end {
 		return nil, Damaged{volume, first}
 	}
-	if err := r.turnTo(volume, finished); err != nil {
+	count := min(end-first, uint64(len(buffer)/PageBytes))
+	if err := r.turnTo(volume, finished); err == ErrOutOfReach {
+		return r.readArchived(labels[previous.Number], first, buffer[:count*PageBytes])
+	} else if err != nil {
 		return nil, err
 	}
-	count := min(end-first, uint64(len(buffer)/PageBytes))
 	read, err := r.file.ReadAt(buffer[:count*PageBytes], int64(first-previous.End)*PageBytes)
 	if errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", Damaged{volume, first}, err)
@@ -56,14 +64,52 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if err != nil && err != io.EOF {
 		return nil, err
 	}
-	sound := 0
-	for sound+PageBytes <= read && isSound(buffer[sound:], first+uint64(sound/PageBytes)) {
-		sound += PageBytes
-	}
-	if sound == 0 {
+	if pages = soundPages(buffer[:read], first); len(pages) == 0 {
 		return nil, Damaged{volume, first}
 	}
-	return buffer[:sound], nil
+	return pages, nil
+}
+
+// soundPages returns those before the first that is wrong, or cut short.
+func soundPages(pages []byte, first uint64) []byte {
+	sound := 0
+	for sound+PageBytes <= len(pages) && isSound(pages[sound:], first+uint64(sound/PageBytes)) {
+		sound += PageBytes
+	}
+	return pages[:sound]
+}
+
+// A Presence says how soon a page can be read.
+type Presence uint8
+
+const (
+	// Here is a page that is in memory, for all that is known.
+	Here Presence = iota
+	// Coming is one that the disk has been asked for.
+	Coming
+	// Elsewhere is one whose file cannot be opened.
+	Elsewhere
+)
+
+// Ask has the disk begin on a page, unless that is in memory.
+func (r *Reader) Ask(page uint64) Presence {
+	s := r.shelf
+	s.mu.Lock()
+	labels, saved := s.finished(), s.saved
+	s.mu.Unlock()
+	if page >= saved {
+		return Here
+	}
+	previous := before(labels, page)
+	if r.turnTo(previous.Number+1, previous.Number < uint64(len(labels))) != nil {
+		return Elsewhere
+	}
+	offset := int64(page-previous.End) * PageBytes
+	if pagecache.Read(r.file, r.probe[:], offset) != pagecache.ErrUncached {
+		return Here
+	}
+	_ = r.file.Prefetch(offset, PageBytes) // It is only a hint.
+	return Coming
 }
 
 // ExpectBefore asks the disk for some pages before one that has just been read, within its volume.
@@ -93,7 +139,7 @@ func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	}
 	switch {
 	case finished && errors.Is(err, fs.ErrNotExist):
-		return OutOfReach{volume}
+		return ErrOutOfReach
 	case err != nil:
 		return err
 	}

@@ -24,10 +24,8 @@ export class Backoff {
   }
 
   /** The pause after a failure, which is no shorter than the node has asked for. */
-  after({ code, retryAfter = 0 }) {
-    // A node that is unavailable speaks only for itself, so the first such answer sends us straight to another.
-    const movesOn = code === "unavailable" && this.#usual === firstPause;
-    const pause = 1000 * retryAfter + (movesOn ? 0 : this.pause());
+  after({ retryAfter = 0 }) {
+    const pause = 1000 * retryAfter + this.pause();
     this.grow();
     return pause;
   }

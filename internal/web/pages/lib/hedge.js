@@ -9,10 +9,12 @@ const nodesAsked = 3;
 // In a scan or a tap the last step is taken by 210 ms, which leaves 90 for the answers. Other requests are in less of a hurry.
 const urgentSteps = { lastBy: 210, apart: 55 };
 const leastWait = 250;
+// A crowded node of level 1 makes every dial wait. Any sooner, and hedges alone would keep it crowded.
+const level1Wait = 1000;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
-// copy would be one more handshake for nodes that have a backlog.
-const leastLife = 5000;
+// copy would be one more for nodes that have a backlog. Only after a stall's length are the other nodes worth a try.
+const leastLife = 12000;
 
 /** Whether a reply is the region's word, so that any other node would say the same. */
 const fromRegion = ({ problem }) =>
@@ -24,6 +26,7 @@ const speaksForAll = ({ problem }) => !problem || problem.receipt || problem.cod
 /**
  * One attempt at a request, through as many doors as it takes. `send(door, signal)` never rejects, and gives a reply:
  * { response, problem, node }. The attempt ends with the region's word, or else when no copy is left in flight.
+ * A node that is unavailable counts as one that hangs, but is not waited for: the attempt goes on to each other door.
  */
 export class Hedge {
   #doors;
@@ -40,6 +43,9 @@ export class Hedge {
   #timer;
   #best;
   #doubt = false;
+  #resets = 0;
+  #unavailable = 0;
+  #unasked;
   #resolve;
 
   constructor(doors, { backoff, signal, isOrder, isUrgent }, send) {
@@ -50,6 +56,7 @@ export class Hedge {
     this.#isUrgent = isUrgent;
     this.#send = send;
     this.#untried = doors.inOrder();
+    this.#unasked = this.#untried.length;
     this.#mostInFlight = nodesAsked + Number(doors.isAnonymous(this.#untried[0]));
     this.#quickUntil = backoff.isShort ? performance.now() + this.#mostInFlight * this.#step(leastWait) : 0;
   }
@@ -65,7 +72,8 @@ export class Hedge {
 
   #awaitStep(ifUrgent) {
     const isQuick = this.#inFlight.size < this.#mostInFlight && performance.now() < this.#quickUntil;
-    if (!isQuick) this.#hedgeAfter(this.#step(leastWait) + this.#pause());
+    if (!this.#doors.isUpgraded) this.#backOff(this.#step(level1Wait));
+    else if (!isQuick) this.#backOff(this.#step(leastWait));
     // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
     else if (this.#isOrder && this.#isUrgent) this.#hedgeAfter(Math.max(ifUrgent, margin * this.#doors.medianWait));
     else this.#hedgeAfter(this.#step(this.#isUrgent ? ifUrgent : leastWait));
@@ -75,10 +83,13 @@ export class Hedge {
     return Math.max(least, margin * this.#doors.usualWait);
   }
 
-  #pause() {
-    const pause = this.#backoff.pause();
-    this.#backoff.grow();
-    return pause;
+  /** Only a pause that runs its course makes the next one longer. */
+  #backOff(extra) {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => {
+      this.#backoff.grow();
+      this.#hedge();
+    }, extra + this.#backoff.pause());
   }
 
   #hedgeAfter(delay) {
@@ -88,22 +99,18 @@ export class Hedge {
 
   #hedge() {
     if (this.#signal?.aborted) return;
-    if (this.#untried.length && this.#makeRoom()) this.#sendCopy();
+    if (this.#untried.length && this.#hasRoom()) this.#sendCopy();
     this.#awaitStep(urgentSteps.apart);
   }
 
-  /** The first copy is always kept, because if every node is slow it is the nearest to an answer. */
-  #makeRoom() {
-    if (this.#inFlight.size < this.#mostInFlight) return true;
-    const [, [door, { sent }]] = this.#inFlight;
-    if (performance.now() - sent < leastLife) return false;
-    this.#hangUp(door);
-    this.#doors.demote(door);
-    return true;
+  /** No copy is given up to make room, since any of them may be near the head of a crowded node's queue. */
+  #hasRoom() {
+    return this.#inFlight.size < this.#mostInFlight || this.#ageOfCopy(1) >= leastLife;
   }
 
   #sendCopy() {
     const door = this.#untried.shift();
+    this.#unasked--;
     const hangUp = new AbortController();
     if (this.#signal?.aborted) hangUp.abort();
     this.#signal?.addEventListener("abort", () => hangUp.abort());
@@ -126,12 +133,41 @@ export class Hedge {
     } else {
       this.#doors.demote(door);
     }
-    if (!fromRegion(reply)) this.#untried.push(door); // Those still in flight may never reply.
+    if (!fromRegion(reply)) {
+      this.#untried.push(door); // Those still in flight may never reply.
+      this.#mostInFlight = nodesAsked + 1; // It may now come to the front door's node by its name too.
+      if (reply.problem.code === "unavailable") this.#unavailable++;
+    }
     if (fromRegion(reply) || !this.#best || !fromRegion(this.#best)) this.#best = reply;
     const settled = fromRegion(reply) && (!this.#isOrder || speaksForAll(reply));
-    if (settled || !this.#inFlight.size) this.#end();
-    // A crowded node resets a hedge. The phone then waits outside, with one dial at a time, and asks again soon.
-    else if (!fromRegion(this.#best)) this.#hedgeAfter(this.#pause());
+    if (settled || (!this.#inFlight.size && !this.#goesRound())) this.#end();
+    else if (!fromRegion(this.#best)) this.#followFailure(reply);
+  }
+
+  /** Whether a minority of the nodes has said that it is unavailable, and some door has yet to be asked. */
+  #goesRound() {
+    const isMinority = this.#unavailable > 0 && this.#unavailable < nodesAsked;
+    return isMinority && this.#unasked > 0 && !fromRegion(this.#best) && !this.#signal?.aborted;
+  }
+
+  #followFailure({ problem, node }) {
+    if (this.#goesRound() && (problem.code === "unavailable" || !this.#inFlight.size)) this.#hedge();
+    else if (node) this.#backOff(0);
+    else this.#followReset();
+  }
+
+  /** A crowded node resets a hedge, which costs it an eighth of a handshake. A node that has stopped looks the same. */
+  #followReset() {
+    this.#resets++;
+    // Orders go before all else, so one that waits is most likely at a node that is down. It must not sleep on after the crowd has gone.
+    if (this.#isOrder) this.#hedgeAfter(Math.max(urgentSteps.apart, this.#ageOfCopy(0) / 2));
+    // If several have reset a read and no other is silent, its one copy most likely has its place in a queue. It leaves that as long again.
+    else if (this.#resets > 1 && this.#inFlight.size === 1) this.#backOff(this.#ageOfCopy(0));
+    else this.#backOff(0);
+  }
+
+  #ageOfCopy(place) {
+    return performance.now() - [...this.#inFlight.values()][place].sent;
   }
 
   #hangUp(door) {

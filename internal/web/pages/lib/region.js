@@ -7,7 +7,7 @@ import { Hedge } from "/lib/hedge.js";
 import { sign } from "/lib/keys.js";
 import { declined, Problem } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
-import { capital } from "/lib/words.js";
+import { capital, t } from "/lib/words.js";
 
 export { declined, Problem };
 
@@ -15,9 +15,9 @@ export const patience = 8000; // longer than a node waits for its region
 // Enough for a change of leader. A crowd that went on trying for longer would keep an overloaded region from recovering.
 const retryFor = 4000;
 // A member who has scanned or tapped waits out a stall of ten seconds, and the backlog after it. Her first copy holds her
-// place in that, so it is kept for both. If a scan is turned away at once, time after time, it makes no more attempts
+// place in that, so it is kept for both. If a scan is turned away time after time, it makes no more attempts
 // than others do in `retryFor`.
-const patientAsk = { patience: 25000, lasts: 30000, attempts: 6, atOnce: 1000 };
+const patientAsk = { patience: 25000, lasts: 30000, attempts: 6, atOnce: 500, lastLasts: 1000 };
 const passLife = 10 * 60 * 1000;
 const urgentRoutes = /^\/v1\/(payees|orders)\b/;
 const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
@@ -68,7 +68,7 @@ export class Region {
 
   /** Returns once the region has been heard from, and its news taken in. It asks only if no earlier answer will do. */
   async catchUp() {
-    if (!this.clock.reliable) await this.ask("/readyz");
+    if (!this.clock.reliable) await this.ask("/readyz", { patient: true });
     await this.learning;
   }
 
@@ -117,20 +117,33 @@ export class Region {
   async ask(path, { patient, ...options } = {}) {
     const backoff = new Backoff();
     const deadline = performance.now() + (patient ? patientAsk.lasts : retryFor);
-    for (let turnedAway = 0; ; ) {
+    // A crowded node of level 1 resets even what comes by the front door.
+    const most = patientAsk.attempts * (this.isUpgraded || !navigator.onLine ? 1 : 2);
+    for (let attempts = 1, lostPlace = false; ; attempts++) {
       const began = performance.now();
       try {
         const within = patient ? Math.min(patientAsk.patience, deadline - began) : patience;
         return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
         if (declined(problem)) throw problem;
-        turnedAway = performance.now() - began < patientAsk.atOnce ? turnedAway + 1 : 0;
-        const pause = backoff.after(problem);
-        if (patient && turnedAway > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
-        if (performance.now() + pause > deadline || (patient && turnedAway === patientAsk.attempts)) throw this.silence();
+        lostPlace ||= problem.code === "unknown" && performance.now() - began >= patientAsk.atOnce;
+        let pause = backoff.after(problem);
+        if (patient && attempts === most - 1) pause = this.#planLastAttempt(pause, lostPlace, deadline);
+        if (patient && attempts > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
+        if (performance.now() + pause > deadline || (patient && attempts === most)) throw this.silence();
         await sleep(pause);
       }
     }
+  }
+
+  /**
+   * Returns the pause before it. Crowded nodes keep only what comes by the front door. But if all who had lost their places
+   * in a crush came back by that, they would look new, and cause another. So they wait for as long as they can.
+   */
+  #planLastAttempt(pause, lostPlace, deadline) {
+    if (lostPlace) return Math.max(0, deadline - patientAsk.lastLasts - performance.now());
+    this.#doors.backToFront();
+    return pause;
   }
 
   /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
@@ -157,6 +170,10 @@ export class Region {
     return response;
   }
 
+  get isUpgraded() {
+    return this.#doors.isUpgraded;
+  }
+
   /** Leaves the door in favour for the next. */
   moveOn() {
     this.#doors.demote(this.#doors.inOrder()[0]);
@@ -179,6 +196,7 @@ export class Region {
         if (era > 1 && era !== this.clock.era) this.#shelf.put(`era/${this.id}`, era).catch(console.warn);
         this.clock.set(Number(time), era);
         this.version = servedBy(response).version;
+        this.#doors.isUpgraded = Number(response.headers.get("Region-Max-Level")) > 1;
       }
       if (response.ok) return { response, node: servedBy(response).node };
       problem = await response.json();
@@ -214,7 +232,7 @@ export class Region {
   }
 
   silence() {
-    return new Problem({ answer: "unknown", code: "unknown", detail: `${this.title} is not answering just now` });
+    return new Problem({ answer: "unknown", code: "unknown", detail: t("{island} is not answering just now.", { island: this.title }) });
   }
 
   async #pass(key) {

@@ -129,8 +129,11 @@ export class Holdings extends EventTarget {
     poll(this.#signal, lookEvery, async () => {
       knownWhenAsked = lastArrival();
       try {
-        watch.account = await this.#wallet.purse(watch.region);
+        const account = await this.#wallet.purse(watch.region);
         watch.replaced = await replacedPurse(this.#wallet, watch.region);
+        const isAnother = account?.address !== watch.account?.address;
+        watch.account = account;
+        if (isAnother) learn("looking"); // Its contact was the old one's.
         await watch.account?.refresh();
         if (!watch.account) learn("absent");
         else learn((await isDisowned(this.#wallet.home, watch.account)) ? "disowned" : "live");

@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/check/crowd"
+	"kestrelsound.coop/islandline/check/promise"
+	"kestrelsound.coop/islandline/check/record"
+	"kestrelsound.coop/islandline/check/rig"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/order"
+)
+
+// upgrade takes a network of the previous release to this one, while everyone trades and nodes fail.
+func upgrade(t *trial) {
+	early, late := t.Regions()[0], t.Regions()[1]
+	t.crowd.Visit(early).SendTravellers(late)
+	t.crowd.Visit(late).SendTravellers(early)
+	t.trade(150)
+	machines := t.shuffled(early)
+	for _, m := range machines[:3] {
+		t.install(m, rig.Current, promise.Upgrades)
+	}
+	t.amidst(early, "two releases run side by side", promise.Upgrades, t.killSome, t.emptySome, t.killAll)
+	t.install(machines[0], rig.Previous, promise.Upgrades)
+	for _, m := range machines[3:] {
+		t.install(m, rig.Current, promise.Upgrades)
+	}
+	result := t.Run("upgrade", "activate", "--yes", "--region", early.Name, "--timeout", "3s")
+	t.Record.Expect(promise.Upgrades, result.Exit != 0, "activation, with one node on the previous release: %v", result)
+	t.install(machines[0], rig.Current, promise.Upgrades)
+	t.activate(early)
+
+	draft := []string{"upgrade", "switch", "--inflow-cap", rig.InflowCap, "-o", t.Path("switch"), "--timeout", "3s", early.Name + ".activation"}
+	result = t.Run(draft...)
+	t.Record.Expect(promise.Switch, result.Exit != 0, "the switch, before %s has activated: %v", late.Name, result)
+	t.amidst(early, "it trades with a region of the previous release", promise.Switch, t.killSome, t.payAcross, func(*rig.Region) { t.payAcross(late) })
+	for _, m := range t.shuffled(late) {
+		t.install(m, rig.Current, promise.Upgrades)
+	}
+	t.activate(late)
+
+	t.Do(append(draft, late.Name+".activation")...)
+	t.Sign(t.Path("switch"))
+	heal := t.cutLinks(late)
+	t.wait(1, 2)
+	atSea := t.load(late)
+	t.Record.Switched = t.Record.Now()
+	t.Do("submit", t.Path("switch"), "--region", early.Name)
+	t.ReadCharter()
+	t.amidst(early, "only it has heard of the switch", promise.Switch, t.killSome)
+	result = t.unload(early, atSea)
+	t.Record.Expect(promise.Switch, result.Exit == 0, "a drive from before the switch: %v", result)
+	heal()
+	t.inEach(func(t *trial, r *rig.Region) {
+		switched := rig.Within(patience, func() bool {
+			status, _ := r.Leader().Status()
+			return status.NetworkLevel == charter.Level2
+		})
+		t.Record.Expect(promise.Switch, switched, "%s never heard of the switch", r.Name)
+		t.amidst(r, "its log has entries of both levels", promise.Upgrades, t.killAll, t.emptySome)
+	})
+	t.finish(promise.Upgrades, promise.Switch)
+}
+
+// install restarts a node on another build. It may have crashed, and so have a log to replay.
+func (t *trial) install(m *rig.Machine, build rig.Build, promised int) {
+	fault := nodeFault("%d is given islandline%s", m.Node, build)
+	fault.Tries = append(fault.Tries, promised)
+	t.harm(m.Region, fault, func() {
+		crowd.Pick(t.Rand, []func(){m.Stop, m.Kill})()
+		m.Build = build
+		m.Start()
+	})
+}
+
+// amidst takes some steps in a state of a region, so that a wrong answer meanwhile also breaks what was promised of that state.
+func (t *trial) amidst(r *rig.Region, state string, promised int, steps ...func(*rig.Region)) {
+	t.harm(r, record.Fault{What: state, Tries: []int{promised}}, func() {
+		for _, step := range steps {
+			step(r)
+		}
+	})
+}
+
+// activate demands that an order of level 2 is taken afterwards, and not before.
+func (t *trial) activate(r *rig.Region) {
+	v := t.crowd.Visit(r)
+	limit := v.Sign(v.Town.Rich[100], order.SetLimit{Daily: crowd.Supply})
+	for _, m := range r.Machines() {
+		answer := v.Once(limit, m, crowd.Patience)
+		t.Record.Expect(promise.Upgrades, !answer.Decided(), "before activation, %s told an order of level 2 %s %s", m.Name, answer.Answer, answer.Code)
+	}
+	t.amidst(r, "it is activated", promise.Upgrades, func(*rig.Region) { t.Do("upgrade", "activate", "--yes", "--region", r.Name) })
+	answer := v.Insist(limit)
+	t.Record.Expect(promise.Upgrades, answer.Answer == record.Applied, "after activation, an order of level 2 was told %s %s", answer.Answer, answer.Code)
+}
+
+// payAcross demands that a payment from one of two regions settles.
+func (t *trial) payAcross(from *rig.Region) {
+	others := slices.DeleteFunc(t.Regions(), func(r *rig.Region) bool { return r == from })
+	t.Record.Expect(promise.Switch, t.crosses(from, others[0]), "a payment from %s to a region of another level never settled", from.Name)
+}
+
+// crosses makes a payment between two regions, and reports whether it is imported.
+func (t *trial) crosses(from, to *rig.Region) bool {
+	v := t.crowd.Visit(from)
+	payer := v.Town.Rich[50]
+	return t.isImported(payer, *v.Must(v.Sign(payer, v.Payment(payer, v.Towns[to.ID]))).Export)
+}
+
+// isImported reports whether a payer hears in time that an export has arrived.
+func (t *trial) isImported(payer crowd.Member, id client.ExportID) bool {
+	v := t.crowd.Visit(t.regionOf(payer))
+	return rig.Within(patience, func() bool {
+		export := v.ReadExport(payer, id)
+		return export != nil && export.State == client.ExportImported
+	})
+}

@@ -1,0 +1,150 @@
+package consensus
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
+)
+
+// This file feeds package flow's group commit, pacing and catch-up limit, and acts on their advice.
+
+// noteRound takes entries that have just been appended, and may have replaced others.
+func (c *Core) noteRound(entries []*pb.Entry) {
+	c.lag.Truncate(entries[0].GetIndex())
+	for _, entry := range entries {
+		if isBulk(entry) {
+			c.lag.AppendedBulk(entry.GetIndex())
+		}
+	}
+	c.groupCommit.NoteRound(c.config.Steady(), c.pauseMs(), func() bool { return isBusy(entries) })
+}
+
+func (c *Core) pauseMs() int64 { return flow.PauseMs(view{c}, c.tuning.RoundMs) }
+
+func (c *Core) leaderPauseMs() int64 {
+	if len(c.leading.queues[Bulk].batches) > 0 {
+		return flow.PauseAmidBulkMs(view{c}, c.tuning.RoundMs)
+	}
+	return c.pauseMs()
+}
+
+// pausing reports whether the leader is still in its pause after a busy round.
+func (c *Core) pausing(now int64) bool {
+	if now >= c.leading.pauseUntil {
+		return false
+	}
+	c.wakeAt(c.leading.pauseUntil, now)
+	return true
+}
+
+// wakeAt asks the caller to come back at a later time, unless it is to come by then anyway.
+func (c *Core) wakeAt(later, now int64) {
+	l := c.leading
+	if l.alarm <= now || later < l.alarm {
+		l.alarm = later
+		c.effects.AlarmMs = later - now
+	}
+}
+
+// admitBulk returns how many of the queued bulk proposals may enter the log now.
+func (c *Core) admitBulk(now int64) int {
+	if len(c.leading.queues[Bulk].batches) > 0 {
+		c.senseLoad()
+	}
+	admitted, waitMs := c.leading.pacer.Admit(len(c.leading.queues[Bulk].batches), now)
+	if waitMs > 0 {
+		c.wakeAt(now+waitMs, now)
+	}
+	return admitted
+}
+
+// relaxCatchUp lets more of the replication backlog go if no rounds are leaving: either nobody is
+// paying, or a handover may be waiting for the very follower that is behind. A short stall is no sign
+// of that: a backlog on a full network causes one itself. If there is no quorum
+// without that follower, it gets all that raft will send.
+func (c *Core) relaxCatchUp() {
+	l := c.leading
+	idle := len(l.rounds)+len(l.queues[Urgent].batches)+len(l.queues[Bulk].batches) == 0
+	switch {
+	case !c.isQuorum(c.trustIfCurrent):
+		c.storage.catchUp.GrantBatches(batchesInFlight)
+	case idle || c.now-l.lastRound > flow.LeaseTicks:
+		c.storage.catchUp.GrantPiece()
+	}
+}
+
+func (c *Core) trustIfCurrent(p *peer) Trust {
+	if p != c.self && p.acked < c.applying.at.Index {
+		return unheard
+	}
+	return c.trustIfFollowing(p)
+}
+
+// behind reports whether this node is too far behind to serve clients. One that has lost
+// its data, or needs a snapshot, always is.
+func (c *Core) behind() bool {
+	if c.needsSnapshot() || c.missingTail() || c.self.trust == Lost {
+		return true
+	}
+	return c.lag.FarBehind(c.applying.at.Index, c.last, c.gap())
+}
+
+// lagging reports whether a client would do better at another node.
+func (c *Core) lagging() bool { return c.behind() || c.latency.SeverelySlow() && c.leading == nil }
+
+// gap returns how many more entries the leader was last heard to have applied.
+func (c *Core) gap() uint64 {
+	if c.leader == 0 {
+		return 0
+	}
+	return max(c.peer(c.leader).applied, c.applying.at.Index) - c.applying.at.Index
+}
+
+// A Processor is what a node runs on. The zero value is never busy.
+type Processor struct {
+	// Cores is how many the node may keep busy.
+	Cores float64
+	// Used returns the time that they have spent on it so far.
+	Used func() time.Duration
+	// Serving returns the time that members' own requests have taken so far.
+	Serving func() time.Duration
+	// Wait, if set, returns how long those have usually waited for a core since it was last called.
+	Wait func() time.Duration
+	// Crowded, if set, reports whether phones are connecting in numbers.
+	Crowded func() bool
+	// Congested, if set, reports whether members are queueing at this instant, and Collecting
+	// whether garbage is being collected. Both are asked for every message.
+	Congested, Collecting func() bool
+	// PeerCollects, if set, is called at each tick while another node is Collecting. It must not wait.
+	PeerCollects func()
+}
+
+func (p *Processor) isCongested() bool { return p.Congested != nil && p.Congested() }
+
+func (c *Core) tickLoad() {
+	processor := c.config.Processor
+	if processor.Used == nil {
+		return
+	}
+	sample := flow.Sample{Cores: processor.Cores, Used: processor.Used(), Serving: processor.Serving()}
+	if processor.Wait != nil {
+		sample.Wait = processor.Wait()
+	}
+	sample.Crowded = processor.Crowded != nil && processor.Crowded()
+	c.self.Load = c.loadMeter.Measure(sample, c.config.Steady())
+	if c.lagging() {
+		c.self.Load = flow.Load{} // It has sent its clients elsewhere.
+	}
+	if processor.PeerCollects != nil && flow.PeerCollects(view{c}) {
+		processor.PeerCollects()
+	}
+}
+
+// senseLoad updates the part of this node's Load that cannot wait for a tick.
+func (c *Core) senseLoad() {
+	processor := &c.config.Processor
+	c.self.Load.Collecting = processor.Collecting != nil && processor.Collecting()
+	c.self.Load.WantsPause = c.self.Load.Collecting || processor.isCongested()
+}

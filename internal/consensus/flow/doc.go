@@ -1,0 +1,29 @@
+// Package flow holds the timing decisions of consensus: when to send, how much,
+// and whom to give up on.
+//
+//   - Group commit: [GroupCommit] and [PauseMs] space out rounds under load.
+//   - Backpressure: [LoadMeter] measures a node's processor, and [BulkPacer] holds
+//     the bulk lane to what the nodes can spare.
+//   - Replication backlog: [CatchUpLimit] throttles what a follower has missed, and
+//     [Lag] tells a follower that it is too far behind to serve clients.
+//   - Latency monitoring: [LatencyMonitor] finds a node that is slower than most.
+//   - Failure detection: [Detector] tells a follower when to suspect its leader.
+//
+// Nodes learn of each other through the [Health], [Load] and [Timestamps] that every
+// message carries.
+//
+// Nothing here bears on safety. The package imports neither Raft nor the log, sends
+// nothing and reads no clock. It is given times and a read-only [Cluster], and returns
+// advice. The worst that wrong advice can cause is a delay or a needless election.
+//
+// A parameter named now is a reading of a monotonic clock in milliseconds, and one
+// named tick is a count of ticks. No type here is safe for concurrent use.
+//
+// # Changing leaders
+//
+// Followers depose a leader that leaves them unanswered for 60 ms or more, and a leader that is
+// slower than most hands over. A minority's doubt, or a stall of all the nodes, deposes nobody. If
+// every leader seems slow, the lead moves only twice in ten minutes. A leader also hands over if it
+// lacks its new key, gets no checkpoint signed for a minute, or is the only node that reaches no
+// other region.
+package flow

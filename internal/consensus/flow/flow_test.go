@@ -1,0 +1,82 @@
+package flow
+
+import "testing"
+
+// These tests take each type alone. Package consensus tests them together, in simulated regions.
+
+// voters is a Cluster whose first node is the local one.
+type voters []Node
+
+func (v voters) Self() Node       { return v[0] }
+func (v voters) Nodes() int       { return len(v) }
+func (v voters) Node(i int) Node  { return v[i] }
+func (v voters) Voters() int      { return len(v) }
+func (v voters) Voter(i int) Node { return v[i] }
+
+func five() (cluster voters) {
+	for range 5 {
+		cluster = append(cluster, Node{Peer: &Peer{}, Present: true, Active: true, Trusted: true})
+	}
+	return cluster
+}
+
+func TestAFollowerThatWasStoppedDoesNotBlameTheLeader(t *testing.T) {
+	d := NewDetector(five(), 6*PulseMs)
+	for pulse := range int64(7) {
+		if verdict := d.Pulse(pulse*60_000, 0, true); verdict.TimedOut != (pulse == 6) {
+			t.Fatalf("pulse %d, a minute after the last, gave %+v", pulse, verdict)
+		}
+	}
+}
+
+func TestEachTermBeyondTheFreeOnesDoublesTheTimeoutUntilItIsEarnedBack(t *testing.T) {
+	d := NewDetector(five(), 60)
+	for range FreeTerms + 2 {
+		d.BeginTerm(0)
+	}
+	for earned, want := range []int64{240, 120, 60, 60} {
+		if got := d.TimeoutMs(int64(earned) * TermTicks); got != want {
+			t.Errorf("with %d terms earned back the timeout is %d ms, not %d", earned, got, want)
+		}
+	}
+}
+
+func TestTheBulkWindowWaitsForTheLeaderAndAMajority(t *testing.T) {
+	for applied, want := range map[[5]uint64]int{{9, 9, 7, 7, 7}: 0, {7, 9, 9, 9, 9}: 0, {9, 9, 8, 0, 0}: 1, {9, 9, 9, 0, 0}: 2} {
+		cluster := five()
+		for i := range cluster {
+			cluster[i].Applied = applied[i]
+		}
+		pacer := NewBulkPacer(cluster, 2)
+		pacer.Appended(2, 9)
+		if got, _ := pacer.Admit(5, 0); got != want {
+			t.Errorf("with %v applied, %d were admitted, not %d", applied, got, want)
+		}
+	}
+}
+
+func TestTheBacklogRepaysAnOverdraftAndSavesOneBatchAtMost(t *testing.T) {
+	limit := NewCatchUpLimit(1000)
+	limit.Spend(100 * CatchUpShare)
+	if limit.RoundSent(100); limit.Allowance() != 0 {
+		t.Errorf("after repaying, the allowance is %d", limit.Allowance())
+	}
+	if limit.RoundSent(1000); limit.Allowance() != 1000 {
+		t.Errorf("%d bytes were saved up", limit.Allowance())
+	}
+}
+
+func TestTimingARoundAllocatesNothing(t *testing.T) {
+	var cluster Cluster = five()
+	var rounds GroupCommit
+	pacer, detector := NewBulkPacer(cluster, 2), NewDetector(cluster, 60)
+	pacer.Appended(1, 9)
+	allocations := testing.AllocsPerRun(100, func() {
+		admitted, _ := pacer.Admit(1, 0)
+		rounds.NoteRound(0, PauseMs(cluster, 2), func() bool { return admitted > 0 })
+		detector.HearEcho(0, 0)
+	})
+	if allocations != 0 {
+		t.Errorf("it makes %v allocations", allocations)
+	}
+}

@@ -1,0 +1,13 @@
+// Package doctor checks a machine's disk, clock, ports, names and devices, and packs what support needs to know.
+// It changes nothing, so it may run beside a node.
+//
+// On a node, it checks the following:
+//
+//   - The data disk has room, is encrypted, and syncs within 10 ms.
+//   - The second device is mounted, is a disk of its own, and syncs as quickly.
+//   - The secrets are private, the charter names this node, and its certificate is valid.
+//   - The clock is within five minutes of the region's time.
+//   - The node answers or can listen, the other four are in reach, and links can use BBR. It does
+//     not try other regions.
+//   - The region's name and each node's lead to the charter's addresses.
+package doctor

@@ -1,0 +1,235 @@
+package httpd
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
+)
+
+func hostAt(n int) fair.Host {
+	return fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 32))
+}
+
+// takeAll returns the ages in milliseconds, at time zero, of the dials that a backlog gives.
+func takeAll(b *backlog, evenIfStale bool) (ages []int64) {
+	for d := b.take(0, evenIfStale); d != nil; d = b.take(0, evenIfStale) {
+		ages = append(ages, -d.came.Milliseconds())
+	}
+	return ages
+}
+
+func TestFreshDialsGoInOrderThenLateOnesNewestFirstAndThenTheStale(t *testing.T) {
+	for name, hostOf := range map[string]func(int) fair.Host{"apart": hostAt, "behind one address": func(int) fair.Host { return hostAt(0) }} {
+		var b backlog
+		for i, age := range []time.Duration{190, 9000, 10, 400, 5000, 20, 210} {
+			b.add(&dial{host: hostOf(i), came: -age * time.Millisecond})
+		}
+		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{190, 20, 10, 210, 400}) {
+			t.Errorf("%s: they went at the ages %v", name, ages)
+		}
+		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{9000, 5000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
+			t.Errorf("%s: the stale went at the ages %v, and left %+v", name, ages, b.hosts)
+		}
+	}
+}
+
+func TestHostsThatDialWithoutEndTakeTurnsAtWhatOthersLeave(t *testing.T) {
+	var b backlog
+	for range 1000 {
+		b.add(&dial{host: hostAt(1)})
+	}
+	for range 3 {
+		b.add(&dial{host: hostAt(2)})
+	}
+	b.add(&dial{host: hostAt(3), came: -time.Second})
+	var hosts []byte
+	for range 8 {
+		hosts = append(hosts, netip.Prefix(b.take(0, false).host).Addr().As4()[3])
+	}
+	if !slices.Equal(hosts, []byte{1, 2, 3, 1, 2, 1, 2, 1}) {
+		t.Errorf("the hosts went in the order %v", hosts)
+	}
+}
+
+// Twenty hosts each dial again as soon as they are let in, so the common line is never empty.
+func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
+	const others, phones, turns = 20, 100, 1000
+	var b backlog
+	for host := range others {
+		b.add(&dial{host: hostAt(1 + host)})
+	}
+	for range phones {
+		b.add(&dial{host: hostAt(0)})
+	}
+	var let int
+	for range turns {
+		if d := b.take(0, false); d.host == hostAt(0) {
+			let++
+		} else {
+			b.add(&dial{host: d.host})
+		}
+	}
+	if equalShare := turns / (others + 1); let < equalShare || let > 2*equalShare {
+		t.Errorf("the address had %d turns of %d", let, turns)
+	}
+}
+
+func TestAHedgeIsRefusedOnlyBehindALongBacklog(t *testing.T) {
+	d := newAdmission(2)
+	refuses := func(host int) bool { return !d.keepsHedge(&dial{host: hostAt(host), came: d.now()}, Cover{}) }
+	long := longBacklogPerCore * d.cores
+	for range 10 * long {
+		d.join(&dial{host: hostAt(0)})
+	}
+	if refuses(1) || !refuses(0) {
+		t.Error("one host's dials must shut out its own hedges, and no others")
+	}
+	for host := range long {
+		d.join(&dial{host: hostAt(2 + host)})
+	}
+	if !refuses(1) {
+		t.Error("a hedge was let in behind a crowd")
+	}
+}
+
+func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalled, handshake = 1000, time.Millisecond
+		d := newAdmission(2)
+		start := func(dial *dial) (waited time.Duration) {
+			asked := d.now()
+			if !d.join(dial) {
+				_ = d.await(context.Background(), dial)
+			}
+			waited = d.now() - asked
+			time.Sleep(handshake)
+			d.leave(dial, handshake)
+			return waited
+		}
+		waits := make(chan time.Duration, stalled)
+		for host := range stalled {
+			go func() { waits <- start(&dial{host: hostAt(host), came: -10 * time.Second}) }()
+		}
+		for range 100 {
+			time.Sleep(7 * handshake)
+			if waited := start(&dial{host: hostAt(stalled), came: d.now()}); waited > handshake {
+				t.Errorf("a fresh dial waited %v", waited)
+			}
+		}
+		var longest time.Duration
+		for range stalled {
+			longest = max(longest, <-waits)
+		}
+		if want := stalled * handshake * staleParts / 2; longest < want*95/100 || longest > want {
+			t.Errorf("the last went after %v, and not %v", longest, want)
+		}
+	})
+}
+
+func TestHedgesKeptAsALastResortMayHaveAllOfAnIdleCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hedges, handshake = 100, time.Millisecond
+		d := newAdmission(1)
+		for host := range hedges {
+			hedge := &dial{host: hostAt(host), came: -10 * time.Second}
+			if !d.keepsHedge(hedge, Cover{Needed: true, IsLastResort: true}) {
+				t.Fatal("one was refused")
+			}
+			if !d.join(hedge) {
+				_ = d.await(context.Background(), hedge)
+			}
+			time.Sleep(handshake)
+			d.leave(hedge, handshake)
+		}
+		if took := d.now(); took != hedges*handshake {
+			t.Errorf("they took %v", took)
+		}
+	})
+}
+
+// jammed returns an admission whose clock stands still, with no place free and so many dials of one age.
+func jammed(dials int, age time.Duration) *admission {
+	d := &admission{now: func() time.Duration { return time.Hour }, cores: 1}
+	for host := range dials {
+		d.join(&dial{host: hostAt(100 + host), came: d.now() - age})
+	}
+	return d
+}
+
+func (d *admission) next() *dial { return d.backlog.take(d.now(), true) }
+
+// hedge returns nil if it is refused.
+func (d *admission) hedge(host int, cover Cover) *dial {
+	hedge := &dial{host: hostAt(host), came: d.now()}
+	if !d.keepsHedge(hedge, cover) {
+		return nil
+	}
+	d.join(hedge)
+	return hedge
+}
+
+func TestStaleDialsShutHedgesOutOnlyWhileAllNodesServe(t *testing.T) {
+	d := jammed(longBacklogPerCore, 2*staleAfter)
+	if d.hedge(1, Cover{}) != nil {
+		t.Error("one was let in after a stall")
+	}
+	if hedge := d.hedge(1, Cover{Needed: true}); hedge == nil || d.next() != hedge {
+		t.Error("one did not go first, though nodes are absent")
+	}
+}
+
+func TestKeptHedgesGoAfterLateFirstDialsAndLeaveStaleOnesTheirPace(t *testing.T) {
+	d := jammed(longBacklogPerCore, staleAfter/2)
+	stale := &dial{host: hostAt(1), came: d.now() - 2*staleAfter}
+	d.join(stale)
+	kept := d.hedge(2, Cover{Needed: true, IsLastResort: true})
+	d.hedge(3, Cover{Needed: true, IsLastResort: true})
+	for range longBacklogPerCore {
+		d.next()
+	}
+	if d.backlog.take(d.now(), false) != kept {
+		t.Error("a kept hedge waited while stale dials rested")
+	}
+	if d.next() != stale {
+		t.Error("a stale dial whose turn had come waited for a kept hedge")
+	}
+}
+
+func TestHedgesThatComeBackAfterACrushDelayNoFirstDial(t *testing.T) {
+	d := jammed(longBacklogPerCore, staleAfter/2)
+	if d.hedge(1, Cover{}) != nil {
+		t.Fatal("there was no crush")
+	}
+	d.next()
+	hedge := d.hedge(1, Cover{})
+	for range longBacklogPerCore - 1 {
+		d.next()
+	}
+	if hedge == nil || d.next() != hedge {
+		t.Error("it did not go last")
+	}
+	d.now = func() time.Duration { return time.Hour + staleAfter }
+	if hedge := d.hedge(1, Cover{}); d.now()-hedge.came != headStart {
+		t.Error("once the crush was over, a hedge had no head start")
+	}
+}
+
+func TestADialThatIsEvictedLeavesTheBacklog(t *testing.T) {
+	d := newAdmission(1)
+	var last *dial
+	for host := range d.cores + 1 {
+		last = &dial{host: hostAt(host), came: d.now()}
+		d.join(last)
+	}
+	ctx, evict := context.WithCancel(t.Context())
+	evict()
+	err := d.await(ctx, last)
+	if waiting, _ := d.usage(); err == nil || waiting > 0 {
+		t.Errorf("it heard %v, and %d wait", err, waiting)
+	}
+}

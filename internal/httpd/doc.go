@@ -1,0 +1,56 @@
+// Package httpd serves an http.Handler to a crowd of phones. It knows nothing of
+// what they ask.
+//
+// A phone opens a connection, makes two or three requests some seconds apart, and
+// never comes back. So what counts is the cost of a connection, most of all while it
+// is idle. Here its handshake waits for a turn at a core like any other work, and an
+// idle connection keeps no buffer and only a small stack.
+//
+// Whoever offers HTTP/1.1 gets it, from fasthttp. A client that offers only HTTP/2 is
+// given to net/http. Both lead to the one Handler, under the same limits.
+//
+// # New connections
+//
+// A phone that waits dials other nodes, and a browser never cancels a dial, so slowness multiplies
+// TLS handshakes. The kernel therefore queues up to 65,536 connections, and the server judges each
+// before its handshake.
+//
+//   - One that asks for the region's hostname, as a phone's first attempt does, is kept until its
+//     turn, so that the phone need make no other.
+//   - One that asks for a node by name, as a hedged attempt does, is given a head start. But it is
+//     reset if the backlog is long or it is stale. For 1.5 s after a reset, hedges count as stale.
+//
+// Connections go in order while they are fresh, and newest first after 200 ms. This is adaptive
+// LIFO, so a backlog does not delay those who come after it. Connections over 1.5 s old are stale.
+// They go oldest first on a seventh of the cores, so that their orders do not arrive as a second
+// wave.
+//
+// While one or two nodes are silent or catching up, the phones that dialled them can come in only
+// by a hedge. The other nodes then divide clients' addresses between them by a hash, and each is
+// the last resort of its share. It keeps their hedges where it would have reset them, and gives
+// them all the time that stale connections leave. So each phone has one place in one queue. A node
+// with a backlog probes the others, and so learns of a silence in about half a second. A node that
+// is starting holds its connections, so that they do not all go to the next address.
+//
+// # Backpressure
+//
+// Reading a connection takes no turn of its own. For backpressure, a connection takes one turn as a
+// reader after about every eighth request or 16 KiB. A phone is gone before its first. One that
+// sends only new orders takes no such turns.
+//
+// # Memory
+//
+// docs/api.md gives the limits on a node's memory. These count against them:
+//
+//   - A handshake, an HTTP/1.1 request, or a connection that has brought eight requests counts as
+//     48 KiB.
+//   - A TLS hello counts as ten times its size beyond 3 KiB.
+//   - An HTTP/2 connection counts as 96 KiB, and 32 KiB for each request. Each request in its
+//     largest burst counts as 256 bytes of unread bodies.
+//   - A connection that has sent more at once than a phone does counts for its TLS buffers too,
+//     even while idle.
+//
+// Past a limit, the server evicts connections that have their receipts or have brought no request
+// in a second, and then those of whoever holds most. Over HTTP/1.1, no other connection displaces a
+// feed, unless the feed's own counts for TLS buffers.
+package httpd

@@ -1,0 +1,38 @@
+package ingress
+
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/order"
+)
+
+// What it takes every replica to apply things, very roughly in microseconds. A turn at a
+// core is timed as it runs, but these are needed before anything has been applied.
+const (
+	// A local payment is applied faster than a region can check its signature, so it
+	// does not pile up in the log. Each stretch of a long order costs as much.
+	paymentWork = 1
+	exportWork  = 16 // It writes rows.
+	cancelWork  = 48 // It reads them too, and works out an old root. A refund reads as much.
+	// checkpointWork is for its three signatures.
+	checkpointWork = 512
+
+	shortOrderBytes, bytesPerWork = 512, 32
+
+	// fullLoad is about the most that a payment should find ahead of it in one piece.
+	fullLoad = certificate.MaxRecords * paymentWork
+)
+
+func (o *Orders) workOf(signed *order.Signed) int {
+	work := paymentWork
+	switch body := signed.Body.(type) {
+	case order.Pay:
+		if body.To.Region != o.replica.Region() {
+			work = exportWork
+		}
+	case order.Cancel, order.Refund:
+		work = cancelWork
+	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
+		work = exportWork
+	}
+	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
+}

@@ -1,0 +1,84 @@
+package ingress
+
+import (
+	"context"
+	"errors"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
+)
+
+// Release lets in imports that a cap held back, step by step, until none is left or a step fails.
+// The leader calls it now and then, from one goroutine.
+func (im *Imports) Release(ctx context.Context) {
+	im.reconsider(ctx)
+	for im.releasable() {
+		result, err := im.proposeRelease(ctx, replica.ProposeRelease())
+		heldUp := im.wantsLostVolume(err)
+		if heldUp {
+			err = im.passOver(ctx, replica.WantedBy(result))
+		}
+		im.heldUp.release.Store(heldUp && err != nil)
+		if err != nil {
+			return
+		}
+	}
+	im.heldUp.release.Store(false)
+}
+
+// NotLeading takes the place of Release, in the same goroutine, while the node does not lead.
+func (im *Imports) NotLeading() {
+	im.heldUp.lacked = 0 // Another leader may pass over what this node can read.
+}
+
+func (im *Imports) releasable() (releasable bool) {
+	return im.replica.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
+}
+
+// proposeRelease sees one step through, and returns what came of it before any exhibit was brought.
+func (im *Imports) proposeRelease(ctx context.Context, proposal []byte) (first any, err error) {
+	if first, err = im.log.Propose(ctx, proposal, consensus.Bulk); err == nil {
+		// The volume that lets an export in may also let its cancel be answered.
+		_, err = im.proposeAgainAfter(ctx, importJob(im.replica.Region(), 1), proposal, first, im.AnswerLeftParts)
+	}
+	return first, err
+}
+
+// passOver proposes a step again, without the slices that it wanted and that no node has.
+func (im *Imports) passOver(ctx context.Context, wanted *ledger.Wanted) error {
+	missing, err := im.replica.Store.MissingVolumes() // First, so that a volume which comes now is noticed.
+	var lost []uint64
+	err = errors.Join(err, im.replica.ViewStale(func(view ledger.View) error {
+		if !view.Activated() {
+			return ledger.ErrNotActivated
+		}
+		lost = view.Lost(wanted)
+		return nil
+	}))
+	if err != nil {
+		return err
+	}
+	im.heldUp.lacked = max(im.heldUp.lacked, len(missing))
+	_, err = im.proposeRelease(ctx, replica.ProposeReleaseWithout(lost...))
+	return err
+}
+
+// reconsider has what was passed over judged again, once for each leader and for each volume that comes back.
+func (im *Imports) reconsider(ctx context.Context) {
+	var passed bool
+	_ = im.replica.ViewStale(func(view ledger.View) error { // A store that fails stops the node.
+		passed = len(view.PassedOver()) > 0
+		return nil
+	})
+	if !passed {
+		return
+	}
+	missing, err := im.replica.Store.MissingVolumes()
+	if err != nil || len(missing) > 0 && len(missing) == im.heldUp.lacked {
+		return
+	}
+	if _, err := im.log.Propose(ctx, replica.ProposeReconsider(), consensus.Bulk); err == nil {
+		im.heldUp.lacked = len(missing)
+	}
+}

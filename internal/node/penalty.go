@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/replica"
+)
+
+// Only the leader keeps links to other regions. So a node can lead well, and look healthy,
+// though nothing leaves its region. Each node tells consensus what it could not do as the
+// leader, and consensus moves the lead to one that could do more. The least grave comes first.
+const (
+	// unlinked is a node that is not known to reach any other region.
+	unlinked consensus.Penalty = 1 << iota
+	// unsigned is one that has had no checkpoint signed for unsignedFor. The log keeps
+	// its connections, while a call for signatures needs new ones.
+	unsigned
+	// keyless is one that lacks the checkpoint key that the charter names.
+	keyless
+)
+
+// unsignedFor is also how long the penalty lasts. If no node can do better, that costs
+// the region a moment each minute.
+const unsignedFor = time.Minute
+
+type duties struct {
+	mu     sync.Mutex
+	linked bool
+	// failingSince is when Certify began to fail while this node led, or zero.
+	failingSince  time.Time
+	unsignedUntil time.Time
+}
+
+// PenaltyOf returns the part of a node's penalty that follows from the ledger and its keys.
+func PenaltyOf(r *replica.Replica) consensus.Penalty {
+	if r.CanSeal() {
+		return 0
+	}
+	return keyless
+}
+
+func (n *Node) penalty() consensus.Penalty {
+	penalty := PenaltyOf(n.Replica)
+	d := &n.duties
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.linked {
+		penalty |= unlinked
+	}
+	if time.Now().Before(d.unsignedUntil) {
+		penalty |= unsigned
+	}
+	return penalty
+}
+
+func (n *Node) reportPenalty(context.Context) {
+	if !n.Leads() {
+		n.noteSigning(nil)
+	}
+	n.runner.SetPenalty(n.penalty())
+}
+
+// noteSigning takes the outcome of a call for signatures.
+func (n *Node) noteSigning(failure error) {
+	leads := n.Leads()
+	now := time.Now().Add(time.Duration(n.skew.Load())) // Unlike n.Now, it is steady.
+	d := &n.duties
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case failure == nil || !leads:
+		d.failingSince = time.Time{}
+	case d.failingSince.IsZero():
+		d.failingSince = now
+	case now.Sub(d.failingSince) >= unsignedFor:
+		n.log.Warn("this node has had no checkpoint signed for a minute", "error", failure)
+		d.failingSince = time.Time{}
+		d.unsignedUntil = time.Now().Add(unsignedFor)
+	}
+}
+
+// SetLinked takes the courier's word on whether this node can reach another region.
+func (n *Node) SetLinked(linked bool) {
+	n.duties.mu.Lock()
+	defer n.duties.mu.Unlock()
+	n.duties.linked = linked
+}
+
+// LeaderIsUnlinked reports whether the leader has said that it can reach none.
+func (n *Node) LeaderIsUnlinked() bool { return n.runner.Status().LeaderPenalty&unlinked != 0 }

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/broadcast"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/repair"
+	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
+)
+
+// A peerRequest is an RPC from one node to another in its region, outside the log.
+// These are rare and small, so they travel as JSON.
+type peerRequest struct {
+	// Applied is how far the other node must follow the log before it replies.
+	Applied uint64     `json:"applied,omitempty"`
+	Sign    []signable `json:"sign,omitempty"`
+	// Digests asks for the other node's recent digests of its state.
+	Digests bool `json:"digests,omitempty"`
+	// Compare tells of this node's state, and asks for the same. A node that knows it ignores Digests.
+	Compare *agreement.Report `json:"compare,omitempty"`
+	// Inventory asks which closed volumes the other node has.
+	Inventory bool `json:"stock,omitempty"`
+	// Backups is gossip, and has no reply.
+	Backups backupNews `json:"backups,omitzero"`
+	// HealthWithin asks how the other node's store is, by a scrub no older than this.
+	HealthWithin time.Duration `json:"health_within,omitempty"`
+	// Program asks what the other node runs. One of level 1 ignores that.
+	Program bool `json:"program,omitempty"`
+}
+
+// A signable is a checkpoint, a page of a confirmation, a seal, or else the text of a notice.
+type signable struct {
+	Checkpoint []byte                  `json:"checkpoint,omitempty"`
+	Notice     []byte                  `json:"notice,omitempty"`
+	Page       *ledger.Page            `json:"page,omitempty"`
+	Seal       *certificate.VolumeSeal `json:"seal,omitempty"`
+}
+
+type peerReply struct {
+	// Signatures answers Sign item by item, with a zero for each that is denied.
+	Signatures []certificate.Signature `json:"signatures,omitempty"`
+	Health     repair.Health           `json:"health,omitzero"`
+	Program    Program                 `json:"program,omitzero"`
+	Compare    *agreement.Report       `json:"compare,omitempty"`
+	Digests    []agreement.Digest      `json:"digests,omitempty"`
+	Inventory  *replica.Inventory      `json:"stock,omitempty"`
+}
+
+func (n *Node) signingRequest(notes []certificate.Note) peerRequest {
+	asked := peerRequest{Applied: n.Store.Applied().Index, Sign: make([]signable, len(notes))}
+	for i, note := range notes {
+		switch note := note.(type) {
+		case certificate.Checkpoint:
+			asked.Sign[i].Checkpoint, _ = note.AppendBinary(nil)
+		case *certificate.Confirmation:
+			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First, Line: note.Line, Partial: note.Partial}
+		case certificate.VolumeSeal:
+			asked.Sign[i].Seal = &note
+		default:
+			asked.Sign[i].Notice = note.Text()
+		}
+	}
+	return asked
+}
+
+// ask sends a request to a node, which may be this one. Any failure is an empty
+// reply: the asker needs only some of the five.
+func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked peerRequest) peerReply {
+	replied, _ := n.tryAsk(ctx, peer, asked)
+	return replied
+}
+
+func (n *Node) tryAsk(ctx context.Context, peer consensus.NodeID, asked peerRequest) (replied peerReply, err error) {
+	if peer == consensus.NodeID(n.ID()) {
+		return n.reply(ctx, asked), nil
+	}
+	request, _ := json.Marshal(asked)
+	response, err := n.runner.Call(ctx, peer, request)
+	if err != nil {
+		return peerReply{}, err
+	}
+	if err := json.Unmarshal(response, &replied); err != nil {
+		return peerReply{}, err
+	}
+	return replied, nil
+}
+
+func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to []byte) ([]byte, error) {
+	if repair.IsTransfer(request) {
+		return n.donor.Serve(ctx, from, request, to)
+	}
+	var asked peerRequest
+	if err := json.Unmarshal(request, &asked); err != nil {
+		return nil, err
+	}
+	if asked.Compare != nil {
+		n.hearDigests(from, *asked.Compare)
+	}
+	replied, err := json.Marshal(n.reply(ctx, asked))
+	return append(to, replied...), err
+}
+
+func (n *Node) reply(ctx context.Context, asked peerRequest) (replied peerReply) {
+	if !n.awaitApplied(ctx, asked.Applied) {
+		return peerReply{}
+	}
+	n.hearOfBackups(asked.Backups)
+	for _, item := range asked.Sign {
+		var signature certificate.Signature
+		var checkpoint certificate.Checkpoint
+		if checkpoint.UnmarshalBinary(item.Checkpoint) == nil {
+			signature, _ = n.SignCheckpoint(checkpoint)
+		} else if item.Page != nil {
+			signature, _ = n.SignConfirmation(*item.Page)
+		} else if item.Seal != nil {
+			signature, _ = n.SignSeal(*item.Seal)
+		} else {
+			signature, _ = n.SignNotice(item.Notice)
+		}
+		replied.Signatures = append(replied.Signatures, signature)
+	}
+	if asked.HealthWithin > 0 {
+		replied.Health = n.scrubber.Health(asked.HealthWithin)
+	}
+	if asked.Program {
+		replied.Program = ownProgram()
+	}
+	if asked.Inventory {
+		replied.Inventory = n.Inventory()
+	}
+	if asked.Compare != nil {
+		replied.Compare = n.Agreement.Report(asked.Compare.Digests)
+	} else if asked.Digests {
+		replied.Digests = n.Agreement.Recent()
+	}
+	return replied
+}
+
+func (n *Node) awaitApplied(ctx context.Context, index uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	for {
+		applied := n.NextApply()
+		if n.Store.Applied().Index >= index {
+			return true
+		}
+		if !broadcast.Await(ctx, n.life, applied) {
+			return false
+		}
+	}
+}

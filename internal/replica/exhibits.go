@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"errors"
+
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/wire"
+)
+
+// An entry that depends on a closed volume, or on an import's mark, changes nothing, and says what it wanted.
+// The node that proposed it then reads that, and proposes it again with those exhibits.
+
+// WantedBy returns what a proposal of one order, slice or release wanted, or nil.
+func WantedBy(result any) *ledger.Wanted {
+	var err error
+	if answers, _ := result.([]Answer); len(answers) > 0 {
+		err = answers[0].Err
+	}
+	if imported, _ := result.([]Imported); len(imported) > 0 {
+		err = imported[0].Err
+	}
+	wanted, _ := errors.AsType[*ledger.Wanted](err)
+	return wanted
+}
+
+// WithExhibits returns a proposal behind what it wanted, if this replica has those volumes.
+// The result is the proposal's own.
+func (r *Replica) WithExhibits(proposal []byte, wanted *ledger.Wanted) (whole []byte, err error) {
+	err = r.ViewStale(func(view ledger.View) error {
+		whole = append(wire.AppendBytes([]byte{kindExhibits}, view.Exhibits(wanted).Bytes()), proposal...)
+		return nil
+	})
+	return whole, err
+}
+
+// SplitExhibits undoes WithExhibits. The exhibits are nil if the proposal brings none.
+func SplitExhibits(proposal []byte) (exhibits *ledger.Exhibits, rest []byte, err error) {
+	if len(proposal) == 0 || proposal[0] != kindExhibits {
+		return nil, proposal, nil
+	}
+	in := wire.NewReader(proposal[1:])
+	parsed, err := ledger.ParseExhibits(in.Bytes(in.Len()))
+	return &parsed, in.Rest(), errors.Join(in.Err(), err)
+}
+
+// showing returns a step that may use exhibits, if there are any.
+func (s step) showing(exhibits *ledger.Exhibits) step {
+	if exhibits == nil {
+		return s
+	}
+	return func(l *ledger.Ledger) (result any) {
+		l.WithExhibits(*exhibits, func() { result = s(l) })
+		return result
+	}
+}

@@ -1,0 +1,178 @@
+// Package server assembles one node's process from its home directory: the node, its courier,
+// its API and pages, and the monitoring port. It also tunes the Go runtime to the machine, and
+// tells systemd when the process has started, is alive, and stops.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coreos/go-systemd/v22/daemon"
+
+	"kestrelsound.coop/islandline/internal/api"
+	"kestrelsound.coop/islandline/internal/courier"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/httpd/poller"
+	"kestrelsound.coop/islandline/internal/language"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/web"
+)
+
+// drainTime is how long orders in flight get to finish at shutdown.
+const drainTime = 5 * time.Second
+
+// handOverTime is a little longer than Raft waits for a successor.
+const handOverTime = 500 * time.Millisecond
+
+// Config says what a Server runs.
+type Config struct {
+	Home *home.Home
+	// Papers are the home's charter chain, which the Server keeps up to date.
+	Papers *home.Papers
+	Node   node.Config
+	// Site is the node's building, if it names one.
+	Site string
+	// Monitor, if set, is where /metrics and /debug/pprof are served, in plain HTTP and to anyone.
+	Monitor string
+	Log     *slog.Logger
+}
+
+// A Server is a node with all that runs beside it.
+type Server struct {
+	config      Config
+	node        *node.Node
+	threads     threads
+	collector   *collector
+	connections int
+	listener    net.Listener
+}
+
+// Open tunes the whole process and starts the node. Call Run next, which closes it.
+func Open(config Config) (*Server, error) {
+	settings := config.Home.Config
+	budgetMemory(settings)
+	config.Node.Processor = processor()
+	config.Node.Processor.Crowded = poller.Crowded
+	collector := newCollector()
+	config.Node.Processor.Collecting = collector.collecting.Load
+	config.Node.Processor.PeerCollects = collector.invite
+	connections := connectionsFor(schedule.Cores(), memoryMiB(settings), fileLimit())
+	threads := shareCores()
+	if !settings.Rehearsal {
+		DropUnsoundWitnesses(&config.Node)
+	}
+	logWitnesses(config.Node, config.Log)
+	n, listener, err := openListening(config)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{config: config, node: n, threads: threads, collector: collector, connections: connections, listener: listener}, nil
+}
+
+// openListening binds the API's port before the node opens, which can take seconds. Browsers whose dials were refused
+// meanwhile would all go to the next address, and so would every dial that they have repeated since the machine went silent.
+func openListening(config Config) (*node.Node, net.Listener, error) {
+	listener, unbound := httpd.Listen(context.Background(), config.Home.Listen().API)
+	n, err := node.Open(config.Node)
+	switch {
+	case err != nil && unbound != nil:
+		return nil, nil, err // It says best that the node is running already.
+	case err != nil:
+		return nil, nil, errors.Join(err, listener.Close())
+	case unbound != nil:
+		return nil, nil, errors.Join(unbound, n.Close())
+	}
+	return n, listener, nil
+}
+
+// Run serves until ctx ends or the node stops by itself. It then closes the API, the courier and the node, in that order.
+func (s *Server) Run(ctx context.Context) (err error) {
+	h, n, log := s.config.Home, s.node, s.config.Log
+	defer func() { err = errors.Join(err, n.Close()) }()
+	defer s.listener.Close() // In case it is never served.
+	links, err := courier.Open(n, courier.Config{
+		Dir: h.CourierDir(), Listen: h.Listen().Link, Via: h.Config.Via, Log: log,
+		BitsPerSecond: h.Config.LinkBitsPerSecond, RelayQuota: h.Config.RelayQuotaMiB << 20,
+		RelayAfter: time.Duration(h.Config.RelayAfterSeconds) * time.Second, RelayThrough: h.Config.RelayThrough,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, links.Close()) }()
+	ctx, stop := context.WithCancel(ctx)
+	var chores sync.WaitGroup
+	chores.Go(func() { keepHome(ctx, h, s.config.Papers, n, log) })
+	chores.Go(func() { feedWatchdog(ctx, n) })
+	chores.Go(func() { s.threads.follow(ctx, time.Tick(time.Second), poller.Crowded) })
+	chores.Go(func() { s.collector.run(ctx, poller.Crowded) })
+	defer func() { stop(); chores.Wait() }()
+	languages, err := language.Load(h.LanguageDir())
+	if err != nil {
+		log.Error("a language is left out", "error", err) // A translation must not keep payments from starting.
+	}
+	site := web.NewSite(languages)
+	return s.serve(ctx, api.Config{
+		Node: n, Cores: n.Cores, Courier: links, Pages: site.Pages(n.Charter), Edition: site.Edition,
+		Site: s.config.Site, Rehearsal: h.Config.Rehearsal, Connections: s.connections, Log: log,
+	})
+}
+
+// serve answers members until ctx ends or the node stops by itself.
+func (s *Server) serve(ctx context.Context, config api.Config) error {
+	h := s.config.Home
+	certificate, err := h.Certificate()
+	if err != nil {
+		return err
+	}
+	httpd.SignQuickly(&certificate)
+	config.Certificate = func() (*tls.Certificate, error) { return &certificate, nil }
+	server := api.New(config)
+	if s.config.Monitor != "" {
+		listener, err := net.Listen("tcp", s.config.Monitor)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		go (&http.Server{Handler: server.Monitoring(), ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
+	}
+	failed := make(chan error, 2)
+	if proxies := h.Config.Proxies; proxies.Listen != "" {
+		plain, err := httpd.Listen(ctx, proxies.Listen)
+		if err != nil {
+			return err
+		}
+		go func() { failed <- server.Serve(httpd.FromProxies(plain, proxies.From)) }()
+	}
+	go func() { failed <- server.Serve(s.listener) }()
+	config.Log.Info("listening", "api", h.Listen().API, "certificate_expires", certificate.Leaf.NotAfter)
+	// A node may have to wait for its peers for days, so started is not ready.
+	daemon.SdNotify(false, daemon.SdNotifyReady)
+	select {
+	case <-ctx.Done():
+	case <-s.node.Done():
+		err = s.node.Err()
+	case err = <-failed:
+	}
+	config.Log.Info("stopping")
+	daemon.SdNotify(false, daemon.SdNotifyStopping)
+	withdraw(s.node.HandOver, server.Shutdown)
+	return err
+}
+
+// withdraw hands over the lead before the API shuts down, since closing thousands of connections would stall a leader.
+func withdraw(handOver, shutDown func(context.Context) error) {
+	handing, cancel := context.WithTimeout(context.Background(), handOverTime)
+	defer cancel()
+	_ = handOver(handing) // The node tries again as it closes.
+	draining, cancel := context.WithTimeout(context.Background(), drainTime)
+	defer cancel()
+	_ = shutDown(draining) // Whoever is cut off sends the same order to another node.
+}

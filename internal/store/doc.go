@@ -1,0 +1,49 @@
+// Package store keeps the ledger on Pebble.
+//
+// A Store owns one ledger and the lock around it. Each run of log entries
+// changes the rows in one atomic batch, together with the index it reached.
+// Pebble keeps no write-ahead log of its own: after a crash the store is at
+// some earlier commit, no earlier than Durable said, and the consensus log
+// supplies the rest.
+//
+// The first byte of a key says what the row is:
+//
+//	0x00             the head: format, position, digest, the history's open page
+//	0x01 to 0x3e     the ledger's own tables
+//	0x3f table       its tables from 63 to 254
+//	'A' number       the hash of an archived slice, and its place in the history log
+//	'B' key          the place of a block of this region's own records, once they have settled
+//	'I'              the id index's own, which name its files
+//	'M' account      the top of the index of an account's history
+//	'P' number       in a snapshot only: a full page of the open volume
+//	'S' number       a checkpoint of 256 accounts' balances, as the last closed volume left them
+//	'T' time         the place in the history log at which the region's time went back to that
+//	'U' key          a note of usage, which is the caller's and no part of the ledger
+//	'V' number       the label of a closed volume
+//
+// The history log is the whole history, appended in commit order. It is not in Pebble but in
+// files, its volumes, which are synced before the rows that speak of them. A posting
+// points back to its account's previous one, so an import writes no row at all.
+//
+// The rows, the id index and the open volume are the hot state. Apply reads nothing
+// else, and nor does a restart, which plays the open volume to find the newest balances.
+// A closed volume is read only by views, and may be missing.
+//
+// The Raft log is not trimmed until the store has flushed. While volumes close every few seconds, a
+// large region seals about one a minute.
+//
+// # Old history
+//
+// Two things still need old history:
+//
+//   - A retry of an old order changes nothing, since its id is known. The node that must answer
+//     then reads the receipt from its volume, or says "unknown".
+//   - A refund needs the payment that it returns, and some cargo needs an earlier slice. If that
+//     record is in a closed volume, the entry changes nothing and says what it needed. Its proposer
+//     reads the record, and proposes the entry again with the record attached. The refund of a
+//     payment from another region always takes those two rounds, so that no other payment waits
+//     while the archived slice is hashed.
+//
+// Any other read of a volume that the node lacks is answered `unavailable`, with the volume's
+// number.
+package store

@@ -1,0 +1,74 @@
+# Bringing in the existing members
+
+The only way to bring in 45,000 members was to make all their keys on one machine, and run 44 payrolls. The release was near, so at first the ledger could have no new rule.
+The options below were weighed on paper, and only the chosen ones were built.
+
+## Who holds an account until it is claimed
+
+| Option | Why, or why not |
+|---|---|
+| An invitation in each letter | Whoever prints or finds the letter can enrol |
+| The same, funded after a second registrar has seen her | The balances stay outside the ledger for months, and treasurers are needed every day |
+| **A key that nobody holds, and then a recovery** | Chosen. The key is half a hash of the member number, and half fixed text |
+
+The ledger cannot require the letter without a new rule. Two registrars together can take any account, as they always could. So the letter has no secret, and is replaced by printing it again.
+
+The price is two registrars' time for every member. At a guessed two minutes, a pair serves 200 a day, so 300,000 take 25 pairs 60 working days.
+The two need not sit together, an account can be paid before it is claimed, and nothing expires.
+
+## Funding once
+
+The payroll's run was the obvious part to use, and does not fit. It judges rows by memos within 400 days, and its ids follow the file, so two corrected files that are run at once are both paid.
+Here an id names a group of 1,024 account slots and a turn. The payroll's rule lets one order through under each. What was paid is read from those orders, so no history is searched.
+
+Under *Approvals*, a second officer would see dozens of proposals of 9,000 names, and could check none. So `approve` compares them with her own copy of the file.
+
+A corrected member number looks like a new member. Matching by name or phone fails when those are corrected too. So the file must list everyone who was brought in, by number and name.
+
+## Opening once
+
+Registrars have ids of their own, and the ledger lets two accounts have one key. So at first two registrars who opened different files at once [both succeeded](bugs/two-registrars-different-rolls-open-members-twice.md).
+
+| Option | Why, or why not |
+|---|---|
+| No rule: group rows by the first bits of their keys, fund the oldest account and close the other | Built first. It confined the harm to the groups in which the files differ, and that was still 1,475 of 12,000 members |
+| One opening under an id, whoever signs, as for a payroll | The fix that the bug's file proposed, and wrong. Files of 1,024 and 1,025 rows are divided differently, so their orders share no id |
+| Open the new members of a list, and pass over the rest | A receipt gives the first of consecutive numbers, and would no longer say who got which |
+| Look the placeholder up in the table of keys | Any member can add any key to her account, so strangers would choose how many rows an opening reads |
+| A table of placeholders | One more thing for a restore to carry and an audit to check, which says nothing that the accounts do not |
+| **Refuse the list, by a map in memory of each placeholder's last account** | Chosen. The map is made from the accounts' first keys whenever the ledger is opened |
+
+A closed account frees its placeholder, since that is how a wrong name is corrected. So a plan that waits while a member is opened, funded and closed can still open her again. That account is never funded, and the next round closes it.
+The groups stay, because with them the same list from two registrars is one order, and both are told that it succeeded.
+
+`account open --file` stays, since the last release documents it, and it serves those who already have keys.
+
+## At 300,000 rows
+
+One run of each `islandline members` command on a file of 19 MB, against `islandline demo --regions 1`. The five nodes and the command shared four busy cores of an AMD EPYC. The audit balanced afterwards.
+
+| Step | Time | The command's peak memory | The largest peak of a node so far |
+|---|---|---|---|
+| `preview` | 4.9 s | 94 MB | 297 MB |
+| `open` | 47.3 s | 178 MB | 518 MB |
+| `fund` | 8.8 s | 144 MB | 558 MB |
+| `approve` | 9.0 s | 120 MB | 585 MB |
+| `letters` | 15.5 s | 240 MB | 753 MB |
+| `open`, with nothing left | 10.6 s | 94 MB | 771 MB |
+
+A node judges the file, so that the console and the command line share one set of rules. The three nodes that never did so peaked at 239 MB. Payments were not timed meanwhile.
+
+The console was run once in Chromium, during a split, on four cores that other work was overloading: `go test ./internal/web -v -run MembersAreBroughtIn -members 300000`.
+Opening and approving were each cut short after one order, and resumed. Their times include a preview before and after. The heap is read as a step ends, so it is no peak.
+
+| Step | Time | The page's heap | The largest peak of a node so far |
+|---|---|---|---|
+| Preview | 8 s | 4 MB | 395 MB |
+| Open | 67 s | 26 MB | 563 MB |
+| Propose | 36 s | 4 MB | 777 MB |
+| Approve | 62 s | 8 MB | 777 MB |
+| Letters | 11 s | 47 MB | 796 MB |
+
+## A wrong guess
+
+Approval first checked the treasury's balance, which a registrar may not read. Only the treasurer's step checks it now.
