@@ -23,6 +23,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -75,7 +76,7 @@ func newWorld(t *testing.T) *world {
 		Dir: filepath.Join(dir, "network"), Regions: localnet.Regions(1),
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	}))(t)
-	t.Cleanup(func() { w.network.Close() })
+	localnettest.CloseAtEnd(t, w.network)
 	w.network.Binary = must(localnet.Build(ctx, dir))(t)
 	check(t, w.network.Start(ctx))
 	region := w.network.Regions[0]

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -20,6 +21,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/lab/evidence"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -36,6 +38,9 @@ type stageKey struct{}
 func newStage(env *testscript.Env) *stage {
 	s := &stage{nodes: map[string]*exec.Cmd{}}
 	env.Defer(func() {
+		if t := env.T().(testing.TB); t.Failed() {
+			explain(t, env)
+		}
 		for _, node := range s.nodes {
 			node.Process.Kill()
 			node.Wait()
@@ -45,6 +50,19 @@ func newStage(env *testscript.Env) *stage {
 		}
 	})
 	return s
+}
+
+// explain prints the status of the regions in office/, and every log that the script has left.
+func explain(t testing.TB, env *testscript.Env) {
+	if papers, err := home.ReadPapers(filepath.Join(env.WorkDir, "office", "charter")); err == nil {
+		for _, region := range papers.Current.Regions {
+			status := exec.Command("islandline", "status", "--region", region.Name, "--timeout", "5s")
+			status.Dir, status.Env = env.WorkDir, env.Vars
+			said, _ := status.CombinedOutput() // It fails if the region is not healthy.
+			evidence.Print(t, "the status of "+region.Name, string(said))
+		}
+	}
+	evidence.Logs(t, env.WorkDir)
 }
 
 func onStage(command func(*stage, *testscript.TestScript, []string)) func(*testscript.TestScript, bool, []string) {

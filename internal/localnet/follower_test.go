@@ -19,6 +19,7 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -44,7 +45,7 @@ func startSmall(ctx context.Context, t *testing.T, program string, plan localnet
 		plan.Tune = func(_ string, _ int, config *home.Config) { config.Small = true }
 	}
 	network := must(localnet.Create(plan))
-	t.Cleanup(func() { network.Close() })
+	localnettest.CloseAtEnd(t, network)
 	network.Binary = program
 	check(t, network.Start(ctx))
 	return network

@@ -18,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -83,6 +84,7 @@ func TestRealDisksThatFillCostTimeAndNothingElse(t *testing.T) {
 	})
 	check(t, err)
 	defer network.Close()
+	defer localnettest.Explain(t, network)
 	network.Binary = binary
 	region := network.Regions[0]
 	for _, node := range region.Nodes {

@@ -135,12 +135,19 @@ func (n *Network) readSecrets(names []string) (secrets []*charter.Secret, err er
 	return secrets, nil
 }
 
+// ProgramVariable names the environment variable that holds the path of a program built already.
+// It spares tests from compiling on the cores that their nodes need.
+const ProgramVariable = "ISLANDLINE_TEST_PROGRAM"
+
 // Build compiles the islandline program into dir, and returns its path. It must
-// run within the module's source.
+// run within the module's source. If ProgramVariable is set, it only links to that program.
 func Build(ctx context.Context, dir string) (string, error) {
 	binary, err := filepath.Abs(filepath.Join(dir, "islandline"))
 	if err != nil {
 		return "", err
+	}
+	if built := os.Getenv(ProgramVariable); built != "" {
+		return binary, os.Symlink(built, binary)
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-o", binary, "kestrelsound.coop/islandline/cmd/islandline")
 	if output, err := build.CombinedOutput(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 )
 
 func check(t testing.TB, err error) {
@@ -28,7 +29,7 @@ func TestARegionIsPopulatedThroughAKillAndACut(t *testing.T) {
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	})
 	check(t, err)
-	defer network.Close()
+	localnettest.CloseAtEnd(t, network)
 	network.Binary, err = localnet.Build(ctx, t.TempDir())
 	check(t, err)
 	check(t, network.Start(ctx))

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -20,7 +21,7 @@ func TestRegionsThatNeverMeetSettleThoughTheRelayDiesWithTheirCargo(t *testing.T
 		Tune: func(_ string, _ int, config *home.Config) { config.Small, config.RelayAfterSeconds = true, 1 },
 	})
 	check(t, err)
-	defer network.Close()
+	localnettest.CloseAtEnd(t, network)
 	network.Binary, err = localnet.Build(ctx, t.TempDir())
 	check(t, err)
 	west, middle, east := network.Regions[0], network.Regions[1], network.Regions[2]

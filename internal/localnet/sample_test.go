@@ -21,6 +21,7 @@ import (
 	"kestrelsound.coop/islandline/internal/courier/drive"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -108,7 +109,7 @@ func unpackSample(t *testing.T, sample string) *localnet.Network {
 		check(t, errors.Join(h.Save(), h.Join(papers, must(must(home.OpenAuthority(dir)).Certify(must(h.Card()))))))
 	}
 	network := must(localnet.Open(dir))
-	t.Cleanup(func() { network.Close() })
+	localnettest.CloseAtEnd(t, network)
 	return network
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 )
 
 var shots = flag.String("shots", "", "a `directory` for a screenshot of each tab as its test ends")
@@ -110,6 +111,9 @@ func (b tab) drive(step func(context.Context, string) error, operand string) {
 func newDevice(t *testing.T) tab { return islands(t).newDevice(t) }
 
 func (w *world) newDevice(t *testing.T) tab {
+	if _, known := w.users.LoadOrStore(t, true); !known {
+		t.Cleanup(func() { localnettest.Explain(t, w.Network) })
+	}
 	return newTab(t, w.browser, chromedp.WithNewBrowserContext())
 }
 

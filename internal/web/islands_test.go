@@ -40,6 +40,7 @@ type world struct {
 	*localnet.Network
 	skerry, holm *localnet.Region
 	browser      context.Context
+	users        sync.Map // the tests that have a device in it
 }
 
 var teardown []func()

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
@@ -39,6 +40,7 @@ func upgrading(t *testing.T, upgraded int) *region {
 	r.network, err = localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1), Level1: true})
 	r.must(err)
 	t.Cleanup(func() { r.must(r.network.Close()) })
+	t.Cleanup(func() { localnettest.Explain(t, r.network) })
 	r.Region = r.network.Regions[0]
 	for i, node := range r.Nodes {
 		if i == upgraded {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/lab/drill/sky"
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 // The third region reaches the second only by its boat, and then by the first's windows.
@@ -38,7 +39,7 @@ func rerunIsolated(t *testing.T) {
 		device.Close()
 	}
 	again := sky.Isolated(t.Context(), "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=0")
-	again.Env = append(again.Env, programVariable+"="+program)
+	again.Env = append(again.Env, localnet.ProgramVariable+"="+program)
 	var output bytes.Buffer
 	again.Stdout = &output
 	again.Stderr = &output

@@ -24,12 +24,9 @@ import (
 // program is the product, built once for every test.
 var program string
 
-// programVariable passes it to a test that runs in a process of its own.
-const programVariable = "ISLANDLINE_TEST_PROGRAM"
-
 func TestMain(m *testing.M) {
 	load.WorkIfAsked()
-	if program = os.Getenv(programVariable); program != "" {
+	if program = os.Getenv(localnet.ProgramVariable); program != "" {
 		m.Run()
 		return
 	}

@@ -43,7 +43,7 @@ var floors = [][]string{
 	{"internal/language"},
 	{"internal/httpd", "internal/sheet"},
 	{"internal/limit/schedule", "internal/broadcast", "internal/cadence", "internal/device", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/durable", "internal/format", "internal/version"},
-	{"internal/osfile"},
+	{"internal/osfile", "internal/lab/evidence"},
 }
 
 // roomOf returns the innermost entry of floors that holds pkg, and how far down it is.

@@ -22,6 +22,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 // A Mutant is one planted bug.
@@ -143,6 +145,7 @@ func (t *Tree) command(ctx context.Context, dir, name string, args ...string) *e
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "TMPDIR="+t.Scratch, "GIT_CEILING_DIRECTORIES="+filepath.Dir(t.Scratch))
 	// A property test need not shrink a planted failure, and must not save it in the tree.
 	cmd.Env = append(cmd.Env, "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=0s")
+	cmd.Env = append(cmd.Env, localnet.ProgramVariable+"=") // That program has no bug planted.
 	if t.overlay != "" {
 		cmd.Env = append(cmd.Env, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+t.overlay)
 	}

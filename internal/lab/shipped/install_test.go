@@ -14,6 +14,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
@@ -42,7 +43,7 @@ func small(_ string, _ int, config *home.Config) { config.Small = true }
 func layOut(t *testing.T, program string, regions int) *localnet.Network {
 	network, err := localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(regions), InflowCap: 1000_00, Tune: small})
 	check(t, err)
-	t.Cleanup(func() { network.Close() })
+	localnettest.CloseAtEnd(t, network)
 	network.Binary = program
 	return network
 }

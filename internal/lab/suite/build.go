@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 // A target is a package's test binary, built under one rule.
@@ -40,6 +42,16 @@ func (s suite) build(ctx context.Context, patterns []string, into string) ([]*ta
 		linking.Go(func() error { return t.prepare(ctx) })
 	}
 	return targets, linking.Wait()
+}
+
+// buildProgram builds the program once for all the shards, and returns the variables that tell them where it is.
+func (s suite) buildProgram(ctx context.Context, into string) (variables []string, err error) {
+	if s.program == "" {
+		return nil, nil
+	}
+	program := filepath.Join(into, filepath.Base(s.program))
+	_, err = output(ctx, s.root, "go", "build", "-o", program, s.program)
+	return []string{localnet.ProgramVariable + "=" + program}, err
 }
 
 // testedPackages returns the directories, within the module, of the packages that have tests.

@@ -24,11 +24,12 @@ import (
 
 // A suite is one run of a module's tests.
 type suite struct {
-	root  string // of the module
-	logs  string // a directory for each shard's whole output
-	plan  []rule
-	cores []int
-	out   io.Writer
+	root    string // of the module
+	logs    string // a directory for each shard's whole output, and the logs of failed tests' nodes
+	program string // the package of the program that tests run as a process, if any
+	plan    []rule
+	cores   []int
+	out     io.Writer
 }
 
 func main() {
@@ -40,7 +41,7 @@ func main() {
 	}
 	cores := measure.AllowedCores()
 	cores = cores[:min(len(cores), runtime.GOMAXPROCS(0))] // A container's quota may be less than it can see.
-	s := suite{root: ".", logs: "bin/test-logs", plan: plan, cores: cores, out: os.Stdout}
+	s := suite{root: ".", logs: "bin/test-logs", program: "./cmd/islandline", plan: plan, cores: cores, out: os.Stdout}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := s.run(ctx, patterns)
@@ -65,6 +66,10 @@ func (s suite) run(ctx context.Context, patterns []string) error {
 	if err != nil {
 		return err
 	}
+	variables, err := s.buildProgram(ctx, binaries)
+	if err != nil {
+		return err
+	}
 	var shards []*shard
 	for _, target := range targets {
 		shards = append(shards, target.shards...)
@@ -75,7 +80,7 @@ func (s suite) run(ctx context.Context, patterns []string) error {
 	fmt.Fprintf(s.out, "built in %.0fs; running %d shards on %d cores with %s=%s\n",
 		time.Since(began).Seconds(), len(shards), len(s.cores), seeds.Variable, seeds.Origin())
 	schedule(ctx, s.cores, shards, func(shard *shard, cores []int) {
-		shard.run(ctx, cores, s.logs)
+		shard.run(ctx, cores, s.logs, variables)
 		fmt.Fprintln(s.out, shard.summary())
 	})
 	if ctx.Err() != nil {

@@ -6,10 +6,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/lab/evidence"
 )
 
-// shownLines is how much is printed of each end of a failure. The shard's log has it all.
-const shownLines = 40
+// So many lines are printed of each end of a failure, and of its evidence. The shard's log has it all.
+const (
+	shownLines    = 40
+	shownEvidence = 120 // Both ends together hold three regions'.
+)
 
 // summary is the line printed as a shard ends.
 func (s *shard) summary() string {
@@ -65,14 +70,27 @@ func (s *shard) explain(out io.Writer) (failures []string) {
 	return failures
 }
 
+// quote prints the evidence first, so that it cannot crowd out what the test said.
 func (s *shard) quote(out io.Writer, title string, lines []string) {
-	if hidden := len(lines) - 2*shownLines; hidden > 0 {
-		lines = slices.Replace(lines, shownLines, shownLines+hidden, fmt.Sprintf("[%d more lines]", hidden))
+	var said, shown []string
+	for _, line := range lines {
+		if strings.HasPrefix(strings.TrimLeft(line, " "), evidence.Margin) {
+			shown = append(shown, line)
+		} else {
+			said = append(said, line)
+		}
 	}
 	fmt.Fprintf(out, "\n======== %v: %s (%s)\n", s, title, s.log)
-	for _, line := range lines {
-		fmt.Fprintf(out, "%.1000s\n", line)
+	for _, line := range slices.Concat(ends(shown, shownEvidence), ends(said, shownLines)) {
+		fmt.Fprintf(out, "%.2000s\n", line)
 	}
+}
+
+func ends(lines []string, each int) []string {
+	if hidden := len(lines) - 2*each; hidden > 0 {
+		return slices.Replace(lines, each, each+hidden, fmt.Sprintf("[%d more lines]", hidden))
+	}
+	return lines
 }
 
 // miscounted names the tests that did not end exactly once, in all the target's shards together.

@@ -74,11 +74,11 @@ func pattern(tests []string) string {
 
 var notInFileNames = regexp.MustCompile(`\W+`)
 
-func (s *shard) run(ctx context.Context, cores []int, logs string) {
+func (s *shard) run(ctx context.Context, cores []int, logs string, variables []string) {
 	name := notInFileNames.ReplaceAllString(fmt.Sprint(s.target.rule, " ", s.number), "-")
 	s.log, s.cores = filepath.Join(logs, strings.TrimPrefix(name, "-")+".log"), len(cores)
 	began := time.Now()
-	failure := s.execute(ctx, cores)
+	failure := s.execute(ctx, cores, variables)
 	s.wall = time.Since(began)
 	s.transcript, s.err = readTranscript(ctx, s.log)
 	s.err = errors.Join(failure, s.err)
@@ -97,15 +97,20 @@ func (s *shard) command(ctx context.Context, cores []int) *exec.Cmd {
 	return exec.CommandContext(ctx, "taskset", slices.Concat(args, s.selection(), s.target.flags)...)
 }
 
-func (s *shard) execute(ctx context.Context, cores []int) error {
+func (s *shard) execute(ctx context.Context, cores []int, variables []string) error {
 	log, err := os.Create(s.log)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
+	logs, err := filepath.Abs(filepath.Dir(s.log))
+	if err != nil {
+		return err
+	}
 	cmd := s.command(ctx, cores)
+	cmd.Args = append(cmd.Args, "-test.artifacts", "-test.outputdir="+logs)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = s.target.dir, log, log
-	cmd.Env = append(cmd.Environ(), seeds.Environment()...)
+	cmd.Env = slices.Concat(cmd.Environ(), seeds.Environment(), variables)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return err

@@ -61,14 +61,15 @@ func TestEveryTestRunsOnceAndPinnedWhetherOrNotThePlanKnowsIt(t *testing.T) {
 
 func TestEveryWayOfNotPassingFailsTheRunAndIsExplained(t *testing.T) {
 	for name, c := range map[string]struct{ source, want string }{
-		"failure":      {`func TestA(t *testing.T) { t.Error("the sum is wrong") }`, "the sum is wrong"},
-		"subtest":      {`func TestA(t *testing.T) { t.Run("b", (*testing.T).Fail) }`, "go test ./a -run '^TestA$/^b$'"},
-		"panic":        {`func TestA(t *testing.T) {}; func TestB(t *testing.T) { go panic("boom"); select {} }`, "panic: boom"},
-		"exit code":    {`func TestMain(m *testing.M) { m.Run(); if testing.Verbose() { os.Exit(3) } }; func TestA(t *testing.T) {}`, "exit status 3"},
-		"never run":    {`func TestMain(m *testing.M) { if os.Args[1] == "-test.list" { m.Run() } }; func TestA(t *testing.T) {}`, "1 never ended: TestA"},
-		"never listed": {`func TestMain(m *testing.M) {}; func TestA(t *testing.T) {}`, "lists no test"},
-		"run twice":    {`func TestMain(m *testing.M) { m.Run(); if testing.Verbose() { m.Run() } }; func TestA(t *testing.T) {}`, "TestA ran 2 times"},
-		"no build":     {`func TestA(t *testing.T) { missing() }`, "undefined: missing"},
+		"failure":       {`func TestA(t *testing.T) { t.Error("the sum is wrong") }`, "the sum is wrong"},
+		"much evidence": {`func TestA(t *testing.T) { for i := range 999 { fmt.Fprintln(t.Output(), "| log"); if i == 500 { t.Error("the wait failed") } } }`, "the wait failed"},
+		"subtest":       {`func TestA(t *testing.T) { t.Run("b", (*testing.T).Fail) }`, "go test ./a -run '^TestA$/^b$'"},
+		"panic":         {`func TestA(t *testing.T) {}; func TestB(t *testing.T) { go panic("boom"); select {} }`, "panic: boom"},
+		"exit code":     {`func TestMain(m *testing.M) { m.Run(); if testing.Verbose() { os.Exit(3) } }; func TestA(t *testing.T) {}`, "exit status 3"},
+		"never run":     {`func TestMain(m *testing.M) { if os.Args[1] == "-test.list" { m.Run() } }; func TestA(t *testing.T) {}`, "1 never ended: TestA"},
+		"never listed":  {`func TestMain(m *testing.M) {}; func TestA(t *testing.T) {}`, "lists no test"},
+		"run twice":     {`func TestMain(m *testing.M) { m.Run(); if testing.Verbose() { m.Run() } }; func TestA(t *testing.T) {}`, "TestA ran 2 times"},
+		"no build":      {`func TestA(t *testing.T) { missing() }`, "undefined: missing"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -26,7 +26,9 @@ type Region struct {
 	Configs map[charter.NodeID]node.Config
 	Nodes   map[charter.NodeID]*node.Node // those that run
 
-	t testing.TB
+	t         testing.TB
+	logDir    string
+	explained bool
 }
 
 // Network returns a test network whose nodes have free loopback addresses.
@@ -65,11 +67,14 @@ func FreeAddress(t testing.TB) string {
 // Found founds and starts one of a network's regions, until the test ends.
 func Found(t testing.TB, network *chartertest.Network, id charter.RegionID, amendments ...[]byte) *Region {
 	t.Helper()
-	r := &Region{id, network, map[charter.NodeID]node.Config{}, map[charter.NodeID]*node.Node{}, t}
+	r := &Region{
+		ID: id, Network: network, Configs: map[charter.NodeID]node.Config{}, Nodes: map[charter.NodeID]*node.Node{},
+		t: t, logDir: t.TempDir(),
+	}
 	for member, keys := range network.Regions[id].Nodes {
 		r.Configs[member] = node.Config{
 			Charter: network.Charter, Amendments: amendments, Region: id, ID: member, Keys: keys,
-			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true,
+			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true, Log: r.newLog(member),
 			Patience: time.Second, // On a busy machine the lead would otherwise move under a test.
 		}
 		if err := node.Found(r.Configs[member]); err != nil {
@@ -88,7 +93,7 @@ func (r *Region) Start(id charter.NodeID) *node.Node {
 		r.t.Fatal(err)
 	}
 	r.Nodes[id] = started
-	r.t.Cleanup(r.StopAll) // before its directories go
+	r.t.Cleanup(r.end) // before its directories go
 	return started
 }
 
