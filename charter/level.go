@@ -9,29 +9,30 @@ import (
 
 // A Level numbers one release's rules and formats. Each region activates a level in its own
 // log, which turns on what is local. Once all have, the trustees switch the network to it by
-// an amendment, which turns on what crosses regions.
+// an amendment, which turns on what crosses regions. Either step may pass over a level.
 type Level uint8
 
 // The levels.
 const (
 	Level1 Level = iota + 1
 	Level2
+	Level3
 
 	// NewestLevel is the highest that this program knows. A new network starts there.
-	NewestLevel = Level2
+	NewestLevel = Level3
 )
 
 // NetworkLevel returns the level of whatever crosses between regions.
 func (c *Charter) NetworkLevel() Level { return max(c.Level, Level1) }
 
-// Switched reports whether the network is at level 2, by its founding or by an amendment.
+// Switched reports whether the network is at level 2 or later, by its founding or by an amendment.
 func (c *Charter) Switched() bool { return c.Level >= Level2 }
 
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {
 	if a.Level != 0 || a.Activations != nil || a.InflowCap != 0 || a.TreasuryLimit != 0 || a.StolenSince != 0 {
-		return Level2
+		return max(a.Level, Level2)
 	}
 	return Level1
 }
@@ -118,7 +119,7 @@ func (c *Charter) checkLevelOf(a Amendment) error {
 		return fmt.Errorf("the amendment needs level %d, and the network has not switched to that", a.NeedsLevel())
 	case a.Level == 0:
 		return nil
-	case a.Level != c.NetworkLevel()+1:
+	case a.Level <= c.NetworkLevel():
 		return fmt.Errorf("the network is at level %d, and cannot switch to %d", c.NetworkLevel(), a.Level)
 	}
 	for _, activation := range a.Activations {

@@ -97,9 +97,14 @@ func (n *Network) Sign(draft []byte) []byte {
 // AtLevel1 makes the founding charter one that a program of level 1 could have written.
 func (n *Network) AtLevel1() { n.Charter.Level, n.Charter.InflowCap = 0, 0 }
 
-// SwitchAmendment returns the change that switches the network to level 2, with every region's activation.
+// SwitchAmendment returns the change that switches the network to the newest level, with every region's activation.
 func (n *Network) SwitchAmendment() charter.Amendment {
-	change := charter.Amendment{Level: charter.Level2}
+	return n.SwitchAmendmentTo(charter.NewestLevel)
+}
+
+// SwitchAmendmentTo is SwitchAmendment for any level.
+func (n *Network) SwitchAmendmentTo(level charter.Level) charter.Amendment {
+	change := charter.Amendment{Level: level}
 	for _, region := range n.Charter.Regions {
 		node := region.Nodes[0].ID
 		activation, err := n.Charter.SignActivation(region.ID, node, change.Level, n.Regions[region.ID].Nodes[node])

@@ -56,7 +56,7 @@ func upgrade(t *trial) {
 	t.inEach(func(t *trial, r *rig.Region) {
 		switched := rig.Within(patience, func() bool {
 			status, _ := r.Leader().Status()
-			return status.NetworkLevel == charter.Level2
+			return status.NetworkLevel == charter.NewestLevel
 		})
 		t.Record.Expect(promise.Switch, switched, "%s never heard of the switch", r.Name)
 		t.amidst(r, "its log has entries of both levels", promise.Upgrades, t.killAll, t.emptySome)

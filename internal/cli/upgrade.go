@@ -95,13 +95,26 @@ func (s *session) readActivations(paths []string) (map[charter.RegionID]charter.
 
 type upgradeSwitchCommand struct {
 	Files     []string          `arg:"" optional:"" name:"activation" help:"The files that the operators sent. A region in reach needs none."`
-	InflowCap string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
+	InflowCap string            `placeholder:"AMOUNT" help:"Required in a network at level 1: the most that any region takes from another, net, until the trustees renew it."`
 	Treasury  treasuryLimitFlag `embed:""`
 	Draft     draftFlags        `embed:""`
 }
 
 // activationTimeout is how long a region that is in reach takes to answer, over a satellite.
 const activationTimeout = 10 * time.Second
+
+// limits returns the cap and the treasuries' limit that the switch sets. Zero leaves one as it is. Level 1 has neither.
+func (c upgradeSwitchCommand) limits(held *charter.Charter) (inflowCap, treasuryLimit charter.Amount, err error) {
+	if c.InflowCap != "" || !held.Switched() {
+		if inflowCap, err = parseInflowCap(held.Currency, c.InflowCap); err != nil {
+			return 0, 0, err
+		}
+	}
+	if c.Treasury.TreasuryLimit != "" || !held.Switched() {
+		treasuryLimit, err = c.Treasury.resolve(held.Currency, inflowCap)
+	}
+	return inflowCap, treasuryLimit, err
+}
 
 func (c upgradeSwitchCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
@@ -114,11 +127,7 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	inflowCap, err := parseInflowCap(s.charter.Currency, c.InflowCap)
-	if err != nil {
-		return err
-	}
-	treasuryLimit, err := c.Treasury.resolve(s.charter.Currency, inflowCap)
+	inflowCap, treasuryLimit, err := c.limits(s.charter)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (c upgradeStatusCommand) Run(s *session) error {
 	for i, by := range strangers {
 		asking.Go(func() {
 			regions[i] = judgeUpgrade(by.region.Name, statusOf(s.ctx, s.charter, by).Nodes, s.charter.NetworkLevel())
-			if _, activated := given[by.region.ID]; regions[i].Level == 0 && (activated || s.charter.Switched()) {
+			if _, activated := given[by.region.ID]; regions[i].Level == 0 && (activated || s.charter.NetworkLevel() == charter.NewestLevel) {
 				regions[i].Level, regions[i].Next = charter.NewestLevel, ""
 			}
 		})
@@ -96,7 +96,7 @@ func judgeUpgrade(name string, answers []nodeAnswer, networkLevel charter.Level)
 	switch {
 	case region.Level == 0:
 		region.Next = "ask its operator, who sends a file once it has activated"
-	case unready != nil && region.Level > charter.Level1:
+	case unready != nil && region.Level == charter.NewestLevel:
 		region.Next = fmt.Sprintf("start node %d with a program that knows level %d, and wait until it is ready", unready[0], region.Level)
 	case unready != nil:
 		region.Next = fmt.Sprintf(`wait until node %d is ready, and stop no other meanwhile: "islandline status" says what it needs`, unready[0])

@@ -10,13 +10,14 @@ import (
 // levelTable has one row, the [Levels], from the activation on.
 const levelTable Table = 60
 
-// ErrNotActivated rejects what a node of level 1 could not read, in a region that may still have one.
-var ErrNotActivated = fmt.Errorf("%w: it needs level %d, which this region has not activated", order.ErrNewer, charter.Level2)
+// ErrNotActivated rejects what an older node could not read, in a region that may still have one.
+var ErrNotActivated = fmt.Errorf("%w: it needs a level that this region has not activated", order.ErrNewer)
 
-// Levels says whether level 2 is in force here, and since when. Every entry is applied
-// under the level of its time. In a network that was founded at level 2, both steps are at zero.
+// Levels says which levels are in force here, and since when. Every entry is applied under
+// the level of its time. The steps to the level at which a network was founded are at zero.
 type Levels struct {
-	Activation, Switch Step
+	Activation, Switch   Step // to level 2
+	Activation3, Switch3 Step
 }
 
 // A Step is the place in a region's history at which its rules changed.
@@ -28,24 +29,60 @@ type Step struct {
 }
 
 func (v *Levels) code(c *coder) {
-	for _, step := range []*Step{&v.Activation, &v.Switch} {
-		c.flag(&step.Taken)
-		number(c, &step.Time)
-		number(c, &step.Official, &step.Archived)
+	v.Activation.code(c)
+	v.Switch.code(c)
+	if c.more(v.Activation3.Taken) {
+		v.Activation3.code(c)
+		v.Switch3.code(c)
 	}
 }
 
-// Activated reports whether the local rules of level 2 are in force.
+func (s *Step) code(c *coder) {
+	c.flag(&s.Taken)
+	number(c, &s.Time)
+	number(c, &s.Official, &s.Archived)
+}
+
+// levelAfter returns the level to which a step to level 2 and one to level 3 have led.
+func levelAfter(second, third Step) charter.Level {
+	switch {
+	case third.Taken:
+		return charter.Level3
+	case second.Taken:
+		return charter.Level2
+	}
+	return charter.Level1
+}
+
+// Level returns the level that the region has activated, whose local rules are in force.
+func (l *Ledger) Level() charter.Level { return levelAfter(l.levels.Activation, l.levels.Activation3) }
+
+// NetworkLevel returns the level of the rules between regions, which is at most [Ledger.Level].
+// Other regions may not have heard of the switch, so records of an older level can still arrive.
+func (l *Ledger) NetworkLevel() charter.Level { return levelAfter(l.levels.Switch, l.levels.Switch3) }
+
+// Activated reports whether [Ledger.Level] is 2 or later.
 func (l *Ledger) Activated() bool { return l.levels.Activation.Taken }
 
-// Switched reports whether level 2's rules between regions are in force. It implies Activated.
-// Other regions may not have heard of the switch, so records of level 1 can still arrive.
+// Switched reports whether [Ledger.NetworkLevel] is 2 or later.
 func (l *Ledger) Switched() bool { return l.levels.Switch.Taken }
 
-// Levels returns when the region activated level 2, and when it heard of the switch.
+// Levels returns when the region activated each level, and when it heard of each switch.
 func (v View) Levels() (levels Levels) {
 	v.get(levelTable, key(0), &levels)
 	return levels
+}
+
+// Level is [Ledger.Level].
+func (v View) Level() charter.Level {
+	levels := v.Levels()
+	return levelAfter(levels.Activation, levels.Activation3)
+}
+
+// NetworkLevel is [Ledger.NetworkLevel].
+func (v View) NetworkLevel() charter.Level {
+	levels := v.Levels()
+	return levelAfter(levels.Switch, levels.Switch3)
 }
 
 // Activated is [Ledger.Activated].
@@ -54,42 +91,52 @@ func (v View) Activated() bool { return v.Levels().Activation.Taken }
 // Switched is [Ledger.Switched].
 func (v View) Switched() bool { return v.Levels().Switch.Taken }
 
-// Activate turns on the local rules of level 2. From then on no program of level 1 opens the books.
-func (l *Ledger) Activate(now charter.Time) {
+// Activate turns on the local rules of every level up to one. From then on no older program opens the books.
+func (l *Ledger) Activate(now charter.Time, level charter.Level) {
 	l.now = now
-	if !l.Activated() {
-		l.activate()
+	if level >= charter.Level2 && l.take(&l.levels.Activation) {
+		l.beginDating()
+	}
+	if level >= charter.Level3 {
+		l.take(&l.levels.Activation3)
 	}
 }
 
-// activate runs once, in a region that began at level 1.
-func (l *Ledger) activate() {
-	l.take(&l.levels.Activation)
-	l.beginDating()
+// followSwitch comes after each amendment, which may have switched the network.
+func (l *Ledger) followSwitch() {
+	if l.charter.Level >= charter.Level2 && l.take(&l.levels.Switch) {
+		l.announceSwitch()
+	}
+	if l.charter.Level >= charter.Level3 {
+		l.take(&l.levels.Switch3)
+	}
 }
 
-// switchOver runs once, when the amendment that switches the network has been applied.
-func (l *Ledger) switchOver() {
-	l.take(&l.levels.Switch)
-	l.announceSwitch()
-}
-
-// beginLevels starts the books of a network that was founded at level 2.
+// beginLevels starts the books at the level at which the network was founded.
 func (l *Ledger) beginLevels(founding *charter.Charter) {
-	if founding.Switched() {
+	if founding.Level >= charter.Level2 {
 		l.take(&l.levels.Activation)
 		l.take(&l.levels.Switch)
 	}
+	if founding.Level >= charter.Level3 {
+		l.take(&l.levels.Activation3)
+		l.take(&l.levels.Switch3)
+	}
 }
 
-func (l *Ledger) take(step *Step) {
+// take reports whether the step is new.
+func (l *Ledger) take(step *Step) bool {
+	if step.Taken {
+		return false
+	}
 	*step = Step{Taken: true, Time: l.now, Official: l.summary.Official, Archived: l.summary.Archived}
 	l.put(levelTable, key(0), &l.levels)
+	return true
 }
 
 // checkLevel rejects what needs a level that the region has not activated.
 func (l *Ledger) checkLevel(needed charter.Level) error {
-	if needed > charter.Level1 && !l.Activated() {
+	if needed > l.Level() {
 		return ErrNotActivated
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
@@ -37,6 +38,31 @@ func TestALedgerTakesTheSwitchOnlyOnceActivatedAndRemembersBoth(t *testing.T) {
 	}
 }
 
+func TestALedgerReachesLevel3FromEitherEarlierLevel(t *testing.T) {
+	for _, n := range []*ledgertest.Network{ledgertest.NewAtLevel1(2), ledgertest.NewAtLevel2(2)} {
+		r, from, amendment := n.Ledgers[0], n.Founding.NetworkLevel(), n.Switch()
+		stands := func(region, network charter.Level) {
+			t.Helper()
+			r.Flush()
+			r.Restart(r.Books)
+			if r.Level() != region || r.View.Level() != region || r.NetworkLevel() != network || r.View.NetworkLevel() != network {
+				t.Fatalf("the levels are %+v, want the region at %d and the network at %d", r.View.Levels(), region, network)
+			}
+		}
+		r.Ledger.Activate(n.Now, charter.Level2)
+		if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.ErrNotActivated) {
+			t.Fatalf("before the activation the switch gave %v", err)
+		}
+		stands(charter.Level2, from)
+		r.Activate()
+		stands(charter.Level3, from)
+		if _, err := r.ApplyNotice(n.Now, amendment); err != nil || !r.Switched() {
+			t.Fatalf("the ledger has not switched: %v", err)
+		}
+		stands(charter.Level3, charter.Level3)
+	}
+}
+
 func TestNewBooksTakeTheSwitchBeforeAnyEntropy(t *testing.T) {
 	n := ledgertest.NewAtLevel1(2)
 	amendment := n.Switch()
@@ -45,7 +71,7 @@ func TestNewBooksTakeTheSwitchBeforeAnyEntropy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l.Activate(0)
+	l.Activate(0, charter.NewestLevel)
 	if _, err := l.ApplyNotice(0, amendment); err != nil || !l.Switched() {
 		t.Fatalf("the ledger has not switched: %v", err)
 	}

@@ -31,7 +31,7 @@ func (n *Node) Activate(ctx context.Context) error {
 	if obstacles != nil {
 		return fmt.Errorf("%w: %s", ErrNotUpgraded, strings.Join(obstacles, ", "))
 	}
-	if _, err := n.runner.Propose(ctx, replica.ProposeActivation(nil), consensus.Urgent); err != nil {
+	if _, err := n.runner.Propose(ctx, replica.ProposeActivation(charter.NewestLevel, nil), consensus.Urgent); err != nil {
 		return replica.ErrUnknown
 	}
 	return nil

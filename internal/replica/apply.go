@@ -101,26 +101,26 @@ func (work *preparation) noteOutages(l *ledger.Ledger, nextStep int) {
 // prepare fails only on a proposal of a newer version. To skip one would part this
 // replica from those that can read it, so the node must stop.
 func (r *Replica) prepare(work *preparation, now charter.Time, proposal []byte, ahead *delivery) error {
-	proposal, activates := SplitActivation(proposal)
+	activated, proposal := SplitActivation(proposal)
 	if bytes.HasPrefix(proposal, []byte(newerPrefix)) {
 		return errNewerProposal
 	}
 	next, err := r.read(work, now, proposal, ahead)
-	if activates && len(proposal) == 0 {
+	if activated != 0 && len(proposal) == 0 {
 		next = func(*ledger.Ledger) any { return nil }
 	} else if err != nil {
 		next = func(*ledger.Ledger) any { return Meaningless{err} }
 	}
-	if activates {
-		next = next.afterActivating(now)
+	if activated != 0 {
+		next = next.afterActivating(now, activated)
 	}
 	work.steps = append(work.steps, next)
 	return nil
 }
 
-func (next step) afterActivating(now charter.Time) step {
+func (next step) afterActivating(now charter.Time, level charter.Level) step {
 	return func(l *ledger.Ledger) any {
-		l.Activate(now)
+		l.Activate(now, level)
 		return next(l)
 	}
 }
@@ -201,8 +201,8 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 	}
 	work.orders = append(work.orders, orders...)
 	return func(l *ledger.Ledger) any {
-		if !l.Activated() && slices.ContainsFunc(orders, func(signed *order.Signed) bool { return signed.Level() > charter.Level1 }) {
-			return Meaningless{ledger.ErrNotActivated} // A node of level 1 reads none of the batch.
+		if slices.ContainsFunc(orders, func(signed *order.Signed) bool { return signed.Level() > l.Level() }) {
+			return Meaningless{ledger.ErrNotActivated} // An older node reads none of the batch.
 		}
 		l.Expect(orders)
 		answers := make([]Answer, len(orders))

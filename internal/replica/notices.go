@@ -27,8 +27,8 @@ func (r *Replica) OfferNotice(raw []byte, propose Proposer, done func(error)) {
 		return
 	}
 	proposal := r.WithEntropy(ProposeNotice(raw))
-	if switchesLevel(raw) {
-		proposal = ProposeActivation(proposal)
+	if level, switches := switchesLevel(raw); switches {
+		proposal = ProposeActivation(level, proposal)
 	}
 	propose(proposal, laneOfNotice(raw), func(result any, err error) {
 		if consensus.Failure(err) != nil {

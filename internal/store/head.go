@@ -11,14 +11,14 @@ import (
 
 // The head is the row that every commit rewrites.
 type head struct {
-	activated bool // The head's first byte says so, since that numbers the layout and the meaning of all rows.
-	network   charter.NetworkID
-	region    charter.RegionID
-	position  Position
-	rows      Digest // of all but the history's open page
-	passing   Digest // the part of that which the next close replaces: the balance checkpoints and the open volume
-	cause     place  // the last one written in the open volume
-	history   historyLog
+	level    charter.Level // The head's first byte says it, since that numbers the layout and the meaning of all rows.
+	network  charter.NetworkID
+	region   charter.RegionID
+	position Position
+	rows     Digest // of all but the history's open page
+	passing  Digest // the part of that which the next close replaces: the balance checkpoints and the open volume
+	cause    place  // the last one written in the open volume
+	history  historyLog
 }
 
 func (h *head) digest() Digest {
@@ -32,10 +32,7 @@ func (h *head) passes(term Digest) {
 }
 
 func (h *head) append(to []byte) []byte {
-	written := byte(format.StoreLevel1)
-	if h.activated {
-		written = format.StoreLevel2
-	}
+	written := format.StoreLevel1 + byte(max(h.level, charter.Level1)-charter.Level1)
 	to = append(append(to, written), h.network[:]...)
 	to = binary.BigEndian.AppendUint16(to, uint16(h.region))
 	to = wire.AppendBytes(binary.AppendUvarint(to, h.position.Index), h.position.Consensus)
@@ -49,12 +46,12 @@ func (h *head) append(to []byte) []byte {
 func parseHead(row []byte) (h head, err error) {
 	r := wire.NewReader(row)
 	switch written := r.Byte(); {
-	case written > format.StoreLevel2:
-		return h, fmt.Errorf("%w: its format is %d, and this version reads none after %d", ErrNewerFormat, written, format.StoreLevel2)
+	case written > format.StoreNewest:
+		return h, fmt.Errorf("%w: its format is %d, and this version reads none after %d", ErrNewerFormat, written, format.StoreNewest)
 	case written < format.StoreLevel1 && written > 0:
 		return h, fmt.Errorf("%w: its format is %d, and this version reads none before %d. For formats 1 and 2, see docs/migration.md", ErrOlderFormat, written, format.StoreLevel1)
 	default:
-		h.activated = written == format.StoreLevel2
+		h.level = charter.Level1 + charter.Level(max(written, format.StoreLevel1)-format.StoreLevel1)
 	}
 	r.Fill(h.network[:])
 	h.region = charter.RegionID(r.Uint16())

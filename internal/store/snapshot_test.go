@@ -89,7 +89,7 @@ func FuzzSnapshot(f *testing.F) {
 		return nil
 	})
 	f.Add(rows)
-	f.Add([]byte{1, headSpace, 1, format.StoreLevel2 + 1})
+	f.Add([]byte{1, headSpace, 1, format.StoreNewest + 1})
 	f.Add([]byte(snapshotLabel + "\xff\xff\xff\xff\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, rows []byte) {
 		stream := bytes.NewBufferString(snapshotLabel)

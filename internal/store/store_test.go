@@ -96,7 +96,7 @@ func TestBrokenInvariantStopsTheStoreAndCommitsNothing(t *testing.T) {
 func TestNewerFormatIsRefusedAndNotCalledCorrupt(t *testing.T) {
 	fs := vfs.NewMem()
 	s := open(t, fs)
-	s.disk.db.Set(headKey, []byte{format.StoreLevel2 + 1}, pebble.NoSync)
+	s.disk.db.Set(headKey, []byte{format.StoreNewest + 1}, pebble.NoSync)
 	s.disk.db.Flush()
 	s.Close()
 	if _, err := Open(configOn(fs)); !errors.Is(err, ErrNewerFormat) || errors.Is(err, ErrCorrupt) {

@@ -115,7 +115,7 @@ func TestAnActivationWithNoTimeMovesNoLineOutOfItsPeriod(t *testing.T) {
 			l.Apply(at, check(issue.Sign(old.Trustees[:2]...)))
 		}
 		l.SetEra(2, 9000)
-		l.Activate(0)
+		l.Activate(0, charter.NewestLevel)
 		check(0, l.NoteSetBacks(3000, nil))
 	}))
 	view(t, s, func(v *View) {

@@ -84,7 +84,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	console.see("Node 1 "+version.Release, "Nodes 2, 3, 4, 5 Level 1, no version", "Region's level 1")
 	upgrade(w.skerry.Nodes[1:])
 	upgrade(w.holm.Nodes)
-	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2", "Region's level 1")
+	console.see("Nodes 1, 2, 3, 4, 5", "up to level 3", "Region's level 1")
 	registrar := w.console(t, "skerry-registrar-1")
 	registrar.see("Members")
 	registrar.freeze(bram)
@@ -92,7 +92,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	registrar.press("Thaw the account")
 	registrar.see("Freeze the account")
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
-	console.see("Region's level 2", "Network's level 1")
+	console.see("Region's level 3", "Network's level 1")
 
 	ada.open(ada.origin + "/wallet")
 	ada.await(`return (await caches.keys()).join() === %s`, site.Edition)
@@ -154,7 +154,7 @@ func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
 
 	upgrade(w.skerry.Nodes[1:])
 	console := w.console(t, "skerry-operator")
-	console.see("Nodes 1, 2, 3, 4, 5", "up to level 2")
+	console.see("Nodes 1, 2, 3, 4, 5", "up to level 3")
 	ada.await(`const { Network } = await import("/lib/network.js");
 		await (await Network.load()).here.ask("/readyz");
 		return ` + isUpgraded)

@@ -30,7 +30,7 @@ func (w *world) upgradeBit() {
 
 func (m *member) activate() {
 	m.later(0, func(b *boot) {
-		b.core.Propose(replica.ProposeActivation(nil), consensus.Urgent, func(_ any, err error) {
+		b.core.Propose(replica.ProposeActivation(charter.NewestLevel, nil), consensus.Urgent, func(_ any, err error) {
 			if err == nil {
 				m.note("level activated")
 			}

@@ -13,12 +13,20 @@ func NewAtLevel1(regions int) *Network {
 	return Found(founders)
 }
 
-// Activate applies the entry that activates level 2.
+// NewAtLevel2 is New for a network that has yet to activate level 3.
+func NewAtLevel2(regions int) *Network {
+	founders := chartertest.New("ledger", regions)
+	founders.Charter.Level = charter.Level2
+	founders.Charter.NumberedInOrder = charter.MaxAccounts
+	return Found(founders)
+}
+
+// Activate applies the entry that activates the newest level.
 func (r *Region) Activate() {
-	r.Ledger.Activate(r.network.Now)
+	r.Ledger.Activate(r.network.Now, charter.NewestLevel)
 	r.Flush()
 }
 
-// Switch returns the amendment that switches the network to level 2, which no region has yet
+// Switch returns the amendment that switches the network to the newest level, which no region has yet
 // heard of. A region takes it only once it has activated.
 func (n *Network) Switch() []byte { return n.enact(n.SwitchAmendment()) }
