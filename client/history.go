@@ -51,8 +51,6 @@ type HistoryQuery struct {
 	From, Until   charter.Time // only lines with From <= Time < Until
 	NewestFirst   bool
 	Limit         int // at most MaxPage
-	// InReach ends the page short of any older line that is in a volume out of reach. Otherwise such a page is refused.
-	InReach bool
 }
 
 // MaxPage is the most items that one read returns.
@@ -60,18 +58,14 @@ const MaxPage = 1000
 
 // A HistoryPage is a run of lines.
 type HistoryPage struct {
-	Lines      []Line `json:"lines"`
-	More       bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
-	OutOfReach bool   `json:"out_of_reach,omitempty" doc:"With in_reach, the oldest lines of this page are left out, since their volume is out of reach"`
+	Lines []Line `json:"lines"`
+	More  bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
 }
 
 // History returns one page of an account's history.
 func (c *Client) History(ctx context.Context, account charter.AccountID, q HistoryQuery) (HistoryPage, error) {
 	path := fmt.Sprintf("%s/history?after=%d&before=%d&history=%s&from=%d&until=%d&newest_first=%t&limit=%d",
 		c.accountPath(account), q.After, q.Before, url.QueryEscape(q.History), q.From, q.Until, q.NewestFirst, q.Limit)
-	if q.InReach {
-		path += "&in_reach=true"
-	}
 	return fetchJSON[HistoryPage](ctx, c, get(path))
 }
 

@@ -1,5 +1,7 @@
 # The archive
 
+**Taken out before it was released,** with `in_reach`: see [the unreleased work](unreleased-work.md). Commit 3ab0f487 has it.
+
 ## The problem
 
 Every node kept every volume for ever. The largest region closes some 700 a year, or 88 GiB, and the only cure for a filling disk was five larger ones.

@@ -933,7 +933,7 @@ Read by someone who wrote neither change.
 | The ledger of `webhook`'s tests | As strict. It now heeds a page's limit |
 
 That reader then changed two tests, and **nobody else has checked these.** The checkpoint's cases now change what lies under its encryption, and four more are about the encryption itself.
-One step of `webhook.TestALineThatIsOutOfReachIsKnownByTheBalanceThatItLeft` demanded that a balance be trusted after a restore, which [dropped a webhook](bugs/a-webhook-was-dropped-for-another-of-the-same-sum.md). It makes the same demand after a rollback, and two new tests cover the restore.
+One step of `webhook.TestALineThatIsOutOfReachIsKnownByTheBalanceThatItLeft` demanded that a balance be trusted after a restore, which dropped a webhook. It makes the same demand after a rollback, and two new tests cover the restore.
 
 ## The last changes for speed
 

@@ -41,12 +41,6 @@ func (w *diskWaiter) pause() (err error) {
 	return nil
 }
 
-// leaveAll comes before a wait for the archive, which may take seconds.
-func (w *diskWaiter) leaveAll() {
-	leaveCore(w.ctx)
-	w.leaveDisk()
-}
-
 func (w *diskWaiter) leaveDisk() {
 	if w.turn != nil {
 		w.turn.Release()

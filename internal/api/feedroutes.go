@@ -163,12 +163,11 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 	f.opening = newPiece()
 	if f.skips {
 		f.opening.addEvent("account", f.server.summary(view, account))
+		screenful := count - min(count, client.Screenful)
 		if f.fromNewest {
-			f.addScreenful(f.opening, view)
-			return nil
-		}
-		if count-f.sent.Seq > feedPage {
-			f.skipTo(f.opening, count-client.Screenful, false)
+			f.sent.Seq = screenful
+		} else if count-f.sent.Seq > feedPage {
+			f.skipTo(f.opening, screenful, false)
 		}
 	}
 	f.addPage(f.opening, view, feedPage)

@@ -25,7 +25,6 @@ type historyQuery struct {
 	Until       charter.Time `query:"until" minimum:"0" doc:"Unless 0, only lines before this time"`
 	NewestFirst bool         `query:"newest_first"`
 	Limit       int          `query:"limit" minimum:"0" maximum:"1000" doc:"0 means 100"`
-	InReach     bool         `query:"in_reach" doc:"Leave out a line in a volume that is out of reach, and all older ones. Otherwise such a page is refused"`
 }
 
 func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.HistoryPage, err error) {
@@ -39,12 +38,7 @@ func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.H
 		if q.NewestFirst {
 			after = last - count
 		}
-		if q.InReach {
-			postings, absent := view.InReach(account.ID, after+count, int(count))
-			page.Lines, page.OutOfReach = s.lines(view, postings), absent != nil
-		} else {
-			page.Lines = s.lines(view, view.After(account.ID, after, int(count)))
-		}
+		page.Lines = s.lines(view, view.After(account.ID, after, int(count)))
 		if q.NewestFirst {
 			slices.Reverse(page.Lines)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
@@ -38,10 +39,6 @@ func (c refillBackupCommand) Run(s *session) error {
 	later, err := c.refillFromLog(s, by, from)
 	if sent += later; err != nil {
 		return err
-	}
-	if away := s.onEveryNode(by, func(status client.Status, number uint64) bool { return amongVolumes(status.UnreachableVolumes, number) }); len(away) > 0 {
-		return failf("the nodes took %s, and were not sent %s, since they await their archive", count(sent, "volume"), describeVolumes(away)).
-			hinting(`connect it, or if it is lost, prepare new drives, and run this again once "islandline status" says that they lack those`)
 	}
 	return s.report(fields{"sent": sent, "nodes": nodes},
 		"Sent %s to %s. Any other node fetches them from those, and \"islandline status\" says when all are whole.",
@@ -165,4 +162,21 @@ func (s *session) giveVolume(to *client.Client, from *backup.Backup, label volum
 	file := from.Volume(label)
 	defer file.Close()
 	return s.upload(file, func(ctx context.Context, file io.Reader) error { return to.GiveVolume(ctx, label.Number, file) })
+}
+
+// describeVolumes counts some ascending numbers, and names them by their runs.
+func describeVolumes(numbers []uint64) string {
+	var runs []string
+	for first, last := 0, 0; first < len(numbers); first = last + 1 {
+		for last = first; last+1 < len(numbers) && numbers[last+1] <= numbers[last]+1; {
+			last++
+		}
+		if runs = append(runs, fmt.Sprint(numbers[first])); numbers[last] > numbers[first] {
+			runs[len(runs)-1] += fmt.Sprint(" to ", numbers[last])
+		}
+	}
+	if len(runs) == 0 {
+		return "no volume"
+	}
+	return fmt.Sprintf("%s (%s)", count(len(numbers), "volume"), strings.Join(runs, ", "))
 }

@@ -68,7 +68,7 @@ func failureOf(err error) *failure {
 	f := failf("%v", err)
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
 		f.Answer, f.Code, f.Hint, f.exit = problem.Answer, problem.Code, problem.Hint, exits[problem.Answer]
-		if problem.Code == client.CodeUnavailable && !strings.Contains(problem.Hint, "archive") {
+		if problem.Code == client.CodeUnavailable {
 			f.Hint = `"islandline status" shows which nodes answer, and what they wait for` // All five were tried.
 		}
 		if unknownAuthority(problem.Detail) {

@@ -23,11 +23,8 @@ func (c historyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	history, err := c.newest(s, member, false)
-	if err != nil && strings.Contains(err.Error(), "is in the archive") {
-		history, _ = c.newest(s, member, true) // The newer lines are shown, and then the error.
-	}
-	if err != nil && !history.OutOfReach {
+	history, err := c.newest(s, member)
+	if err != nil {
 		return err
 	}
 	slices.Reverse(history.Lines)
@@ -38,9 +35,6 @@ func (c historyCommand) Run(s *session) error {
 	for _, line := range history.Lines {
 		s.reportLine(line)
 		newest = line.Cursor()
-	}
-	if err != nil {
-		return err
 	}
 	if !c.Follow {
 		if history.More && !s.JSON {
@@ -64,8 +58,8 @@ func (c historyCommand) Run(s *session) error {
 }
 
 // newest returns the lines asked for, newest first, from as many pages as that takes.
-func (c historyCommand) newest(s *session, member *actor, inReach bool) (all client.HistoryPage, err error) {
-	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, InReach: inReach}
+func (c historyCommand) newest(s *session, member *actor) (all client.HistoryPage, err error) {
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History}
 	for {
 		query.Limit = min(c.Limit-len(all.Lines), client.MaxPage)
 		found, err := member.History(s.patience(), member.account, query)
@@ -73,8 +67,8 @@ func (c historyCommand) newest(s *session, member *actor, inReach bool) (all cli
 			return all, err
 		}
 		all.Lines = append(all.Lines, found.Lines...)
-		all.More, all.OutOfReach = found.More, found.OutOfReach
-		if !all.More || all.OutOfReach || len(all.Lines) >= c.Limit {
+		all.More = found.More
+		if !all.More || len(all.Lines) >= c.Limit {
 			return all, nil
 		}
 		oldest := all.Lines[len(all.Lines)-1]

@@ -23,15 +23,9 @@ func describeCopying(progress client.Progress) string {
 // describeCopies says how many of the nodes that answered have each closed volume.
 func describeCopies(p *page, volumes uint64, nodes []nodeAnswer) {
 	var runs []string
-	var archived []uint64
 	for first := uint64(1); first <= volumes; {
-		if isArchived(first, nodes) {
-			archived = append(archived, first)
-			first++
-			continue
-		}
 		copies, last := copiesOf(first, nodes), first
-		for last < volumes && copiesOf(last+1, nodes) == copies && !isArchived(last+1, nodes) {
+		for last < volumes && copiesOf(last+1, nodes) == copies {
 			last++
 		}
 		words := fmt.Sprintf("%d of volumes %d to %d", copies, first, last)
@@ -47,13 +41,6 @@ func describeCopies(p *page, volumes uint64, nodes []nodeAnswer) {
 	if len(runs) > 0 {
 		p.line("  Sound copies of history: %s.", strings.Join(runs, ", "))
 	}
-	if len(archived) > 0 {
-		p.line("  In the archive: %s.", describeVolumes(archived))
-	}
-}
-
-func isArchived(volume uint64, nodes []nodeAnswer) bool {
-	return slices.ContainsFunc(nodes, func(node nodeAnswer) bool { return amongVolumes(node.ArchivedVolumes, volume) })
 }
 
 func amongVolumes(runs []client.Volumes, volume uint64) bool {

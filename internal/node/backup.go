@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Backup writes all that the region had acknowledged before the call, while
@@ -101,7 +102,7 @@ func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 	}
 	for _, label := range missing {
 		if !held[label.Root] {
-			return fmt.Errorf("%w: %w", replica.ErrBusy, n.outOfReach(label))
+			return fmt.Errorf("%w: %w", replica.ErrBusy, volume.OutOfReach{Volume: label.Number})
 		}
 	}
 	return n.Store.CheckSeal()

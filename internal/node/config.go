@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -57,10 +56,6 @@ type Config struct {
 	LogBytes int64
 	// VolumeBytes is how long a volume grows before this node, if it leads, closes it. Zero is the default.
 	VolumeBytes int64
-	// Archive, unless it is zero, lets old volumes leave DataDir.
-	Archive archive.Settings
-	// ArchiveAnywhere takes each of its directories for a device, for a rehearsal.
-	ArchiveAnywhere bool
 	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
 	FloorBytes uint64
 	// BudgetBytes is what one key may write at once, and sets the rate of refill. Zero is the default.
@@ -79,9 +74,8 @@ type Config struct {
 	Small bool
 	Log   *slog.Logger
 
-	files   *watchfs.FS      // of a running node
-	archive *archive.Archive // likewise, if it has one
-	brake   *schedule.Brake  // of a running node
+	files *watchfs.FS     // of a running node
+	brake *schedule.Brake // of a running node
 	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
@@ -227,9 +221,6 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	config.Spares = c.Dir().SpareStores()
 	if c.brake != nil {
 		config.Yield = c.brake.YieldUnless
-	}
-	if c.archive != nil {
-		config.Archive = c.archive
 	}
 	if c.Small {
 		config.Memory = store.Small

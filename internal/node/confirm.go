@@ -18,7 +18,7 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, err
 		}
 		confirmation, proofs, refused := n.Confirmation(page)
-		if errors.Is(refused, volume.ErrOutOfReach) && !n.awaitsArchive() && n.lacksOnlyWhatIsLost() {
+		if errors.Is(refused, volume.ErrOutOfReach) && n.lacksOnlyWhatIsLost() {
 			page.Partial = true
 			confirmation, proofs, refused = n.Confirmation(page)
 		}

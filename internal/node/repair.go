@@ -18,10 +18,6 @@ func (n *Node) startRepair() {
 	n.workers.Go(func() { n.scrubber.ScrubHistory(n.life) })
 	n.workers.Go(func() { n.scrubber.Patch(n.life, region.Peers) })
 	n.workers.Go(func() { n.repairs.Run(n.life) })
-	if n.config.archive != nil {
-		n.workers.Go(n.tendArchive)
-		n.every(archiveRest, func(context.Context) { n.config.archive.Look() })
-	}
 }
 
 // Copying is nil unless the node is fetching a copy of the ledger.

@@ -44,7 +44,6 @@ func (n *Node) Status() Status {
 	status.Alarms = n.alarms(status.Disk)
 	status.Warnings = n.warnings()
 	n.reportLevels(&status)
-	n.reportArchive(&status)
 	return status
 }
 

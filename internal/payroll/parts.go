@@ -90,7 +90,7 @@ func (p *Payroll) partOf(rows []int, here charter.RegionID) Part {
 	return Part{Body: body, Rows: rows}
 }
 
-// firstID is the same for every treasurer. At level 1 the region gives no salt, and has no archive either.
+// firstID is the same for every treasurer. At level 1 the region gives no salt.
 // The treasury's first line then serves, as only its readers and its first payer know that.
 func (p *Payroll) firstID(ctx context.Context, books Books, secret []byte) (order.ID, error) {
 	if secret != nil {

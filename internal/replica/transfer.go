@@ -31,7 +31,7 @@ func (r *Replica) Inventory() *Inventory {
 
 // Incomplete reports whether the replica lacks any closed volume.
 func (r *Replica) Incomplete() bool {
-	missing, err := r.Store.LackedVolumes()
+	missing, err := r.Store.MissingVolumes()
 	return err != nil || len(missing) > 0
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -89,7 +90,7 @@ func (v *View) countBefore(account charter.AccountID, at charter.Time) uint64 {
 }
 
 // lastDatedBefore returns the number of the last posting that bears an earlier time, or zero.
-// It needs no volume from before that time, so a recent statement needs no archive.
+// It needs no volume from before that time.
 func (v *View) lastDatedBefore(account charter.AccountID, at charter.Time) (last uint64) {
 	if at <= 0 {
 		return 0
@@ -188,4 +189,19 @@ func (v *View) Timeline(ctx context.Context) (timeline ledger.Timeline, err erro
 	}
 	reach(math.MaxUint64)
 	return timeline, ctx.Err()
+}
+
+// unlessOutOfReach runs a query, and returns the volume for want of which it stopped, if it did.
+func unlessOutOfReach(query func()) (absent *volume.OutOfReach) {
+	defer func() {
+		cause := recover()
+		failed, _ := cause.(failure)
+		if found, ok := errors.AsType[volume.OutOfReach](failed.error); ok {
+			absent = &found
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	query()
+	return nil
 }

@@ -97,7 +97,7 @@ func TestAViewPausesForColdHistory(t *testing.T) {
 		}
 	})
 	t.Run("and no further back than it must", func(t *testing.T) {
-		if disk := readCold(t, s, 1, func(v *View) { v.Newest(quiet, 16) }); disk.pauses == 0 || len(disk.due)-disk.waits > 16 {
+		if disk := readCold(t, s, 1, func(v *View) { v.After(quiet, v.Postings(quiet)-16, 16) }); disk.pauses == 0 || len(disk.due)-disk.waits > 16 {
 			t.Errorf("a screenful took %d pauses, and %d pages", disk.pauses, len(disk.due))
 		}
 	})
@@ -105,7 +105,7 @@ func TestAViewPausesForColdHistory(t *testing.T) {
 		tired := errors.New("tired")
 		view(t, s, func(v *View) {
 			v.books.pages = &coldDisk{pages: v.books.pages, latency: 1, due: map[uint64]int{}}
-			err := v.Pausing(func() error { return tired }, func(v *View) error { v.Newest(quiet, 16); return nil })
+			err := v.Pausing(func() error { return tired }, func(v *View) error { v.After(quiet, v.Postings(quiet)-16, 16); return nil })
 			if err != tired {
 				t.Errorf("it returned %v", err)
 			}

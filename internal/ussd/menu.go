@@ -65,7 +65,7 @@ func (c *call) balance() (Screen, error) {
 
 // lastPayments shows as many as fit, newest first.
 func (c *call) lastPayments() (Screen, error) {
-	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50, InReach: true})
+	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
 	var rows []string
 	layout := "02/01 15:04"
 	if c.languageOf(c.Language) == language.English {
@@ -84,9 +84,6 @@ func (c *call) lastPayments() (Screen, error) {
 			break
 		}
 		rows = append(rows, row)
-	}
-	if noted := append(rows, c.t("Older payments cannot be shown now.")); page.OutOfReach && utf8.RuneCountInString(strings.Join(noted, "\n")) <= screenful {
-		rows = noted
 	}
 	return end(cmp.Or(strings.Join(rows, "\n"), c.t("No recent payments."))), err
 }

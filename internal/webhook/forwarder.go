@@ -97,16 +97,12 @@ func (f *Forwarder) resume(ctx context.Context) (client.Cursor, error) {
 		if last.Event.Data.Account != f.Address {
 			return client.Cursor{}, fmt.Errorf("%s belongs to the account %s", f.Dir, last.Event.Data.Account)
 		}
-		place, kept, err := f.find(ctx, last)
-		if kept && last.history() != place.History {
-			last.FoundIn = &place.History
-			err = f.sent.put(last)
-		}
+		line, err := f.lineAt(ctx, last.Event.Data.Seq)
 		if err != nil {
 			return client.Cursor{}, err
 		}
-		if kept {
-			return place, f.finish(ctx, last)
+		if line.Digest(f.Address) == last.Event.Data.ID {
+			return line.Cursor(), f.finish(ctx, last)
 		}
 		last.Event.Type = LineForgotten
 		if err := f.deliver(ctx, last); err != nil {
@@ -118,40 +114,19 @@ func (f *Forwarder) resume(ctx context.Context) (client.Cursor, error) {
 	}
 }
 
-// find reports whether the present history has a line that was sent, and its place there.
-//
-// If its volume is out of reach, the balance that it left vouches for it, but only in the history in which it was last read.
-// In another, a payment of the same sum may have taken its place.
-func (f *Forwarder) find(ctx context.Context, last entry) (place client.Cursor, kept bool, err error) {
+// lineAt returns the line that has a number in the present history, or the zero Line.
+func (f *Forwarder) lineAt(ctx context.Context, seq uint64) (client.Line, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestPause)
 	defer cancel()
 	account, err := f.Ledger.Account(ctx, f.Account)
 	if err != nil {
-		return place, false, err
+		return client.Line{}, err
 	}
-	sent := last.Event.Data
-	place = client.Cursor{Seq: sent.Seq, History: account.History}
-	page, err := f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: sent.Seq - 1, History: account.History, Limit: 2, InReach: true})
-	switch {
-	case err != nil:
-		return place, false, err
-	case !page.OutOfReach:
-		return place, len(page.Lines) > 0 && page.Lines[0].Digest(f.Address) == sent.ID, nil
-	case len(page.Lines) > 0:
-		kept = page.Lines[0].Balance-page.Lines[0].Amount == sent.Balance
-	case account.Seq == sent.Seq:
-		kept = account.Balance == sent.Balance
-	default:
-		return place, false, outOfReach(sent.Seq+1, "is the next to send")
+	page, err := f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: 1})
+	if err != nil || len(page.Lines) == 0 {
+		return client.Line{}, err
 	}
-	if kept && last.history() != account.History {
-		return place, false, outOfReach(sent.Seq, "may have been replaced by a restore")
-	}
-	return place, kept, nil
-}
-
-func outOfReach(seq uint64, whyNeeded string) error {
-	return client.NewProblem(client.CodeUnavailable, fmt.Sprintf("line %d %s, and is in a volume that is out of reach", seq, whyNeeded))
+	return page.Lines[0], nil
 }
 
 func (f *Forwarder) finish(ctx context.Context, e entry) error {

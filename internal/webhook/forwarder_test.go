@@ -25,9 +25,8 @@ import (
 
 // A ledger ends each feed as a revocation does, once it has given every line. client/typescript tests the forwarder on real nodes.
 type ledger struct {
-	history  string
-	lines    []client.Line
-	archived uint64 // so many of them are out of reach
+	history string
+	lines   []client.Line
 	// restore, if set, happens at the end of the next feed.
 	restore func()
 }
@@ -36,15 +35,8 @@ var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
 
 func (l *ledger) receive(memos ...string) {
 	for _, memo := range memos {
-		l.lines = append(l.lines, client.Line{Seq: uint64(len(l.lines) + 1), Kind: client.KindReceived, Amount: 5, Balance: l.balance() + 5, Counterparty: "ada", Memo: memo})
+		l.lines = append(l.lines, client.Line{Seq: uint64(len(l.lines) + 1), Kind: client.KindReceived, Amount: 5, Counterparty: "ada", Memo: memo})
 	}
-}
-
-func (l *ledger) balance() (sum charter.Amount) {
-	for _, line := range l.lines {
-		sum += line.Amount
-	}
-	return sum
 }
 
 func (l *ledger) after(place client.Cursor) (lines []client.Line, err error) {
@@ -59,16 +51,12 @@ func (l *ledger) after(place client.Cursor) (lines []client.Line, err error) {
 }
 
 func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, error) {
-	return client.Account{History: l.history, Seq: uint64(len(l.lines)), Balance: l.balance()}, nil
+	return client.Account{History: l.history}, nil
 }
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
 	lines, err := l.after(client.Cursor{Seq: q.After, History: q.History})
-	page := client.HistoryPage{Lines: lines[:min(len(lines), q.Limit)]}
-	for len(page.Lines) > 0 && page.Lines[0].Seq <= l.archived {
-		page.Lines, page.OutOfReach = page.Lines[1:], true
-	}
-	return page, err
+	return client.HistoryPage{Lines: lines}, err
 }
 
 func (l *ledger) FeedFrom(_ context.Context, _ charter.AccountID, place client.Cursor) iter.Seq2[client.Line, error] {
@@ -130,22 +118,9 @@ func newShop(t *testing.T) *shop {
 	return s
 }
 
-// A logWatcher stops a forwarder that says that it waits for a volume.
-type logWatcher context.CancelFunc
-
-func (stop logWatcher) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), "out of reach") {
-		stop()
-	}
-	return len(line), nil
-}
-
-// forward returns nil if the forwarder waits for a volume.
 func (s *shop) forward() error {
-	ctx, stop := context.WithCancel(s.Context())
-	defer stop()
-	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.NewTextHandler(logWatcher(stop), nil))}
-	return f.Run(ctx)
+	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
+	return f.Run(s.Context())
 }
 
 // hears runs a forwarder until it ends with an error, and returns the ids of the events.
@@ -210,25 +185,6 @@ func TestARestoreTakesBackJustTheLinesThatItForgot(t *testing.T) {
 	s.hears(errRevoked, "line.forgotten new", "line.forgotten kept")
 }
 
-func TestALineThatIsOutOfReachIsKnownByTheBalanceThatItLeft(t *testing.T) {
-	s := newShop(t)
-	s.receive("old")
-	s.hears(errRevoked, "payment.received old")
-	s.archived = 1
-	s.hears(errRevoked)
-	s.receive("lost")
-	s.hears(errRevoked, "payment.received lost")
-
-	s.lines = s.lines[:1] // A rollback keeps the history's name.
-	s.hears(errRevoked, "line.forgotten lost")
-
-	s.history, s.lines[0] = "g2", client.Line{Seq: 1, Kind: client.KindReceived, Amount: 4, Balance: 4, Memo: "other"}
-	s.hears(errRevoked, "line.forgotten old", "payment.received other")
-	s.history, s.lines = "g3", nil
-	s.receive("old", "next")
-	s.hears(errRevoked, "line.forgotten other", "payment.received old", "payment.received next")
-}
-
 func TestALineThatANewerBackupBringsBackIsNoRepeat(t *testing.T) {
 	s := newShop(t)
 	s.receive("fish")
@@ -262,54 +218,33 @@ func TestAnEndpointIsHTTPSOrOnThisMachine(t *testing.T) {
 	}
 }
 
-func TestALineThatIsOutOfReachIsNotTakenForAnotherOfTheSameSum(t *testing.T) {
-	s := newShop(t)
-	s.receive("forgotten")
-	s.hears(errRevoked, "payment.received forgotten")
-	s.history, s.lines = "g1", nil
-	s.archived = 1
-	for _, memo := range []string{"other", "next"} {
-		s.receive(memo)
-		s.hears(nil)
+// A ledgerWithoutHistory has lost every old volume. It stops a forwarder that asks for one again, and so waits for it.
+type ledgerWithoutHistory struct {
+	*ledger
+	asked bool
+	stop  context.CancelFunc
+}
+
+func (l *ledgerWithoutHistory) History(context.Context, charter.AccountID, client.HistoryQuery) (client.HistoryPage, error) {
+	if l.asked {
+		l.stop()
 	}
-	s.archived = 0
-	s.hears(errRevoked, "line.forgotten forgotten", "payment.received other", "payment.received next")
+	l.asked = true
+	return client.HistoryPage{}, client.NewProblem(client.CodeUnavailable, "volume 1 of the region's history is not on this node")
 }
 
-func TestALineThatWasReadSinceTheRestoreIsNotNeededAgain(t *testing.T) {
-	s := newShop(t)
-	s.receive("old")
-	s.hears(errRevoked, "payment.received old")
-	s.history = "g1"
-	s.hears(errRevoked)
-	s.archived = 1
-	s.receive("new")
-	s.hears(errRevoked, "payment.received new")
-}
-
-func TestALineThatARollbackReplacedIsNotTakenForItsArchivedSuccessor(t *testing.T) {
-	if knownbug.StillFails(t, "a-webhook-is-dropped-after-a-rollback-with-the-archive-away", `line.forgotten forgotten`) {
-		return
-	}
-	s := newShop(t)
-	s.receive("forgotten")
-	s.hears(errRevoked, "payment.received forgotten")
-	s.lines, s.archived = nil, 1
-	s.receive("other")
-	s.receive("next")
-	_ = s.forward() // It may wait, or not.
-	s.archived = 0
-	s.hears(errRevoked, "line.forgotten forgotten", "payment.received other", "payment.received next")
-}
-
-func TestAShopHearsOfAPaymentAfterARestoreThoughItsLastLineIsLost(t *testing.T) {
-	if knownbug.StillFails(t, "webhooks-wait-for-a-lost-volume-after-a-restore", `payment.received new`) {
+func TestAShopHearsOfAPaymentThoughItsLastLineIsLost(t *testing.T) {
+	if knownbug.StillFails(t, "webhooks-wait-for-a-lost-volume", `it waits for the volume`) {
 		return
 	}
 	s := newShop(t)
 	s.receive("old")
 	s.hears(errRevoked, "payment.received old")
-	s.history, s.archived = "g1", 1
 	s.receive("new")
-	s.hears(errRevoked, "payment.received new")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	f := webhook.Forwarder{Ledger: &ledgerWithoutHistory{ledger: &s.ledger, stop: stop}, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
+	if err := f.Run(ctx); !errors.Is(err, errRevoked) {
+		t.Errorf("it waits for the volume, and never reads the feed (%v)", err)
+	}
 }

@@ -19,16 +19,6 @@ type entry struct {
 	Delivered bool `json:"delivered"`
 	// Returns counts the times that the line had been taken back before.
 	Returns uint64 `json:"returns,omitempty"`
-	// FoundIn names a later history in which the line has been read.
-	FoundIn *string `json:"found_in,omitempty"`
-}
-
-// history names the last that is known to have the line.
-func (e entry) history() string {
-	if e.FoundIn != nil {
-		return *e.FoundIn
-	}
-	return e.Event.Data.History
 }
 
 type quiet struct{ pebble.Logger }

@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 109 | 0 | 4 |
-| Wrong answers | 215 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 117 | 6 | 0 |
+| Wrong answers | 214 | 2 | 1 |
+| Crashes, hangs, and what stays stuck | 115 | 6 | 0 |
 | Security | 81 | 2 | 0 |
 | Under load | 23 | 0 | 0 |
 | Checks that excused too much | 30 | 0 | 0 |
@@ -140,7 +140,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
-- [A webhook can be dropped after a rollback, with the archive away](a-webhook-is-dropped-after-a-rollback-with-the-archive-away.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 
 **Limits**
@@ -242,7 +241,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
-- [A webhook was dropped for another of the same sum](a-webhook-was-dropped-for-another-of-the-same-sum.md)
 - [A whole balance before a phone number was refused](a-whole-balance-before-a-phone-was-refused.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
@@ -374,7 +372,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [After a restore, webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume-after-a-restore.md)
+- [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 **Fixed**
 
@@ -411,7 +409,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
-- [A quiet account's webhooks need the archive](a-quiet-accounts-webhooks-need-the-archive.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
@@ -492,7 +489,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
-- [A basic phone's last payments need the archive](ussd-last-payments-need-the-archive.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 

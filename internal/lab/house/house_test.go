@@ -27,7 +27,7 @@ var floors = [][]string{
 	{"internal/courier", "internal/payroll", "internal/desk"},
 	{"internal/node"},
 	{"internal/replica", "internal/report"},
-	{"internal/archive", "internal/audit", "internal/backup"},
+	{"internal/audit", "internal/backup"},
 	{"internal/store"},
 	{"internal/consensus"},
 	{"internal/ledger", "internal/limit/budget"},

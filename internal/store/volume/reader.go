@@ -14,9 +14,6 @@ import (
 
 // A Reader reads pages for one goroutine. It keeps one file open, whatever the number of volumes.
 type Reader struct {
-	// BeforeArchive, if set, is called before each read from there.
-	BeforeArchive func()
-
 	shelf  *Shelf
 	volume uint64
 	file   vfs.File
@@ -52,9 +49,7 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 		return nil, Damaged{volume, first}
 	}
 	count := min(end-first, uint64(len(buffer)/PageBytes))
-	if err := r.turnTo(volume, finished); err == ErrOutOfReach {
-		return r.readArchived(labels[previous.Number], first, buffer[:count*PageBytes])
-	} else if err != nil {
+	if err := r.turnTo(volume, finished); err != nil {
 		return nil, err
 	}
 	read, err := r.file.ReadAt(buffer[:count*PageBytes], int64(first-previous.End)*PageBytes)
@@ -139,7 +134,7 @@ func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	}
 	switch {
 	case finished && errors.Is(err, fs.ErrNotExist):
-		return ErrOutOfReach
+		return OutOfReach{volume}
 	case err != nil:
 		return err
 	}

@@ -20,9 +20,6 @@ import (
 // It is safe for concurrent use, except that Load, Append and Close must come from one
 // goroutine at a time.
 type Shelf struct {
-	// Archive may be set before the shelf is used.
-	Archive Archive
-
 	fs   vfs.FS
 	dir  string
 	pace func(bytes int) // waits for a turn to write
@@ -39,7 +36,7 @@ type Shelf struct {
 
 // NewShelf touches no file. The directory must exist.
 func NewShelf(fs vfs.FS, dir string, pace func(bytes int)) *Shelf {
-	return &Shelf{Archive: noArchive{}, fs: fs, dir: dir, pace: pace}
+	return &Shelf{fs: fs, dir: dir, pace: pace}
 }
 
 func (s *Shelf) path(name string) string { return s.fs.PathJoin(s.dir, name) }
@@ -149,7 +146,7 @@ func (s *Shelf) Open(label Label) (vfs.File, error) {
 	}
 	file, err := s.fs.Open(s.path(closedName(label.Number)))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, s.outOfReach(label)
+		return nil, OutOfReach{label.Number}
 	}
 	return file, err
 }

@@ -113,15 +113,9 @@ func openName(number uint64) string   { return fmt.Sprintf("%08d.open", number) 
 var ErrOutOfReach = errors.New("that part of history is not on this node")
 
 // OutOfReach is the error of a read that needs a closed volume which is not here.
-type OutOfReach struct {
-	Volume   uint64
-	Archived bool
-}
+type OutOfReach struct{ Volume uint64 }
 
 func (e OutOfReach) Error() string {
-	if e.Archived {
-		return fmt.Sprintf("volume %d of the region's history is in the archive, which is out of reach", e.Volume)
-	}
 	return fmt.Sprintf("volume %d of the region's history is not on this node", e.Volume)
 }
 
