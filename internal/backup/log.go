@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"iter"
 
@@ -10,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // A follower's log is segments of runs, each named for the entry before its first. After a restart or
@@ -109,12 +111,12 @@ func (b *Backup) HasLog() bool { return b.dir.exists(b.dir.path(logDir)) }
 // Replay decrypts the log that follows the backup, and gives it to apply as the entries of one
 // consensus.Excerpt after another. If it returns a Gap, it has given all that comes before that.
 func (b *Backup) Replay(apply func(entries []byte) error) error {
-	place, err := consensus.PlaceOf(b.Position.Consensus)
+	start, err := cursorOf(b.SnapshotInfo)
 	if err != nil {
 		return err
 	}
 	var key dataKey
-	_, err = b.dir.walk(consensus.Cursor{ClusterID: place.ClusterID, Index: place.Index, Term: place.Term}, func(next run) (err error) {
+	_, err = b.dir.walk(start, func(next run) (err error) {
 		if next.keyID != key.id || key.AEAD == nil {
 			if key, err = b.dir.Key.unwrap(next.wrappedKey); err != nil {
 				return err
@@ -127,6 +129,31 @@ func (b *Backup) Replay(apply func(entries []byte) error) error {
 		return apply(entries)
 	})
 	return err
+}
+
+func cursorOf(state store.SnapshotInfo) (consensus.Cursor, error) {
+	place, err := consensus.PlaceOf(state.Position.Consensus)
+	return consensus.Cursor{ClusterID: place.ClusterID, Index: place.Index, Term: place.Term}, err
+}
+
+// EndOf returns the last entry of a snapshot. Its Hash is not the entry's, and serves only to tell two snapshots apart.
+func EndOf(state store.SnapshotInfo) (consensus.Cursor, error) {
+	end, err := cursorOf(state)
+	end.Hash = uint64(crc32.Checksum(state.Position.Consensus, castagnoli))
+	return end, err
+}
+
+// End is EndOf, or else the last entry that Replay would give. It returns that with a Gap too.
+func (b *Backup) End() (consensus.Cursor, error) {
+	start, err := cursorOf(b.SnapshotInfo)
+	if err != nil {
+		return start, err
+	}
+	end, err := b.dir.walk(start, func(run) error { return nil })
+	if end == start {
+		end, _ = EndOf(b.SnapshotInfo)
+	}
+	return end, err
 }
 
 // pruneLog deletes the segments that neither of the bases needs. What it fails to is left for the next time.

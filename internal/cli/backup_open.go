@@ -11,7 +11,9 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // dir returns a directory of backups, with its key. In a follower's directory, that is its one history.
@@ -173,14 +175,46 @@ func (b openBackup) log(s *session, untilDamage bool) node.FollowedLog {
 			}
 			return apply(entries)
 		})
-		gap, damaged := errors.AsType[backup.Gap](err)
-		switch {
-		case damaged && untilDamage:
-			fmt.Fprintf(s.stderr, "WARNING: %v. The entries between are not restored.\n", gap)
-			return nil
-		case damaged:
-			return fmt.Errorf("%w. While the region lives, restart the follower, which then takes a new base. Otherwise restore with --until-damage", gap)
-		}
-		return err
+		return excuseGap(err, untilDamage, s.stderr)
 	}
+}
+
+// excuseGap turns damage to a follower's log into a warning if the operator has chosen so, and otherwise says what to do.
+func excuseGap(err error, untilDamage bool, warnings io.Writer) error {
+	gap, damaged := errors.AsType[backup.Gap](err)
+	switch {
+	case damaged && untilDamage:
+		fmt.Fprintf(warnings, "WARNING: %v. What came later is not restored.\n", gap)
+		return nil
+	case damaged:
+		return fmt.Errorf("%w. While the region lives, run the follower, which then takes a new base. Otherwise restore with --until-damage", gap)
+	}
+	return err
+}
+
+// end returns the last entry that a restore from a backup would have. With a backup.Gap, that is the last before the damage.
+func (f backupKeyFlag) end(s *session, path string) (consensus.Cursor, error) {
+	found, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return consensus.Cursor{}, usagef("%v", err)
+	case found.IsDir():
+		newest, err := f.newest(s, path)
+		if err != nil {
+			return consensus.Cursor{}, err
+		}
+		return newest.End()
+	case !found.Mode().IsRegular():
+		return consensus.Cursor{}, usagef("%s can be read only once", path).hinting("copy it to a file")
+	}
+	file, err := f.openFile(s, path, true)
+	if err != nil {
+		return consensus.Cursor{}, err
+	}
+	defer file.Close()
+	info, err := store.VerifyRows(file)
+	if err != nil {
+		return consensus.Cursor{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return backup.EndOf(info)
 }

@@ -10,6 +10,23 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// parseCaps reads --cap, which names each source.
+func (s *session) parseCaps(region *charter.Region, given map[string]string) (map[charter.RegionID]charter.Amount, error) {
+	caps := map[charter.RegionID]charter.Amount{}
+	for name, amount := range given {
+		source, err := s.parseRegion(name)
+		if err != nil {
+			return nil, err
+		} else if source.ID == region.ID {
+			return nil, usagef("--cap names the region whose inflow is bounded, which cannot be %s itself", region.Name)
+		}
+		if caps[source.ID], err = s.parseAmount(amount); err != nil {
+			return nil, err
+		}
+	}
+	return caps, nil
+}
+
 // stateCaps gives a lift the caps that the region has, changed as given by the sources' names.
 func (s *session) stateCaps(lift *order.Reconcile, region *charter.Region, changes map[string]string) error {
 	if lift.Fence == 0 || !s.charter.Switched() {
@@ -18,17 +35,9 @@ func (s *session) stateCaps(lift *order.Reconcile, region *charter.Region, chang
 		}
 		return nil
 	}
-	caps := map[charter.RegionID]charter.Amount{}
-	for name, amount := range changes {
-		source, err := s.parseRegion(name)
-		if err != nil {
-			return err
-		} else if source.ID == region.ID {
-			return usagef("--cap names the region whose inflow is bounded, which cannot be %s itself", region.Name)
-		}
-		if caps[source.ID], err = s.parseAmount(amount); err != nil {
-			return err
-		}
+	caps, err := s.parseCaps(region, changes)
+	if err != nil {
+		return err
 	}
 	if err := s.addRegionsCaps(caps, region.ID); err != nil {
 		fmt.Fprintf(s.stderr, "islandline: %s did not say which caps it has, so the draft may lack some.\nhint: give each with --cap\n", region.Name)

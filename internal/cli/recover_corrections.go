@@ -16,6 +16,9 @@ func (r *recovery) finish() error {
 	if err := r.learnAmendments(); err != nil {
 		return err
 	}
+	if err := r.checkCapsInForce(); err != nil {
+		return err
+	}
 	following := func(node nodeAnswer) bool {
 		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
 	}
@@ -42,6 +45,9 @@ func (r *recovery) offerCorrections() {
 		fmt.Fprintf(r.stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
 	} else if err != nil && !waits {
 		fmt.Fprintf(r.stderr, "The corrections cannot be worked out yet: %v\n", err)
+		if hint := failureOf(err).Hint; hint != "" {
+			fmt.Fprintln(r.stderr, "hint:", hint)
+		}
 	}
 }
 
@@ -56,7 +62,7 @@ func (r *recovery) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened}
+	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened, drafting: r.noteRulings}
 	for number := 1; round.Out == ""; number++ {
 		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
 			round.Out = r.folder.path("%s", name)
@@ -80,7 +86,7 @@ func (r *recovery) correct(reopened bool) error {
 // submitCorrections needs the trustees if any draft still lacks their signatures.
 func (r *recovery) submitCorrections() error {
 	for _, path := range r.correctionsInTurn() {
-		signed, err := r.readSignedBundle(path)
+		signed, err := r.readSignedBundle(path, r.checkDraftedRulings)
 		if err == nil {
 			err = r.submitDraft(path, signed.order)
 		}

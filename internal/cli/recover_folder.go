@@ -19,6 +19,7 @@ import (
 //	new-nodes-6-7        the amendments that name those
 //	reopen-FENCE-g1      the amendment that restarts the region, and the order that lifts its fence
 //	corrections-1        a round's draft, renamed once it has had its answer
+//	rulings-ID.json      the --waive and like flags with which that was drafted
 //	holm.confirmation    only if one was brought by hand; it shows members' payments
 type recoveryFolder string
 
@@ -43,6 +44,8 @@ type machineNote struct {
 	Node     charter.NodeID `json:"node"`
 	Replaces charter.NodeID `json:"replaces,omitempty"`
 
+	// Backup is where the backup ended, as backupKeyFlag.end gives it.
+	Backup   consensus.Cursor   `json:"backup,omitzero"`
 	From     consensus.Place    `json:"from,omitzero"`
 	Founding consensus.Founding `json:"founding,omitzero"`
 }
@@ -57,9 +60,11 @@ func (f recoveryFolder) writeNote(note machineNote) error {
 	return durable.WriteFile(f.path("node-%d.json", note.Node), text, 0o644)
 }
 
+type machineNotes map[charter.NodeID]machineNote
+
 // notes leaves out any that is damaged, so that its machine is asked for again.
-func (f recoveryFolder) notes() map[charter.NodeID]machineNote {
-	notes := map[charter.NodeID]machineNote{}
+func (f recoveryFolder) notes() machineNotes {
+	notes := machineNotes{}
 	for _, path := range f.glob("node-*.json") {
 		var note machineNote
 		if text, err := durable.ReadFile(path); err == nil && json.Unmarshal(text, &note) == nil {
@@ -76,4 +81,34 @@ func (n machineNote) founds(region *charter.Region) bool {
 
 func (n machineNote) leavesOut(id charter.NodeID) bool {
 	return slices.Contains(n.Founding.Absent, consensus.NodeID(id))
+}
+
+// isOf reports whether the machine was restored from a backup, without just some nodes.
+func (n machineNote) isOf(backupEnd consensus.Cursor, without []charter.NodeID) bool {
+	return n.Backup == backupEnd &&
+		!slices.ContainsFunc(without, func(id charter.NodeID) bool { return !n.leavesOut(id) }) &&
+		!slices.ContainsFunc(n.Founding.Absent, func(id consensus.NodeID) bool { return !slices.Contains(without, charter.NodeID(id)) })
+}
+
+// leaveOut goes by most of the restored machines, since one that died may have left a note of an earlier plan.
+func (notes machineNotes) leaveOut(id charter.NodeID) bool {
+	var lead int
+	for _, note := range notes {
+		if note.leavesOut(id) {
+			lead++
+		} else if note.restored() {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
+// founders returns the notes of the machines that are to begin the region again.
+func (notes machineNotes) founders(region *charter.Region) (founders []machineNote) {
+	for _, node := range region.Nodes {
+		if notes[node.ID].founds(region) && !notes.leaveOut(node.ID) {
+			founders = append(founders, notes[node.ID])
+		}
+	}
+	return founders
 }

@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"reflect"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,6 +18,9 @@ import (
 
 // onMachine takes one node from a home with no data to a restored one that can be started.
 func (c recoverRegionCommand) onMachine(s *session) error {
+	if len(c.Cap) > 0 || !reflect.ValueOf(c.Rulings).IsZero() {
+		return usagef("a machine can do nothing with --cap, --waive and the like").hinting("give them in the office, with no --home or ISLANDLINE_HOME")
+	}
 	folder := recoveryFolder(c.Folder)
 	papers, err := home.ReadPapers(folder.path("charter"))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -46,6 +51,9 @@ func (c recoverRegionCommand) join(h *home.Home, papers *home.Papers) error {
 	}
 	if papers.Current.LastEntry(region.ID, id) == nil && !exists(h.CharterFile()) {
 		return c.offerCard(h, region)
+	}
+	if region.Node(c.Replaces) != nil {
+		return usagef("the charter already names node %d, and not in the place of node %d", id, c.Replaces).hinting("--replaces goes with a new home, until the trustees have signed for it")
 	}
 	path := h.CertificateFile()
 	if !exists(path) {
@@ -90,23 +98,29 @@ func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
 	if err != nil {
 		return err
 	}
+	end, err := c.Key.end(s, c.Backup)
+	if err = excuseGap(err, c.UntilDamage, io.Discard); err != nil {
+		return fmt.Errorf("nothing was restored: %w", err)
+	}
 	pin, _ := config.Pin() // A restore writes it anew.
 	folder := recoveryFolder(c.Folder)
 	note := folder.notes()[config.ID]
 	ours := config.Dir().HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
-	if ours && (!pin.Unsettled() || c.checkAgreed(h, note) == nil && len(c.Without) <= len(note.Founding.Absent)) {
+	if ours && !note.isOf(end, c.Without) {
+		fmt.Fprintf(s.stderr, "This node was restored with another backup or --without, to entry %d of lineage %v.\n", note.From.Index, note.From.ClusterID)
+	} else if ours && (!pin.Unsettled() || c.checkAgreed(h, note) == nil) {
 		return s.reportRestored(note)
 	}
 	if running, err := s.regionRuns(h); err != nil {
 		return err
 	} else if running {
 		return failf("%s is running, so nothing was restored", h.Config.Region).
-			hinting(`if those are its old machines, switch them off. If it has been restored without this node, run "islandline init rejoin LINEAGE" here, and start it`)
+			hinting(`if those are its old machines, switch them off. To restore it afresh, stop every node. If it has been restored without this node, run "islandline init rejoin LINEAGE" here, and start it`)
 	}
 	if err := c.makeRoom(s, config, pin.Founding.Restored && pin.Unsettled()); err != nil {
 		return err
 	}
-	note = machineNote{Node: config.ID}
+	note = machineNote{Node: config.ID, Backup: end}
 	if err := c.restoreInto(s, config, &note); err != nil {
 		return err
 	}

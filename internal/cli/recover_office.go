@@ -13,6 +13,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -23,6 +24,10 @@ type recovery struct {
 	flags  recoverRegionCommand
 	folder recoveryFolder
 	by     *actor
+	// These are read from the flags.
+	caps      map[charter.RegionID]charter.Amount
+	rulings   []string
+	backupEnd func() (consensus.Cursor, error)
 	// nodes are the answers at the last look.
 	nodes []nodeAnswer
 	// history is opened once a node lacks some.
@@ -54,6 +59,9 @@ func (c recoverRegionCommand) inOffice(s *session) error {
 		return err
 	}
 	r := &recovery{session: s, flags: c, folder: recoveryFolder(c.Folder), by: by}
+	if err := r.readFlags(); err != nil {
+		return err
+	}
 	if len(r.folder.notes()) == 0 && s.runsUnfenced(by.region.ID) {
 		return failf("%s is running, and is behind no fence, so there is nothing to recover", by.region.Name).hinting("to try a backup, add --rehearse")
 	}
@@ -75,6 +83,23 @@ func (c recoverRegionCommand) inOffice(s *session) error {
 		r.offerCorrections()
 	}
 	return needed
+}
+
+func (r *recovery) readFlags() error {
+	rulings, err := r.flags.Rulings.read()
+	if err != nil {
+		return err
+	}
+	if len(r.charter.Regions) == 1 && len(rulings.named) > 0 {
+		return rulings.checkUsed() // There will be no round.
+	}
+	if r.flags.Replaces != 0 {
+		return usagef("--replaces goes with --home, on the new machine")
+	}
+	r.rulings = rulings.spelledOut()
+	r.backupEnd = sync.OnceValues(func() (consensus.Cursor, error) { return r.flags.Key.end(r.session, r.flags.Backup) })
+	r.caps, err = r.parseCaps(r.by.region, r.flags.Cap)
+	return err
 }
 
 // pursue returns no need once members can pay. It sends history between its steps, so that neither waits for the other.
@@ -158,6 +183,9 @@ func (r *recovery) reopen() error {
 				return needf("old_machines", "switch off the machine at %s, and take its disk out. It is one of the old ones, and could spend the same money again.", node.Address)
 			}
 		}
+		if err := r.checkMachines(notes, best); err != nil {
+			return err
+		}
 		switch {
 		case best == nil:
 			return cmp.Or(r.nameNewNodes(notes), r.awaitMachines(notes))
@@ -178,12 +206,12 @@ func (r *recovery) reopen() error {
 // maxSteps is several times the three that a recovery takes: a draft, a restart and a lift.
 const maxSteps = 20
 
-func (r *recovery) awaitMachines(notes map[charter.NodeID]machineNote) error {
+func (r *recovery) awaitMachines(notes machineNotes) error {
 	var lines []string
 	for i, node := range r.by.region.Nodes {
 		var state string
 		switch answer := r.nodes[i]; {
-		case slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n machineNote) bool { return n.leavesOut(node.ID) }):
+		case notes.leaveOut(node.ID):
 			state = "is left out, and joins later"
 		case !notes[node.ID].founds(r.by.region):
 			state = "has yet to be restored"

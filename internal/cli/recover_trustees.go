@@ -32,7 +32,7 @@ func (r *recovery) liftFence(fence client.Fence) error {
 	if !exists(path) {
 		return r.draftReopening(fence, generation, path)
 	}
-	signed, err := r.readSignedBundle(path)
+	signed, err := r.readSignedBundle(path, r.checkDraftedCaps)
 	if err != nil {
 		return err
 	}
@@ -118,13 +118,18 @@ func (r *recovery) draftReopening(fence client.Fence, generation uint32, path st
 	return createDraft(path, append(bundle, encodeOrder(unsigned)...))
 }
 
-// readSignedBundle needs the trustees unless a quorum has signed the file.
-func (r *recovery) readSignedBundle(path string) (bundle, error) {
+// readSignedBundle needs the trustees unless a quorum has signed the file. It refuses one that does not fit this run's inputs.
+func (r *recovery) readSignedBundle(path string, fits func(bundle) error) (bundle, error) {
 	document, err := home.ReadDocument(path)
 	if err != nil {
 		return bundle{}, err
 	}
 	read, err := parseBundle(document)
+	if err == nil {
+		if err := fits(read); err != nil {
+			return read, failf("%s must not be signed or used: %v", path, err).hinting("delete it and every copy of it, and run this again")
+		}
+	}
 	signed := err == nil && (read.order == nil || len(read.order.Signers) >= r.charter.Trustees.Quorum)
 	amended, caveat := r.charter, ""
 	for _, document := range read.amendments {
@@ -170,7 +175,7 @@ func (r *recovery) submitDraft(path string, signed *order.Signed) error {
 
 // nameNewNodes has the trustees put each new home in the place of a lost one. Those
 // nodes cannot meet until then, so this takes a signing of its own.
-func (r *recovery) nameNewNodes(notes map[charter.NodeID]machineNote) error {
+func (r *recovery) nameNewNodes(notes machineNotes) error {
 	var numbers, uncertified []string
 	var drafts []byte
 	amended := r.charter
@@ -207,7 +212,7 @@ func (r *recovery) nameNewNodes(notes map[charter.NodeID]machineNote) error {
 			return err
 		}
 	}
-	signed, err := r.readSignedBundle(path)
+	signed, err := r.readSignedBundle(path, proposes(drafts))
 	if needed, waits := errors.AsType[need](err); waits && secretary != nil {
 		return needf(needed.stage, "%s\nAlso %s", needed.next, secretary)
 	} else if err != nil {

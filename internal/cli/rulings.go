@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -48,6 +49,20 @@ func (f rulingFlags) read() (*rulings, error) {
 		}
 	}
 	return &rulings{f, named, maps.Clone(named)}, nil
+}
+
+// spelledOut returns each ruling as the flag that gives it.
+func (r *rulings) spelledOut() (flags []string) {
+	for _, name := range slices.Sorted(maps.Keys(r.named)) {
+		flags = append(flags, fmt.Sprintf("--%s %s", r.named[name], name))
+	}
+	if r.flags.Unproved {
+		flags = append(flags, "--unproved")
+	}
+	if r.flags.Loads {
+		flags = append(flags, "--spent-loads")
+	}
+	return flags
 }
 
 func expandNames(given []string) (names []string, err error) {

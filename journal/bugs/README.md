@@ -108,6 +108,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
+- [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
+- [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
