@@ -8,8 +8,14 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/courier/spool/spooltest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -102,4 +108,55 @@ func TestALoadNeedsNoAmendmentThatItDoesNotCarry(t *testing.T) {
 	})
 	away.reopenCouriers(patient)
 	mustTakeAll(t, away.couriers[1], loaded.Bytes(), 3)
+}
+
+// withAllNodesReplaced returns the charter under which no node of a region can open what was sealed at the founding.
+func withAllNodesReplaced(t *testing.T, network *chartertest.Network, region charter.RegionID) *charter.Charter {
+	amended := network.Charter
+	for place := range charter.RegionSize {
+		amended = withNodeReplaced(t, network, amended, region, place)
+	}
+	return amended
+}
+
+func withNodeReplaced(t *testing.T, network *chartertest.Network, in *charter.Charter, region charter.RegionID, place int) *charter.Charter {
+	entry := *in.Region(region)
+	entry.Nodes = slices.Clone(entry.Nodes)
+	entry.Nodes[place] = network.NodeKeys("successor", place).Public(charter.NodeID(6 + place))
+	amended, err := in.Preview(in.Next(charter.Amendment{Region: &entry}))
+	check(t, err)
+	return amended
+}
+
+// A recharteredNode changes its charter when it is told to, with no news in its ledger.
+type recharteredNode struct {
+	Node
+	charter *atomic.Pointer[charter.Charter]
+}
+
+func (n recharteredNode) Charter() *charter.Charter { return n.charter.Load() }
+
+func TestARelayDropsWhatItsCharterHasSpoiledWheneverItLearnsOfThat(t *testing.T) {
+	t.Parallel()
+	relay := archipelago(t, 1, 3, Config{})[0]
+	var current atomic.Pointer[charter.Charter]
+	current.Store(relay.Network.Charter)
+	relay.reopenCouriers(func(n Node) Node { return recharteredNode{n, &current} })
+	if kept := relay.leader().keepForRelay(spooltest.Parcel(t, relay.Network, 2, certificate.Exports, 0)); kept.Relayed != 1 {
+		t.Fatalf("the relay says %+v", kept)
+	}
+	current.Store(withAllNodesReplaced(t, relay.Network, 3))
+	for _, c := range relay.couriers {
+		nodetest.Eventually(t, "an empty hold", func(context.Context) bool { return c.spool.Bytes() == 0 })
+	}
+}
+
+func TestAParcelThatWasCheckedUnderAnOlderCharterDoesNotSlipIntoAHold(t *testing.T) {
+	network := chartertest.New("slipped", 3)
+	hold, err := spool.Open(vfs.NewMem(), "hold", 1<<20)
+	check(t, err)
+	hold.NoteCharter(withAllNodesReplaced(t, network, 3))
+	if kept := hold.Keep(network.Charter, 2, spooltest.Parcel(t, network, 1, certificate.Exports, 0)); kept.Unopened != 1 || hold.Bytes() > 0 {
+		t.Errorf("it says %+v, and holds %v", kept, hold.Spans())
+	}
 }

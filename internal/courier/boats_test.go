@@ -79,16 +79,12 @@ func TestAHoldForgetsAParcelOnceNoNodeIsLeftToOpenIt(t *testing.T) {
 	piece := spooltest.Parcel(t, network, 1, certificate.Exports, 0)
 	amended := network.Charter
 	for place := range charter.RegionSize {
-		if hold.DropUseless(amended); place > 0 && len(hold.Spans()) != 1 || hold.Keep(amended, 2, piece).Relayed != 1 {
+		if hold.NoteCharter(amended); place > 0 && len(hold.Spans()) != 1 || hold.Keep(amended, 2, piece).Relayed != 1 {
 			t.Fatalf("it gave up with %d nodes replaced", place)
 		}
-		entry := *amended.Region(3)
-		entry.Nodes = slices.Clone(entry.Nodes)
-		entry.Nodes[place] = network.NodeKeys("successor", place).Public(charter.NodeID(6 + place))
-		amended, err = amended.Preview(amended.Next(charter.Amendment{Region: &entry}))
-		check(t, err)
+		amended = withNodeReplaced(t, network, amended, 3, place)
 	}
-	hold.DropUseless(amended)
+	hold.NoteCharter(amended)
 	if again := hold.Keep(amended, 2, piece); again.Unopened != 1 || len(hold.HeldFor(1, []charter.RegionID{3})) > 0 {
 		t.Errorf("its source is told that it is held (%+v)", again)
 	}

@@ -112,6 +112,7 @@ func (p *peer) heard(now charter.Time) { p.lastHeard.Store(int64(now)) }
 
 func (c *Courier) superviseLinks() {
 	for alive := true; alive; alive = rest(c.ctx, cadence.Next(superviseEvery)) {
+		c.spool.NoteCharter(c.node.Charter())
 		c.mu.Lock()
 		c.arrangeLinks()
 		c.mu.Unlock()

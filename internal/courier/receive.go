@@ -128,6 +128,7 @@ func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
 		}
 	}
 	reply.have = append(reply.have, c.spool.ArrivedFrom(from, relayed)...)
+	c.spool.NoteCharter(network) // The caller leaves out what is listed, so none of that may be spoiled.
 	reply.held = c.spool.HeldFor(from, relayed)
 	return reply.encode(), err
 }

@@ -111,7 +111,7 @@ func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	entry.Generation++
 	cured, err := network.Charter.Preview(network.Charter.Next(charter.Amendment{Region: &entry}))
 	check(t, err)
-	hold.DropUseless(cured)
+	hold.NoteCharter(cured)
 	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.Bytes() > 0 {
 		t.Errorf("%d files and %d bytes are still held", len(files), hold.Bytes())
 	}

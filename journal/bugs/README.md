@@ -412,6 +412,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
+- [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)

@@ -59,12 +59,21 @@ func (s *Spool) NoteStatement(statement *certificate.Statement) {
 	s.NoteArrived(known...)
 }
 
-// DropUseless lets go of the parcels that amendments have spoiled: those of closed
+// NoteCharter lets go of the parcels that amendments have spoiled: those of closed
 // generations, and those that their destination may no longer open. Otherwise their source
-// would be told that they are held, and never seal them afresh.
-func (s *Spool) DropUseless(network *charter.Charter) {
+// would be told that they are held, and never seal them afresh. It may be called at any time, and
+// does nothing unless the charter is newer than any that the spool has been shown.
+func (s *Spool) NoteCharter(network *charter.Charter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.noteCharter(network)
+}
+
+func (s *Spool) noteCharter(network *charter.Charter) {
+	if s.network != nil && network.Number <= s.network.Number {
+		return
+	}
+	s.network = network
 	for _, stream := range slices.Collect(maps.Keys(s.parcels)) {
 		s.evict(stream, func(held heldParcel) bool {
 			label := cargo.Label{Span: held.Span, Charter: held.charter}

@@ -35,7 +35,9 @@ type Spool struct {
 	dir   string
 	quota int64
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// network is the newest charter that the spool has been shown. Nothing that it has spoiled is held.
+	network *charter.Charter
 	parcels map[certificate.Stream][]heldParcel
 	// charged is by source.
 	charged map[charter.RegionID]map[queue]int64
@@ -162,25 +164,34 @@ func (s *Spool) KeepWithin(quota int64, network *charter.Charter, home charter.R
 	if err := parcel.Verify(network); err != nil {
 		return Unverified(parcel, err)
 	}
-	switch {
-	case parcel.Records.End > certificate.Ceiling(floorOf(network, parcel.Stream)):
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteCharter(network)
+	switch floor := floorOf(s.network, parcel.Stream); {
+	case parcel.Records.End > certificate.Ceiling(floor):
 		return cargo.Delivery{Forged: 1}
-	case parcel.Outdated(network):
+	case parcel.Records.First < floor:
+		return asReceived(parcel)
+	case parcel.Outdated(s.network):
 		return cargo.Delivery{Unopened: 1}
-	case !s.Store(quota, piece):
+	case !s.put(quota, piece):
 		return cargo.Delivery{OverQuota: 1}
 	default:
 		return cargo.Delivery{Relayed: 1}
 	}
 }
 
-// Unverified counts a parcel whose label did not verify. One by void keys comes on
-// every late drive, and its closed generation is as good as received.
+// Unverified counts a parcel whose label did not verify. One by void keys comes on every late drive.
 func Unverified(parcel *cargo.Parcel, why error) cargo.Delivery {
 	if errors.Is(why, certificate.ErrVoidKeys) {
-		return cargo.Delivery{Parcels: 1, Duplicates: parcel.Records.Len()}
+		return asReceived(parcel)
 	}
 	return cargo.Delivery{Forged: 1}
+}
+
+// asReceived counts a parcel of a closed generation, which nobody need carry any further.
+func asReceived(parcel *cargo.Parcel) cargo.Delivery {
+	return cargo.Delivery{Parcels: 1, Duplicates: parcel.Records.Len()}
 }
 
 // floorOf returns the first index of a stream's present generation.
@@ -197,6 +208,10 @@ func floorOf(network *charter.Charter, stream certificate.Stream) uint64 {
 func (s *Spool) Store(quota int64, piece cargo.Piece) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.put(quota, piece)
+}
+
+func (s *Spool) put(quota int64, piece cargo.Piece) bool {
 	parcel := heldParcel{HeldSpan{piece.Parcel.Span, SealerOf(piece.Parcel)}, piece.Parcel.Charter, InBlocks(int64(len(piece.Frame)))}
 	if s.held[parcel.Sealer].Covers(parcel.Span) || s.arrived.Covers(parcel.Span) {
 		return true

@@ -44,7 +44,7 @@ func (m *member) loadRelayed() (drive []byte) {
 		}
 		return nil
 	}), "listing notices")
-	m.spool.DropUseless(m.boot.Charter())
+	m.spool.NoteCharter(m.boot.Charter())
 	loaded := cargo.Spans{}
 	for _, held := range m.spool.Spans() {
 		for span, frame := m.spool.Next(held.Stream, loaded); frame != nil; span, frame = m.spool.Next(held.Stream, loaded) {
