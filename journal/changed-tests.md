@@ -822,6 +822,8 @@ It now makes the same seven, and demands that all seven blocks are taken before 
 
 Two tests were added. One forces the copy to come first, and demands that the export which is turned away arrives in the end. The other pins the rule in the spool alone, where no sibling's copy can stand in for it.
 
+The relay was at fault after all, and [has been mended](relay-rules.md#a-second-keys-copy). The first test is back as it was. The one that forces the copy to come first now demands that all seven exports cross in one round of windows.
+
 ## The changes before 0.2.0, read by someone else
 
 | Change | Verdict, and what was done |

@@ -12,7 +12,6 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -25,40 +24,33 @@ func TestCargoForADarkRegionMakesRoomForOneWithinReach(t *testing.T) {
 	west, middle, east := islands[0], islands[1], islands[2]
 	window(true, west, middle)
 	window(true, middle, east)
-	fillRelay(west, middle, 4, 0)
+	for index := range uint64(7) { // Each lone payment is charged a whole block.
+		west.export(4, 1, noMemo)
+		middle.awaitHeld(certificate.Stream{Source: west.ID, Destination: 4, Kind: certificate.Exports}, index)
+	}
 	west.export(east.ID, 1, noMemo)
 	east.awaitBalance(purse + 1)
 }
 
-// fillRelay makes a stream's exports from first up to the seventh, and returns once they take all seven blocks
-// that a quota of eight allows them. Each lone payment is charged a block, and so is a sibling's copy of overdue ones.
-func fillRelay(source, relay *island, to charter.RegionID, first uint64) {
-	const blocks = 7
-	stream := certificate.Stream{Source: source.ID, Destination: to, Kind: certificate.Exports}
-	isFull := func(context.Context) bool { return relay.leader().spool.Bytes() == blocks*spool.BlockBytes }
-	for index := first; index < blocks; index++ {
-		source.export(to, 1, noMemo)
-		nodetest.Eventually(source.t, "the relay to hold an export, or be full", func(ctx context.Context) bool {
-			return isFull(ctx) || relay.leader().spool.Has(stream, func(held spool.HeldSpan) bool { return held.Records.Contains(index) })
-		})
-	}
-	nodetest.Eventually(source.t, "the relay to be full", isFull)
-}
-
-func TestAnExportWhosePlaceASiblingsCopyTookFollowsOnceTheRelayHasDelivered(t *testing.T) {
+func TestASiblingsCopyTakesThePlaceOfNoExportAtARelay(t *testing.T) {
 	t.Parallel()
 	islands := archipelago(t, 3, 3, Config{RelayAfter: 200 * time.Millisecond, RelayQuota: 8 * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	window(true, west, middle)
+	stream := certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports}
 	west.export(east.ID, 1, noMemo)
 	nodetest.Eventually(t, "a sibling's copy of the overdue export", func(context.Context) bool {
-		return len(middle.leader().spool.Oldest(certificate.Stream{Source: west.ID, Destination: east.ID, Kind: certificate.Exports})) > 1
+		return len(middle.leader().spool.Oldest(stream)) > 1
 	})
-	fillRelay(west, middle, east.ID, 1)
-	nodetest.Eventually(t, "an export to be turned away", func(context.Context) bool { return middle.taken().OverQuota > 0 })
+	for index := uint64(1); index < 7; index++ {
+		west.export(east.ID, 1, noMemo)
+		middle.awaitHeld(stream, index)
+	}
 
+	window(false, west, middle)
 	window(true, middle, east)
 	east.awaitBalance(purse + 7)
+	window(true, west, middle)
 	west.awaitSettled()
 }
 

@@ -417,6 +417,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
+- [A second key's copy pushed cargo that fitted its quota off a relay](a-second-copy-pushed-cargo-off-a-relay.md)
 - [A line that the peer skipped counted as told](a-skipped-line-is-not-sent-again.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)

@@ -5,6 +5,9 @@
 // is not void. Each source has a quota, an eighth of which is reserved for control. The relay holds
 // sixteen quotas in all, and at that bound evicts from the source that holds most.
 //
+// A stream is charged to the quota as the most that any one key has sealed of it. So a second key's
+// copy costs its source no room, though it counts towards the sixteen.
+//
 // A source at its quota loses the newest parcels from the longest queue of the key that holds most.
 // So no key or destination starves another. Some control is protected: that which the source's
 // statement counts, and which no other key has supplied. It is evicted only after all its pair's

@@ -21,8 +21,8 @@ func (s *Spool) makeRoom(quota int64, parcel heldParcel) bool {
 		quota = forExports(quota)
 	}
 	queues := s.charged[parcel.Stream.Source]
-	for sum(queues)+parcel.bytes > quota || s.total+parcel.bytes > whole {
-		if sum(queues)+parcel.bytes <= quota && s.shortenSourceOver(sum(queues)+parcel.bytes) {
+	for !s.fits(quota, parcel) || s.total+parcel.bytes > whole {
+		if s.fits(quota, parcel) && s.shortenSourceOver(sum(queues)+parcel.bytes) {
 			continue
 		}
 		loser, found := queueToShorten(queues, parcel)
@@ -43,6 +43,19 @@ func (s *Spool) makeRoom(quota int64, parcel heldParcel) bool {
 		s.evict(victim.Stream, func(held heldParcel) bool { return held == victim })
 	}
 	return true
+}
+
+// fits reports whether a parcel leaves its source within a quota, or adds nothing to its charge. A source's keys
+// seal the same records, and nobody here can tell which copy is true. So a stream is charged as its largest lot,
+// and a copy neither displaces a record nor is kept out by one.
+func (s *Spool) fits(quota int64, parcel heldParcel) bool {
+	lots := s.lots[parcel.Stream.Source]
+	largest := map[certificate.Stream]int64{}
+	for lot, bytes := range lots {
+		largest[lot.Stream] = max(largest[lot.Stream], bytes)
+	}
+	added := lots[parcel.Lot()] + parcel.bytes - largest[parcel.Stream]
+	return added <= 0 || sum(largest)+added <= quota
 }
 
 // shortenSourceOver drops a parcel of the source that holds most, if that is over so many bytes.
@@ -136,8 +149,8 @@ func (s *Spool) newestIn(source charter.RegionID, from queue) heldParcel {
 	return heldParcel{}
 }
 
-func sum(queues map[queue]int64) (total int64) {
-	for _, bytes := range queues {
+func sum[Part comparable](parts map[Part]int64) (total int64) {
+	for _, bytes := range parts {
 		total += bytes
 	}
 	return total

@@ -39,8 +39,9 @@ type Spool struct {
 	// network is the newest charter that the spool has been shown. Nothing that it has spoiled is held.
 	network *charter.Charter
 	parcels map[certificate.Stream][]heldParcel
-	// charged is by source.
+	// charged and lots are the bytes on disk, by source.
 	charged map[charter.RegionID]map[queue]int64
+	lots    map[charter.RegionID]map[Lot]int64
 	total   int64
 	held    map[Sealer]cargo.Spans
 	arrived cargo.Spans // what destinations are known to have
@@ -80,6 +81,9 @@ type Lot struct {
 	Sealer Sealer
 }
 
+// Lot returns the lot that the span belongs to.
+func (s HeldSpan) Lot() Lot { return Lot{s.Stream, s.Sealer} }
+
 // AnyKey stands in a lot for every key of its source. No node has the number zero.
 var AnyKey Sealer
 
@@ -102,7 +106,7 @@ func Open(files vfs.FS, dir string, quota int64) (*Spool, error) {
 	s := &Spool{
 		files: files, dir: dir, quota: quota, held: make(map[Sealer]cargo.Spans), arrived: cargo.Spans{}, receipted: cargo.Spans{},
 		parcels: make(map[certificate.Stream][]heldParcel), charged: make(map[charter.RegionID]map[queue]int64),
-		counted: make(map[certificate.Stream]certificate.Interval),
+		lots: make(map[charter.RegionID]map[Lot]int64), counted: make(map[certificate.Stream]certificate.Interval),
 	}
 	var found []heldParcel
 	for _, name := range names {
@@ -138,15 +142,19 @@ func (s *Spool) enter(parcel heldParcel) {
 }
 
 func (s *Spool) charge(span HeldSpan, bytes int64) {
-	queues := s.charged[span.Stream.Source]
-	if queues == nil {
-		queues = make(map[queue]int64)
-		s.charged[span.Stream.Source] = queues
-	}
 	s.total += bytes
-	queues[span.queue()] += bytes
-	if queues[span.queue()] == 0 {
-		delete(queues, span.queue())
+	tally(s.charged, span.Stream.Source, span.queue(), bytes)
+	tally(s.lots, span.Stream.Source, span.Lot(), bytes)
+}
+
+// tally keeps no count that is zero.
+func tally[Part comparable](bySource map[charter.RegionID]map[Part]int64, source charter.RegionID, part Part, bytes int64) {
+	if bySource[source] == nil {
+		bySource[source] = make(map[Part]int64)
+	}
+	bySource[source][part] += bytes
+	if bySource[source][part] == 0 {
+		delete(bySource[source], part)
 	}
 }
 

@@ -64,6 +64,31 @@ func TestOneKeysLongestQueueGivesWayToItsCargoForAnotherRegion(t *testing.T) {
 	}
 }
 
+func TestEveryKeysCopyIsHeldBesideAFullQuotaAndDisplacesNothing(t *testing.T) {
+	spool, err := Open(vfs.NewMem(), "hold", 8*BlockBytes)
+	check(t, err)
+	for by := charter.NodeID(1); by <= charter.RegionSize; by++ {
+		for index := range uint64(7) {
+			if !spool.store(labelled(by, certificate.Exports, index)) {
+				t.Errorf("node %d's export %d found no room", by, index)
+			}
+		}
+		if !spool.store(labelled(by, certificate.Controls, 0)) || spool.store(labelled(by, certificate.Exports, 7)) {
+			t.Errorf("node %d's control found no room, or an export passed the quota", by)
+		}
+		if spool.Bytes() != int64(by)*8*BlockBytes {
+			t.Fatalf("after node %d's copies it holds %v", by, spool.HeldFor(1, []charter.RegionID{3}))
+		}
+	}
+}
+
+// labelled returns one block of cargo from region 1 to region 3.
+func labelled(by charter.NodeID, kind certificate.Kind, index uint64) cargo.Piece {
+	stream := certificate.Stream{Source: 1, Destination: 3, Kind: kind}
+	label := cargo.Label{Span: cargo.Span{Stream: stream, Records: certificate.Interval{First: index, End: index + 1}}, Signer: by}
+	return cargo.Piece{Parcel: &cargo.Parcel{Label: label}, Frame: []byte{0}}
+}
+
 func TestAStreamThatIsRelayedInCrumbsIsNotRememberedForEver(t *testing.T) {
 	spool, err := Open(vfs.Default, t.TempDir(), 1<<20)
 	check(t, err)

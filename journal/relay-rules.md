@@ -1,0 +1,16 @@
+# Rules of relays, mended
+
+## A second key's copy
+
+A relay delivered 6,432 of 9,000 payments that all fitted its quota, because a sibling's copy of the oldest had displaced the newest.
+We had first called the failing test wrong, and [changed it](changed-tests.md#a-relay-that-was-full). That was a mistake, and the test is back as it was.
+
+A relay sees the same thing in two cases: a quota that is full under the leader's key, and a second key's parcel for some of those records.
+If the leader is honest, nothing may be dropped for the copy. If its key is stolen, the copy is the only true cargo. So no choice of victim is right in both, and the copy needs room of its own.
+
+| Option, each judged by reading | Verdict |
+|---|---|
+| Drop or refuse the copy first | A stolen leader's key keeps all true cargo out |
+| The source checks the digests of what is held, and has it sealed again only if one is not its own | A new link protocol, and a new leader knows no digests |
+| One more quota for all copies together | A third leader in one backlog displaces records again |
+| Charge a stream as its largest lot | **Chosen.** No protocol changes, and the sixteen quotas still bound the disk |
