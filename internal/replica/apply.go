@@ -42,9 +42,6 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 		return nil, err
 	}
 	results := make([]any, len(work.steps))
-	var amended *charter.Charter
-	var fence ledger.Fence
-	var hasEntropy bool
 	err := r.Store.Apply(store.Position{Index: run.Index, Consensus: run.AppliedState}, func(l *ledger.Ledger) {
 		for i, step := range work.steps {
 			work.noteOutages(l, i)
@@ -55,14 +52,11 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 		}
 		r.saveUsage(run)
 		work.noteOutages(l, len(work.steps))
-		amended, fence = l.Charter(), l.Fence()
-		hasEntropy = l.HasEntropy()
-		r.names.Store(new(l.Names())) // The feeds are woken before this call returns.
+		r.remember(l)
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.remember(amended, fence, hasEntropy)
 	r.Agreement.Applied(r.Digest())
 	r.counts.note(results)
 	r.applied.Raise()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 
@@ -49,6 +50,23 @@ func TestALongStatementWaitsBehindPayments(t *testing.T) {
 			func(verdict error) { t.Errorf("it was not proposed: %v", verdict) })
 		if !slices.Equal(lanes, []consensus.Lane{want}) {
 			t.Errorf("a statement with %d gaps took the lanes %v, want %v", gaps, lanes, want)
+		}
+	}
+}
+
+func TestWhoeverSeesAnAmendmentInTheLedgerFindsItInTheCharter(t *testing.T) {
+	amendment := fuzzed.Sign(fuzzed.Charter.Next(charter.Amendment{Trustees: &fuzzed.Charter.Trustees}).Draft())
+	for range 50 {
+		r := loneReplica(t)
+		before := r.Store.Applied().Index
+		applied := make(chan error, 1)
+		go func() { applied <- applyNext(r, ProposeNotice(amendment)) }()
+		for r.Store.Applied().Index == before && len(applied) == 0 {
+			runtime.Gosched()
+		}
+		number := r.Charter().Number
+		if err := <-applied; err != nil || number != 1 {
+			t.Fatalf("the store had the amendment, and the charter was number %d (%v)", number, err)
 		}
 	}
 }

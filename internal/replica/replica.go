@@ -51,17 +51,18 @@ func New(books *store.Store, id charter.NodeID, keys *charter.NodeKeys) (*Replic
 	r.Agreement = agreement.New(consensus.NodeID(id), version.Build())
 	err := books.Read(func(l *ledger.Ledger) {
 		r.region = l.Region()
-		r.remember(l.Charter(), l.Fence(), l.HasEntropy())
-		r.names.Store(new(l.Names()))
+		r.remember(l)
 	})
 	return r, err
 }
 
 // remember keeps what a new connection or proposal needs, which must not wait for the store.
-func (r *Replica) remember(amended *charter.Charter, fence ledger.Fence, hasEntropy bool) {
-	r.charter.Store(amended)
-	r.fence.Store(&fence)
-	r.hasEntropy.Store(hasEntropy)
+// It runs under the store's lock, so whoever has read a change in the ledger finds it here too.
+func (r *Replica) remember(l *ledger.Ledger) {
+	r.charter.Store(l.Charter())
+	r.fence.Store(new(l.Fence()))
+	r.hasEntropy.Store(l.HasEntropy())
+	r.names.Store(new(l.Names()))
 }
 
 // Charter returns the charter as amended by what this replica has applied.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -50,10 +49,7 @@ func (r *Replica) Reload() error {
 	defer r.Agreement.Replaced(r.Digest())
 	// An error would say that the old state stands. The store has noted any damage, and is repaired for it.
 	_ = r.LoadUsage()
-	return r.Store.Read(func(l *ledger.Ledger) {
-		r.remember(l.Charter(), l.Fence(), l.HasEntropy())
-		r.names.Store(new(l.Names()))
-	})
+	return r.Store.Read(r.remember)
 }
 
 // MayRegain reports whether a volume's file is on the node's disk, though its ledger does

@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `courier.TestARelayDropsWhatItsCharterHasSpoiledWheneverItLearnsOfThat`, `courier.TestAParcelThatWasCheckedUnderAnOlderCharterDoesNotSlipIntoAHold`
+- Test: `courier.TestARelayDropsWhatItsCharterHasSpoiledWheneverItLearnsOfThat`, `courier.TestAParcelThatWasCheckedUnderAnOlderCharterDoesNotSlipIntoAHold`, `replica.TestWhoeverSeesAnAmendmentInTheLedgerFindsItInTheCharter`
 
 ## How it showed
 
@@ -18,6 +18,7 @@ A parcel that had been checked under the old charter could also be stored after 
 
 The spool keeps the newest charter that it has been shown, under its own lock. It clears itself whenever it is shown a newer one, and judges each parcel by that one as it stores it.
 Every node shows it the charter five times a second, and before each answer that lists what is held.
+A replica also publishes its charter and its fence under the store's lock.
 
 ## What it cost
 
