@@ -15,6 +15,7 @@ import (
 
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/cdproto/target"
 	"github.com/chromedp/chromedp"
 
 	"kestrelsound.coop/islandline/internal/localnet"
@@ -128,6 +129,8 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 	defer time.AfterFunc(patience, cancel).Stop()
 	b := tab{t, chromium{}, ctx}
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(360, 740)))
+	// With a debugger attached, Chromium stops an outgoing service worker even if it has just been asked for a page, which then never comes.
+	must(chromedp.Call(ctx, target.SetAutoAttach, target.SetAutoAttachParams{AutoAttach: false}))(t)
 	b.beforeEachPage(`addEventListener("securitypolicyviolation", (e) => { throw new Error("blocked " + e.blockedURI) })`)
 	if *shots != "" {
 		t.Cleanup(b.shoot)
@@ -187,10 +190,11 @@ func (b tab) reload() {
 	b.drive(func(ctx context.Context, _ string) error { return b.refresh(ctx) }, "")
 }
 
-// finishPage waits until the page has saved what it has shown. A test leaves sooner than any person could.
+// finishPage waits until the page has saved what it has shown, and a new edition's worker has taken over.
+// A test leaves sooner than any person could.
 func (b tab) finishPage() {
 	b.Helper()
-	b.await(`await savesEnd(); return !tester.isLeaving`)
+	b.await(`await savesEnd(); return !(await isChangingWorker()) && !tester.isLeaving`)
 }
 
 //go:embed testdata/tester.js

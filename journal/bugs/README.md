@@ -627,6 +627,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
 - [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
+- [A test's reload hung as the edition changed](a-tests-reload-hung-as-the-edition-changed.md)
 - [An errand kept the address of a purse that the switch retires](an-errand-keeps-the-address-of-a-retired-purse.md)
 - [The drill's phones kept another time than its checker](drill-workers-kept-other-time.md)
 - [No alert saw a node that kept crashing](no-alert-saw-a-crash-loop.md)

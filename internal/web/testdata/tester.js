@@ -75,6 +75,13 @@ async function savesEnd() {
   }
 }
 
+/** Whether one service worker is about to take another's place. A page that loads just then can keep the old one at work. */
+async function isChangingWorker() {
+  if (!isSecureContext || !location.protocol.startsWith("http")) return false;
+  const workers = await navigator.serviceWorker?.getRegistration();
+  return Boolean(workers?.active && (workers.installing ?? workers.waiting));
+}
+
 /** Gives a fetch that a starved node cannot turn away, for a story in which only one copy of an order arrives. @param {typeof fetch} send @returns {typeof fetch} */
 function untilTaken(send) {
   return async (url, options) => {
