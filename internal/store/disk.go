@@ -46,7 +46,8 @@ func openDisk(config Config) (*disk, error) {
 	d.corrupted.dir = config.FS.PathJoin(config.Dir, corruptionDir)
 	d.trickle.least = config.Memory.sizes().trickle
 	d.trickle.yield = config.Yield
-	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), func(bytes int) { d.trickle.wait(bytes, d.stopped) })
+	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), config.FS.PathJoin(config.Dir, orphansDir),
+		func(bytes int) { d.trickle.wait(bytes, d.stopped) })
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{
@@ -73,6 +74,9 @@ func (d *disk) open(config Config) (err error) {
 	d.options.ErrorIfNotExists = hasTables || len(volumes) > 0
 	d.allowCompactions = withholdCompactions(d.options)
 	if hasTables {
+		if err := checkManifest(config.FS, config.Dir); err != nil {
+			return diagnose(err)
+		}
 		if err := d.checkFormat(config.Dir); err != nil {
 			return err
 		}

@@ -171,10 +171,14 @@ func (s *Store) path(names ...string) string {
 	return s.config.FS.PathJoin(append([]string{s.config.Dir}, names...)...)
 }
 
+func (s *Store) spareVolumeDirs() []string {
+	return slices.Concat(s.sparesIn(volumesDir), s.sparesIn(orphansDir), []string{s.path(orphansDir)})
+}
+
 // UnshelvedVolumes names the files of the stores that this one has replaced, and those that it
-// has fetched, which it may yet put on its shelf as closed volumes. None has been checked.
+// has set aside or fetched, which it may yet put on its shelf as closed volumes. None has been checked.
 func (s *Store) UnshelvedVolumes() (names []string) {
-	for _, dir := range append(s.sparesIn(volumesDir), s.path(fetchedDir)) {
+	for _, dir := range append(s.spareVolumeDirs(), s.path(fetchedDir)) {
 		held, _ := s.config.FS.List(dir) // Most stores have no such directory.
 		names = append(names, held...)
 	}
@@ -185,7 +189,7 @@ func (s *Store) downloadVolume(file chunked.File, from *donors) (*Download, erro
 	if err := makeDir(s.config.FS, s.path(fetchedDir)); err != nil {
 		return nil, err
 	}
-	return s.download(file, s.path(fetchedDir), s.sparesIn(volumesDir), from)
+	return s.download(file, s.path(fetchedDir), s.spareVolumeDirs(), from)
 }
 
 // FetchVolume begins to fetch a closed volume that is missing. The newest seal must be in order.

@@ -19,6 +19,9 @@ import (
 // volumesDir is the shelf, within the store's directory.
 const volumesDir = "volumes"
 
+// orphansDir keeps the volumes that a start found beyond the end of the rows.
+const orphansDir = "orphaned"
+
 // VolumeBytes is a good length at which to close a volume: a restart plays it in about a
 // second, and a slow disk reads it in as long.
 const VolumeBytes = 128 << 20
@@ -199,7 +202,7 @@ func (s *Store) volumeBytes() uint64 {
 }
 
 // placeVolumes is placeIDFiles for closed volumes. Should we crash first, the next start
-// drops those that the old rows do not name.
+// sets aside those that the old rows do not name.
 func (s *Store) placeVolumes(dir string, files []chunked.File) {
 	fs, shelf := s.config.FS, s.config.FS.PathJoin(s.config.Dir, volumesDir)
 	for _, f := range files {

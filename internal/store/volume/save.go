@@ -97,6 +97,7 @@ func (s *Shelf) write(number uint64, offset int64, pages []*Page, trailer []byte
 		if err := s.fs.Rename(path, s.path(closedName(number))); err != nil {
 			return err
 		}
+		return s.syncClosed(number)
 	}
 	return chunked.SyncDir(s.fs, s.dir)
 }

@@ -20,9 +20,10 @@ import (
 // It is safe for concurrent use, except that Load, Append and Close must come from one
 // goroutine at a time.
 type Shelf struct {
-	fs   vfs.FS
-	dir  string
-	pace func(bytes int) // waits for a turn to write
+	fs        vfs.FS
+	dir       string
+	orphanDir string
+	pace      func(bytes int) // waits for a turn to write
 
 	saving sync.Mutex // held throughout Save, and guards failed
 	failed error
@@ -34,14 +35,14 @@ type Shelf struct {
 	trailers [][]byte // of the last closed volumes, whose files are unfinished
 }
 
-// NewShelf touches no file. The directory must exist.
-func NewShelf(fs vfs.FS, dir string, pace func(bytes int)) *Shelf {
-	return &Shelf{fs: fs, dir: dir, pace: pace}
+// NewShelf touches no file. The first directory must exist.
+func NewShelf(fs vfs.FS, dir, orphanDir string, pace func(bytes int)) *Shelf {
+	return &Shelf{fs: fs, dir: dir, orphanDir: orphanDir, pace: pace}
 }
 
 func (s *Shelf) path(name string) string { return s.fs.PathJoin(s.dir, name) }
 
-// Load takes up a history that ends before some page, and forgets what was saved beyond.
+// Load takes up a history that ends before some page, and sets aside what was saved beyond.
 // Its last pages may be brought along, to be saved in place of whatever the file has.
 func (s *Shelf) Load(labels []Label, end uint64, brought []*Page) error {
 	s.saving.Lock()
@@ -59,23 +60,24 @@ func (s *Shelf) Load(labels []Label, end uint64, brought []*Page) error {
 	}
 	open := uint64(len(labels)) + 1
 	for _, name := range names {
-		switch {
-		case name == openName(open):
+		switch number, closed := parseName(name); {
+		case name == openName(open), closed && number < open:
 		case name == closedName(open) && !slices.Contains(names, openName(open)):
-			// It was finished, and a crash lost the commit that closed it.
-			err = s.fs.Rename(s.path(name), s.path(openName(open)))
-		case !isClosedName(name, open):
+			err = s.reopen(open)
+		case number >= open:
+			err = s.setAside(name)
+		default:
 			err = s.fs.Remove(s.path(name))
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return chunked.SyncDir(s.fs, s.dir)
-}
-
-func isClosedName(name string, open uint64) bool {
-	return len(name) == len(closedName(open)) && name < closedName(open) && name[len(name)-4:] == ".vol"
+	if err := chunked.SyncDir(s.fs, s.dir); err != nil {
+		return err
+	}
+	s.dropOrphans(func(number uint64) bool { return number < open && slices.Contains(names, closedName(number)) })
+	return nil
 }
 
 var sparePages = sync.Pool{New: func() any { return new(Page) }}
@@ -177,7 +179,7 @@ func (s *Shelf) Add(label Label, path string) error {
 	if err := s.fs.Rename(path, s.path(closedName(label.Number))); err != nil {
 		return err
 	}
-	return chunked.SyncDir(s.fs, s.dir)
+	return s.syncClosed(label.Number)
 }
 
 func checkWhole(label Label, file vfs.File) error {
