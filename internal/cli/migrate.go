@@ -148,7 +148,11 @@ func (c migrateImportCommand) Run(s *session) error {
 	if err != nil {
 		return failf("%v. Nothing was changed", err)
 	}
-	if err := h.Migrate(papers, migration, c.Without...); err != nil {
+	aside, err := h.Migrate(papers, migration, c.Without...)
+	if aside != "" {
+		fmt.Fprintf(s.stderr, "What this node held is now in %s.\n", aside)
+	}
+	if err != nil {
 		return err
 	}
 	fingerprint := papers.Founding.Fingerprint()

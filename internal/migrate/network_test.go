@@ -125,28 +125,37 @@ func (n *network) migrate() {
 	}
 	n.fails("log", n.bin+"/islandline", "node", "--home", n.home("skerry", 1))
 	plan := n.run(program, prepare...)
+	// The trustees also sign a draft with another cap.
+	otherOffice, corrected := n.TempDir(), filepath.Join(n.TempDir(), "charter")
+	n.run(program, "--dir", otherOffice, "migrate", "prepare", n.out, "--inflow-cap", "2000", "-o", corrected)
 	for _, trustee := range []string{"trustee-1", "trustee-2"} {
-		n.run(program, "--dir", office, "sign", draft, "--yes", "--as", filepath.Join(n.dir, "keys", trustee+".key"))
+		key := filepath.Join(n.dir, "keys", trustee+".key")
+		n.run(program, "--dir", office, "sign", draft, "--yes", "--as", key)
+		n.run(program, "--dir", otherOffice, "sign", corrected, "--yes", "--as", key)
 	}
 
-	importing := func(region string, node int, history string) []string {
+	importing := func(signed, region string, node int, history string) []string {
 		return []string{
-			"--dir", office, "migrate", "import", "--home", n.home(region, node), "--charter", draft,
+			"--dir", office, "migrate", "import", "--home", n.home(region, node), "--charter", signed,
 			"--opening", filepath.Join(n.out, region+".opening"), "--history", history,
 		}
 	}
+	refused := map[string][]string{}
 	for _, region := range regions {
 		for _, history := range must(filepath.Glob(filepath.Join(n.out, region+"-*.history")))(n.T) {
 			if !strings.Contains(plan, filepath.Base(history)) {
-				n.fails("Nothing was changed", program, importing(region, 1, history)...)
+				n.fails("Nothing was changed", program, importing(draft, region, 1, history)...)
 				continue
 			}
+			n.run(program, importing(corrected, region, 1, history)...) // Until the region opens, either charter can replace the other.
+			n.namesTheLedgerThatItMoves(program, importing(draft, region, 4, history))
 			for _, node := range []int{1, 1, 2, 3, 4, 5} { // The first is run twice.
-				n.run(program, importing(region, node, history)...)
+				n.run(program, importing(draft, region, node, history)...)
 			}
 			n.startEmpty(program, n.home(region, 3))
-			n.run(program, importing(region, 3, history)...)
-			defer n.fails("already helped to found", program, importing(region, 2, history)...)
+			n.run(program, importing(draft, region, 3, history)...)
+			defer n.fails("already helped to found", program, importing(draft, region, 2, history)...)
+			refused[n.home(region, 2)] = importing(corrected, region, 2, history)
 		}
 	}
 
@@ -157,6 +166,35 @@ func (n *network) migrate() {
 	n.Network = must(localnet.Open(n.dir))(n.T)
 	n.Binary = program
 	n.Cleanup(func() { n.Close() })
+	check(n.T, n.Start(n.ctx))
+	n.keepsItsOpenLedger(program, refused[n.home("skerry", 2)])
+}
+
+// namesTheLedgerThatItMoves imports on a node that was never exported.
+func (n *network) namesTheLedgerThatItMoves(program string, importing []string) {
+	said := string(must(exec.CommandContext(n.ctx, program, importing...).CombinedOutput())(n.T))
+	_, aside, _ := strings.Cut(said, "is now in ")
+	aside, _, _ = strings.Cut(aside, ".\n")
+	if _, err := os.Stat(filepath.Join(aside, "store")); err != nil {
+		n.Errorf("an import did not say where the old ledger went: %s", said)
+	}
+}
+
+// keepsItsOpenLedger imports under another charter, on a stopped node of a region that has opened.
+func (n *network) keepsItsOpenLedger(program string, importing []string) {
+	node, home := n.Regions[0].Nodes[1], n.home("skerry", 2)
+	check(n.T, node.Stop())
+	for file, refusal := range map[string]string{"": "already helped to found", "lineage": "already helped to found", "charter": "Nothing was changed"} {
+		path := filepath.Join(home, file)
+		if file != "" {
+			check(n.T, os.Rename(path, path+".lost"))
+		}
+		n.fails(refusal, program, importing...)
+		must(os.Stat(filepath.Join(home, "data", "store")))(n.T)
+		if file != "" {
+			check(n.T, os.Rename(path+".lost", path))
+		}
+	}
 	check(n.T, n.Start(n.ctx))
 }
 

@@ -45,12 +45,12 @@ func ReadMigration(founding *charter.Charter, region charter.RegionID, document 
 	return &Migration{o, document, history}, nil
 }
 
-// RetireLedger moves an earlier release's ledger out of the way, unless its exporter has done so.
-func (c Config) RetireLedger() error {
+// RetireLedger moves an earlier release's ledger out of the way, unless its exporter has done so, and returns where to.
+func (c Config) RetireLedger() (aside string, err error) {
 	if log, err := os.Stat(c.Dir().Log()); err == nil && log.IsDir() {
 		unlock, err := c.lockStopped()
 		if err != nil {
-			return err
+			return "", err
 		}
 		defer unlock()
 	}

@@ -57,6 +57,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
+- [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
+- [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)

@@ -38,11 +38,11 @@ func (d Dir) QuarantineAll() (moved string, err error) {
 	return d.quarantine(foreignPrefix, names...)
 }
 
-// Retire moves an earlier release's ledger into a directory whose name begins with prefix.
-func (d Dir) Retire(prefix string) error {
+// Retire moves an earlier release's ledger into a directory whose name begins with prefix, and returns that.
+func (d Dir) Retire(prefix string) (moved string, err error) {
 	entries, err := os.ReadDir(d.Path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return "", nil
 	}
 	var names []string
 	for _, entry := range entries {
@@ -51,9 +51,9 @@ func (d Dir) Retire(prefix string) error {
 		}
 	}
 	if err == nil && len(names) > 0 {
-		_, err = d.quarantine(prefix, names...)
+		moved, err = d.quarantine(prefix, names...)
 	}
-	return errors.Join(err, durable.Sync(durable.Local, d.Path))
+	return moved, errors.Join(err, durable.Sync(durable.Local, d.Path))
 }
 
 func isKeptCopy(name string) bool {
