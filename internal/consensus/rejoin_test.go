@@ -200,3 +200,41 @@ func TestATrueVouchIsTakenHoweverSoonAfterAStartThePowerWent(t *testing.T) {
 		n.commit("later")
 	}
 }
+
+// The witness that such a crash leaves still names the run that has ended.
+func TestACrashBetweenARejoinAndItsMarkDoesNotLetAnOldMachinePassLater(t *testing.T) {
+	r := newRegion(t, 1, withRunDir)
+	leader, a, n, b, c := r.settle()
+	n.kill()
+	n.start()
+	n.diesBeforeWitness = func(w *Write) bool { return w.run == 0 }
+	for i := 0; n.core != nil; i++ {
+		leader.commit(fmt.Sprint("before the crash ", i))
+	}
+	n.diesBeforeWitness = nil
+	n.start()
+	for i := range 60 {
+		n.commit(fmt.Sprint("after the crash ", i))
+	}
+
+	first := n.clone()
+	n.start()
+	for i := range 60 {
+		n.commit(fmt.Sprint("elsewhere ", i))
+	}
+	b.kill()
+	c.kill()
+	n.commit("paid")
+
+	leader.kill()
+	a.kill()
+	n.moveTo(first)
+	b.start()
+	c.start()
+	r.stalls(n, b, c)
+
+	a.start()
+	if n.commit("later"); !n.has("paid") {
+		t.Fatal("a committed line was lost")
+	}
+}
