@@ -115,7 +115,9 @@ func TestAnOperatorCanGiveNoOrder(t *testing.T) {
 			order.Pay{To: r.at(bob), Amount: 1}, order.AddKey{Key: r.officers.Operator.Key()},
 			order.Recover{Account: alice, Key: r.officers.Operator.Key()}, order.Issue{Number: 2, Amount: 1},
 		} {
-			refused(r.operator.Once().Send(r.ctx, account, order.NewID(), body))(t, client.CodeNotEntitled)
+			r.turnsAway(client.CodeNotEntitled, func() (client.Receipt, error) {
+				return r.operator.Once().Send(r.ctx, account, order.NewID(), body)
+			})
 		}
 	}
 }
@@ -128,7 +130,9 @@ func TestRevokingAKeyEndsItsPassAndItsFeedAtOnce(t *testing.T) {
 	for node := range charter.RegionSize {
 		must(bookkeeper.Pin(node).Account(r.ctx, alice))(t)
 	}
-	refused(bookkeeper.Once().Send(r.ctx, alice, order.NewID(), order.Pay{To: r.at(bob), Amount: 1}))(t, client.CodeNotEntitled)
+	r.turnsAway(client.CodeNotEntitled, func() (client.Receipt, error) {
+		return bookkeeper.Once().Send(r.ctx, alice, order.NewID(), order.Pay{To: r.at(bob), Amount: 1})
+	})
 
 	var ended error
 	for line, err := range bookkeeper.Feed(r.ctx, alice, 1) {

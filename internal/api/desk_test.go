@@ -59,7 +59,9 @@ func TestNothingIsShownToARegistrarThatSheHasNotPutOnRecord(t *testing.T) {
 	refused(r.client.As(one).Found(r.ctx, order.NewID()))(t, client.CodeNotFound)
 	refused(r.client.As(one).Account(r.ctx, alice))(t, client.CodeForbidden)
 	for _, outsider := range []*charter.Secret{r.Member(alice), r.officers.Treasurer, r.officers.Operator} {
-		refused(r.client.Once().Send(r.ctx, charter.Treasury, order.NewID(), order.Note{Errand: order.Statement, Account: bob}, outsider))(t, client.CodeNotEntitled)
+		r.turnsAway(client.CodeNotEntitled, func() (client.Receipt, error) {
+			return r.client.Once().Send(r.ctx, charter.Treasury, order.NewID(), order.Note{Errand: order.Statement, Account: bob}, outsider)
+		})
 	}
 	refused(r.client.Send(r.ctx, charter.Treasury, order.NewID(), order.Note{Errand: order.Statement}, one))(t, "not_for_treasury")
 

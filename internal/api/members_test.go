@@ -97,7 +97,9 @@ func TestRegistrarsRecoverFreezeAndCloseInPlainSight(t *testing.T) {
 	r := start(t)
 	secret, registrars := charter.NewSecret(), r.officers.Registrars
 	phone, recovery := r.client.As(secret), order.Recover{Account: alice, Key: secret.Key()}
-	refused(r.client.Once().Send(r.ctx, charter.Treasury, order.NewID(), recovery, registrars[0]))(t, client.CodeNotEntitled)
+	r.turnsAway(client.CodeNotEntitled, func() (client.Receipt, error) {
+		return r.client.Once().Send(r.ctx, charter.Treasury, order.NewID(), recovery, registrars[0])
+	})
 	r.decree(recovery, registrars...)
 	refused(r.as(alice).Account(r.ctx, alice))(t, client.CodeForbidden)
 

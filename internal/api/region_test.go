@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -202,24 +203,36 @@ type response struct {
 }
 
 // request makes a bare request, such as "GET /v1/status", of the first node. On a busy machine
-// that may fall behind the others, so it is asked again while it is unavailable for that reason.
+// that may fall behind the others, or lose its leader, so it is asked again while it is busy or unavailable for that reason.
 func (r *region) request(line, pass string, body []byte, headers ...string) (got response) {
 	r.t.Helper()
 	r.outwait(line, func() (unavailable bool) {
 		got = r.requestOnce(line, pass, body, headers...)
-		return got.problem.Code == client.CodeUnavailable
+		return got.problem.Code == client.CodeUnavailable || got.problem.Code == client.CodeBusy
 	})
 	return got
 }
 
-// outwait repeats what the first node turns away while it is unfit. A fit node's answer stands.
+// outwait repeats what the first node turns away while it is unfit. The answer of a fit node with one leader stands.
 func (r *region) outwait(what string, try func() (unavailable bool)) {
 	r.t.Helper()
 	fit := func() bool { return r.Nodes[1].Consensus().Ready && !r.Nodes[1].Lagging() }
 	nodetest.Eventually(r.t, "the node to take "+what, func(context.Context) bool {
-		wasFit := fit()
-		return !try() || wasFit && fit()
+		wasFit, term := fit(), r.Nodes[1].Consensus().Term
+		return !try() || wasFit && fit() && r.Nodes[1].Consensus().Term == term
 	})
+}
+
+// turnsAway demands a code that a client would go on trying to get past. So the call must
+// make one attempt, and it is made again only if that is busy or unknown.
+func (r *region) turnsAway(want client.Code, attempt func() (client.Receipt, error)) {
+	r.t.Helper()
+	var err error
+	nodetest.Eventually(r.t, "a verdict", func(context.Context) bool {
+		_, err = attempt()
+		return !errors.Is(err, client.ErrBusy) && !errors.Is(err, client.ErrUnknown)
+	})
+	refused(client.Receipt{}, err)(r.t, want)
 }
 
 func (r *region) requestOnce(line, pass string, body []byte, headers ...string) (got response) {

@@ -16,7 +16,7 @@ import (
 
 func backUp(t *testing.T, region *nodetest.Region) []byte {
 	var made bytes.Buffer
-	if err := nodetest.Patient(region.Any()).Backup(nodetest.Patience(t), &made); err != nil {
+	if err := region.Any().Backup(nodetest.Patience(t), &made); err != nil {
 		t.Fatal(err)
 	}
 	return made.Bytes()
@@ -66,7 +66,7 @@ func wantFenced(t *testing.T, region *nodetest.Region, n *node.Node) {
 func TestARegionRestoredFromABackupIsFenced(t *testing.T) {
 	region := village(t)
 	loseAndRestore(t, region)
-	wantFenced(t, region, region.Any())
+	wantFenced(t, region, region.Any().Node)
 }
 
 // Its log alone would rebuild neither the restored books nor the fence.

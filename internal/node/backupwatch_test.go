@@ -15,7 +15,7 @@ func TestAnOldRegionThatKnowsOfNoBackupIsHealthyUntilItActivates(t *testing.T) {
 	t.Parallel()
 	network := nodetest.Network(t, 1)
 	network.AtLevel1()
-	n := nodetest.Found(t, network, 1).Any()
+	n := nodetest.Found(t, network, 1).Any().Node
 	n.PretendRunFor(365 * 24 * time.Hour)
 	warned := slices.ContainsFunc(n.Status().Warnings, func(w node.Alarm) bool { return w.Code == "no_backup" })
 	if raises(n, "backup_overdue") || !warned {

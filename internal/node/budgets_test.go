@@ -64,7 +64,7 @@ func mustWait(t *testing.T, region *nodetest.Region, what string, signed *order.
 
 func mustPass(t *testing.T, region *nodetest.Region, what string, signed *order.Signed) {
 	t.Helper()
-	if answer := offer(t, region.Any(), signed)[0]; answer.Err != nil || answer.Receipt.Refusal != ledger.Accepted {
+	if answer := offer(t, region.Any().Node, signed)[0]; answer.Err != nil || answer.Receipt.Refusal != ledger.Accepted {
 		t.Fatalf("%s gets %+v", what, answer)
 	}
 }
@@ -79,7 +79,7 @@ func TestAHeavyWriterWaitsAtEveryNodeUntilARegistrarRaisesItsBudget(t *testing.T
 	mustPass(t, region, "a retry", payroll)
 	mustPass(t, region, "the payee's payment", pay(region, 2, 1, 1))
 	address := region.Network.Charter.FormatAddress(charter.Address{Region: 1, Account: 1})
-	if !warns(region.Any(), "over_budget", address) {
+	if !warns(region.Any().Node, "over_budget", address) {
 		t.Errorf("the alarms are %v", region.Any().Status().Alarms)
 	}
 
@@ -123,7 +123,7 @@ func TestCancelsThatComeTooLateDoNotLockAPayerOutOfCoveredPayments(t *testing.T)
 		cancels = append(cancels, region.Sign(1, order.Cancel{Destination: 2, Index: index}, region.Member(1)))
 	}
 	for batch := range slices.Chunk(cancels, 100) {
-		offer(t, region.Any(), batch...)
+		offer(t, region.Any().Node, batch...)
 	}
 	mustWait(t, region, "another cancel", region.Sign(1, order.Cancel{Destination: 2}, region.Member(1)))
 	mustPass(t, region, "a covered payment", pay(region, 1, 2, 1))
@@ -167,7 +167,7 @@ func TestWhatProtectsAnAccountPassesOverBudgetButOnlyIfItTakesEffect(t *testing.
 		for range 20 {
 			copies = append(copies, region.Sign(1, body, member))
 		}
-		answers := offer(t, region.Any(), copies...)
+		answers := offer(t, region.Any().Node, copies...)
 		kept := slices.DeleteFunc(answers, func(answer replica.Answer) bool { return errors.Is(answer.Err, replica.ErrBusy) })
 		if len(kept) != 1 || kept[0].Err != nil || kept[0].Receipt.Refusal != ledger.Accepted {
 			t.Fatalf("of twenty orders to %s, these were let in: %+v", kind, kept)
@@ -193,7 +193,7 @@ func TestOneRegistrarCannotMakeRecoveriesOrFellowOfficersWait(t *testing.T) {
 		"another registrar":  region.Sign(charter.Treasury, order.Close{Account: 3}, honest),
 		"the treasurer":      region.Sign(charter.Treasury, order.Pay{To: charter.Address{Region: 1, Account: 1}, Amount: 1}, officers.Treasurer),
 	} {
-		if answer := offer(t, region.Any(), signed)[0]; answer.Err != nil {
+		if answer := offer(t, region.Any().Node, signed)[0]; answer.Err != nil {
 			t.Errorf("%s gets %v", what, answer.Err)
 		}
 	}
@@ -207,7 +207,7 @@ func TestOneRegistrarCannotFillTheRoomThatRecoveriesNeed(t *testing.T) {
 		orders = append(orders, region.Sign(charter.Treasury, order.Freeze{Account: 3}, registrars[0], charter.NewSecret()))
 	}
 	orders = append(orders, region.Sign(charter.Treasury, order.Recover{Account: 1, Key: charter.NewSecret().Key()}, registrars...))
-	if recovery := offer(t, region.Any(), orders...)[600]; recovery.Err != nil {
+	if recovery := offer(t, region.Any().Node, orders...)[600]; recovery.Err != nil {
 		t.Errorf("the recovery gets %v", recovery.Err)
 	}
 }
@@ -221,7 +221,7 @@ func TestAMemberWithNoMoneyCannotSendAbroadWithoutEnd(t *testing.T) {
 			region.Sign(1, order.Standing{Region: 2, Cap: 1, Low: 1, High: 2}, region.Member(1)),
 			region.Sign(1, order.SendHome{Region: 2}, region.Member(1)))
 	}
-	offer(t, region.Any(), orders...)
+	offer(t, region.Any().Node, orders...)
 	mustWait(t, region, "one more allowance", region.Sign(1, orders[0].Body, region.Member(1)))
 	mustWait(t, region, "one more recall", region.Sign(1, orders[1].Body, region.Member(1)))
 }

@@ -67,7 +67,7 @@ func TestALeaderThatLacksItsNewKeyHandsOverToOneThatCanSeal(t *testing.T) {
 	keys.Checkpoint = []*charter.Secret{region.Network.Secret("on disk, and not yet in memory")}
 	submitToAll(t, region, rotation(region, leader, &keys))
 	nodetest.Eventually(t, "a leader that can seal", func(context.Context) bool {
-		n := region.Any()
+		n := region.Any().Node
 		return n.Leads() && n.CanSeal()
 	})
 }

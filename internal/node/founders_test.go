@@ -71,7 +71,7 @@ func TestARestoredRegionTakesNoRivalToAnAmendmentThatItsHomesHold(t *testing.T) 
 	}
 	region.StartAll()
 
-	through := region.Any()
+	through := region.Any().Node
 	coup := newBranch(region.Network).enact(t, soleTrustee(region.Network, "the thief"))
 	if verdictOn(t, through, coup) == nil || through.Charter().MadeBy().Reason != "the successor" {
 		t.Errorf("the only trustee is now %s", through.Charter().MadeBy().Reason)
@@ -147,7 +147,7 @@ func TestTrusteesReplacedBeforeARegionWasFoundedCanDoNothingThere(t *testing.T) 
 	if answer := region.Submit(issue); answer.Err == nil {
 		t.Errorf("their issue got %+v", answer)
 	}
-	if verdictOn(t, region.Any(), rival.enact(t, soleTrustee(network, "the thief"))) == nil {
+	if verdictOn(t, region.Any().Node, rival.enact(t, soleTrustee(network, "the thief"))) == nil {
 		t.Error("their rival was applied")
 	}
 }

@@ -53,7 +53,7 @@ func (c *lostCargo) shelf(id charter.NodeID) string {
 
 func (c *lostCargo) setCap(limit charter.Amount) {
 	var body order.Body
-	n := c.away.Any()
+	n := c.away.Any().Node
 	nodetest.CatchUp(c.t, n)
 	n.ViewStale(func(view ledger.View) error {
 		body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
@@ -99,7 +99,7 @@ func TestACancelThatNeedsALostVolumeHoldsUpNothingElseAndIsAnsweredOnceThatIsBac
 		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
 	carry(t, away, home, certificate.Controls)
-	wantBalance(t, home.Any(), 1, 900)
+	wantBalance(t, home.Any().Node, 1, 900)
 
 	awaitSeal(t, away)
 	away.StopAll()
@@ -109,8 +109,8 @@ func TestACancelThatNeedsALostVolumeHoldsUpNothingElseAndIsAnsweredOnceThatIsBac
 	away.StartAll()
 	c.deliver(controls, nil)
 	carry(t, away, home, certificate.Controls)
-	wantBalance(t, home.Any(), 1, 1000)
-	wantBalance(t, away.Any(), 1, 1000)
+	wantBalance(t, home.Any().Node, 1, 1000)
+	wantBalance(t, away.Any().Node, 1, 1000)
 }
 
 func TestTheLeaderSaysThatImportsWaitForALostVolume(t *testing.T) {
@@ -126,7 +126,7 @@ func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
 	c.send(60)
 	c.setCap(1000)
 	c.awaitRelease(1060)
-	if n := c.away.Any(); !warns(n, "history_needed", "others go ahead") {
+	if n := c.away.Any().Node; !warns(n, "history_needed", "others go ahead") {
 		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
 
@@ -135,7 +135,7 @@ func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
 	c.awaitRelease(1060)
 	c.refill()
 	c.awaitRelease(1160)
-	if n := c.away.Any(); warns(n, "history_needed", "under a cap") {
+	if n := c.away.Any().Node; warns(n, "history_needed", "under a cap") {
 		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
 }
@@ -211,7 +211,7 @@ func (c *lostCargo) wantCancelledAfterRefill() {
 		c.t.Fatalf("the cancelled export was credited: the payee has %d", balance)
 	}
 	carry(c.t, c.away, c.home, certificate.Controls)
-	wantBalance(c.t, c.home.Any(), 1, 1000)
+	wantBalance(c.t, c.home.Any().Node, 1, 1000)
 }
 
 func TestACancelThatWasLeftOutWinsThoughTheCapIsLiftedBeforeItsVolumeIsBack(t *testing.T) {

@@ -54,7 +54,7 @@ func TestARegionThatWasLongOffSpendsOnlyOnItsOperatorsWord(t *testing.T) {
 	if answer := region.Submit(payment); answer.Err != nil {
 		t.Fatalf("on the operator's word the payment got %+v", answer)
 	}
-	wantBalance(t, region.Any(), 1, 989)
+	wantBalance(t, region.Any().Node, 1, 989)
 }
 
 func TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment(t *testing.T) {
@@ -84,7 +84,7 @@ func TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment(t *testing.T) {
 func TestTheWaitOfARestoredRegionCountsDownThoughNobodySendsAnOrder(t *testing.T) {
 	region := village(t)
 	loseAndRestore(t, region)
-	n := region.Any()
+	n := region.Any().Node
 	restartBehindFence(t, region, false)
 
 	waits := map[node.Alarm]bool{}

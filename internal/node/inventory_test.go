@@ -35,7 +35,7 @@ func TestFourGoOnByAnExcuseWithoutAVolumeAndFetchItIfTheFifthComesBack(t *testin
 	c := newChronicle(t)
 	c.stopAndLoseFirstVolume(1, 2, 3, 4)
 	c.startFourAndExcuseTheFifth()
-	wantBalance(t, c.Any(), 3, 999)
+	wantBalance(t, c.Any().Node, 3, 999)
 	c.StartAll()
 	c.wantWhole()
 }
@@ -48,7 +48,7 @@ func TestFourGoOnByAnExcuseWithoutAVolumeThoughTheFifthsSuccessorHasNeverRun(t *
 	submitToAll(t, c.Region, amendment)
 	c.stopAndLoseFirstVolume(1, 2, 3, 4)
 	c.startFourAndExcuseTheFifth()
-	wantBalance(t, c.Any(), 3, 999)
+	wantBalance(t, c.Any().Node, 3, 999)
 }
 
 func (c *chronicle) startFourAndExcuseTheFifth() {

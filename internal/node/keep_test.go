@@ -28,7 +28,7 @@ import (
 
 // forgetThePresent holds elections until no running node's ledger or log goes back to where they are now.
 func forgetThePresent(t *testing.T, region *nodetest.Region) {
-	witness := region.Any()
+	witness := region.Any().Node
 	nodetest.CatchUp(t, witness)
 	present := witness.AppliedState()
 	remembers := func(n *node.Node) bool {

@@ -64,7 +64,7 @@ func TestARegionThatHasLostVolumesForGoodIsStillBackedUp(t *testing.T) {
 
 	// First one volume is missing and one corrupt everywhere. Then the region has been restored without them.
 	for range 2 {
-		snapshot, lacks := nightly(t, c.Any())
+		snapshot, lacks := nightly(t, c.Any().Node)
 		if !slices.Equal(lacks, []uint64{2, 3}) {
 			t.Fatalf("the backup lacks volumes %v", lacks)
 		}
@@ -73,7 +73,7 @@ func TestARegionThatHasLostVolumesForGoodIsStillBackedUp(t *testing.T) {
 			restoreAsFounder(t, config, snapshot)
 		}
 		c.StartAll()
-		wantBalance(t, c.Any(), 3, 999)
+		wantBalance(t, c.Any().Node, 3, 999)
 	}
 }
 

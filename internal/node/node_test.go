@@ -78,8 +78,8 @@ func TestAForgedOrderMovesNothingAndLeavesItsIDUnused(t *testing.T) {
 			t.Errorf("got %v, want %v", answer.Err, want)
 		}
 	}
-	wantBalance(t, region.Any(), 1, 1000)
-	answers := nodetest.Patient(region.Any()).Submit(nodetest.Patience(t), forged, genuine, forged)
+	wantBalance(t, region.Any().Node, 1, 1000)
+	answers := region.Any().Submit(nodetest.Patience(t), forged, genuine, forged)
 	if answers[0].Err == nil || answers[1].Err != nil || answers[1].Replayed || answers[2].Err == nil {
 		t.Errorf("in one batch: %+v", answers)
 	}
@@ -106,7 +106,7 @@ func TestInACrowdWithForgersEachOrderGetsItsOwnAnswer(t *testing.T) {
 
 func TestAPayerWhoIsRefusedOverAndOverIsSlowedButCanStillPay(t *testing.T) {
 	region := withBudget(t, smallBudget)
-	through, busy := region.Any(), 0
+	through, busy := region.Any().Node, 0
 	for range 20 {
 		overdrafts := make([]*order.Signed, 100)
 		for i := range overdrafts {
@@ -260,7 +260,7 @@ func TestANodeThatMissedTheChangeOfItsOwnTLSKeyRejoins(t *testing.T) {
 // carry takes all of one stream to its destination.
 func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledger.Counts {
 	t.Helper()
-	counts, err := nodetest.Patient(to.Any()).Import(nodetest.Patience(t), cut(t, from, to, kind))
+	counts, err := to.Any().Import(nodetest.Patience(t), cut(t, from, to, kind))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -270,7 +270,7 @@ func carry(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) ledge
 // cut returns all of one stream as a slice.
 func cut(t *testing.T, from, to *nodetest.Region, kind certificate.Kind) []byte {
 	t.Helper()
-	ctx, source := nodetest.Patience(t), from.Any()
+	ctx, source := nodetest.Patience(t), from.Any().Node
 	nodetest.CatchUp(t, source)
 	checkpoints, err := nodetest.Patient(source).Certify(ctx, certificate.Stream{Source: from.ID, Destination: to.ID, Kind: kind})
 	if err != nil {
@@ -299,11 +299,11 @@ func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {
 		t.Errorf("the second delivery: %+v", counts)
 	}
 	carry(t, away, home, certificate.Controls)
-	wantBalance(t, away.Any(), 1, 1100)
-	wantBalance(t, home.Any(), 1, 900)
+	wantBalance(t, away.Any().Node, 1, 1100)
+	wantBalance(t, home.Any().Node, 1, 900)
 
-	statement, err := nodetest.Patient(home.Any()).Statement(nodetest.Patience(t))
-	if err = errors.Join(err, nodetest.Patient(away.Any()).Notice(nodetest.Patience(t), statement)); err != nil {
+	statement, err := home.Any().Statement(nodetest.Patience(t))
+	if err = errors.Join(err, away.Any().Notice(nodetest.Patience(t), statement)); err != nil {
 		t.Errorf("the statement: %v", err)
 	}
 	if _, err := away.Any().Import(nodetest.Patience(t), statement); !errors.Is(err, replica.ErrBadCargo) {
@@ -314,7 +314,7 @@ func TestMoneyCrossesOnceAndARefusalComesBack(t *testing.T) {
 func TestANodeSignsOnlyWhatItHasApplied(t *testing.T) {
 	region := village(t)
 	region.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 100}, region.Member(1))
-	signer := region.Any()
+	signer := region.Any().Node
 	wantBalance(t, signer, 1, 900)
 	applied, _ := signer.Checkpoint(certificate.Stream{Source: 1, Destination: 2})
 	if _, err := signer.SignCheckpoint(applied); err != nil {

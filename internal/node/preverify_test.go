@@ -39,7 +39,7 @@ func TestCopiesOfAnOrderFromBeforeARestoreDoNotKeepItsPayerOut(t *testing.T) {
 	region := village(t)
 	void := pay(region, 1, 2, 1)
 	loseAndRestore(t, region)
-	wantFenced(t, region, region.Any())
+	wantFenced(t, region, region.Any().Node)
 	liftFence(t, region)
 	own := void.Order
 	own.ID = order.NewID()
@@ -49,7 +49,7 @@ func TestCopiesOfAnOrderFromBeforeARestoreDoNotKeepItsPayerOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	rush := append(slices.Repeat([]*order.Signed{void}, 1000), signed)
-	through := region.Any()
+	through := region.Any().Node
 	for range 20 { // The node is taken in at first.
 		err = through.Submit(nodetest.Patience(t), rush...)[1000].Err
 		if err == nil {
@@ -94,7 +94,7 @@ func TestCopiesOfAnOrderForAFutureGenerationDoNotKeepItsPayerOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	rush := append(slices.Repeat([]*order.Signed{seen}, 1000), pay(region, 1, 2, 1))
-	through := region.Any()
+	through := region.Any().Node
 	for range 20 { // The node may be taken in at first.
 		if err = through.Submit(nodetest.Patience(t), rush...)[1000].Err; err == nil {
 			return

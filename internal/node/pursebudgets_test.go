@@ -24,7 +24,7 @@ func openPurses(t *testing.T, here *nodetest.Region, source *certificatetest.Sou
 	for member := range charter.AccountID(count) {
 		source.Export(certificatetest.FoundingLoad(home, certificate.Export{Payer: member + 1, Amount: 10_000, Purpose: certificate.Purse, Keys: keys}))
 	}
-	n := here.Any()
+	n := here.Any().Node
 	if _, err := nodetest.Patient(n).Import(nodetest.Patience(t), source.Slice(first, source.Size())); err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +66,7 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	small := order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}
 	mustWait(t, here, "a heavy purse's payment", here.Sign(purses[2], small, secret))
 	mustWait(t, here, "one more purse's payroll", here.Sign(shopper, longPayroll(2), secret))
-	both := offer(t, here.Any(), here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
+	both := offer(t, here.Any().Node, here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
 	if both[0].Err != nil || both[1].Err != replica.ErrBusy {
 		t.Errorf("two payments at once, from a purse that has written nothing, get %+v", both)
 	}
@@ -98,7 +98,7 @@ func TestAllOfAMembersPursesSendAbroadNoMoreThanOneAccountCan(t *testing.T) {
 			for i := range batch {
 				batch[i] = here.Sign(payer, pay, key)
 			}
-			answer := offer(t, here.Any(), batch...)[0]
+			answer := offer(t, here.Any().Node, batch...)[0]
 			if _, over := errors.AsType[ingress.OverBudget](answer.Err); over {
 				return count
 			}

@@ -62,5 +62,5 @@ func TestEveryKeyThatAnAccountEverHadGetsItsReceiptsAndNoOtherDoes(t *testing.T)
 			t.Errorf("a stranger gets %+v", answer)
 		}
 	}
-	wantBalance(t, region.Any(), 1, 1000-55)
+	wantBalance(t, region.Any().Node, 1, 1000-55)
 }

@@ -49,7 +49,7 @@ func newChronicle(t *testing.T) *chronicle {
 		c.DoAll(payments...)
 	}
 	c.Submit(pay(c.Region, 3, 2, 1))
-	c.lines = c.read(c.Any())
+	c.lines = c.read(c.Any().Node)
 	return c
 }
 

@@ -118,11 +118,11 @@ func TestImportsStopBeforePaymentsAndOutcomesDo(t *testing.T) {
 	}
 	carry(t, away, home, certificate.Controls)
 	home.Submit(pay(home, 1, 2, 1))
-	wantBalance(t, home.Any(), 1, 999)
+	wantBalance(t, home.Any().Node, 1, 999)
 
 	disks.leave(100*floor, consensus.Ample, 1)
 	carry(t, away, home, certificate.Exports)
-	wantBalance(t, home.Any(), 1, 1099)
+	wantBalance(t, home.Any().Node, 1, 1099)
 }
 
 func TestANodeWarnsLongBeforeItsDiskIsLow(t *testing.T) {

@@ -87,7 +87,7 @@ func TestCargoThatWaitsInAClosedVolumeIsCancelledAndReleased(t *testing.T) {
 	away.Populate(1, 1000)
 	setCap := func(limit charter.Amount) {
 		var body order.Body
-		n := away.Any()
+		n := away.Any().Node
 		nodetest.CatchUp(t, n)
 		n.ViewStale(func(view ledger.View) error {
 			body = view.Replacing(order.SetCap{Source: 1, Cap: limit})
@@ -127,7 +127,7 @@ func TestSealsSurviveABackupAndARestore(t *testing.T) {
 func TestANodeSignsOnlyTheSealThatItCameTo(t *testing.T) {
 	region := withTinyVolumes(village(t))
 	awaitSeal(t, region)
-	n := region.Any()
+	n := region.Any().Node
 	var own certificate.VolumeSeal
 	nodetest.Eventually(t, "the state's hash", func(context.Context) (known bool) {
 		own, known = n.Store.OwnSeal(n.Charter())

@@ -13,7 +13,7 @@ func TestAnOperatorSeesWhoseOrdersFillTheDisk(t *testing.T) {
 	for range 100 {
 		orders = append(orders, pay(region, 2, 2, 1), pay(region, 2, 2, 1), pay(region, 2, 2, 1), pay(region, 1, 3, 1))
 	}
-	n := region.Any()
+	n := region.Any().Node
 	nodetest.Patient(n).Submit(nodetest.Patience(t), orders...)
 	writers := n.Status().Writers
 	if len(writers.Heaviest) == 0 || writers.Heaviest[0].Account != 2 || writers.Heaviest[0].Bytes < writers.Bytes/2 {

@@ -143,12 +143,12 @@ func (r *Region) LoseVolumes(id charter.NodeID) (allow func()) {
 	return func() { os.Remove(obstacle) }
 }
 
-// Any returns one of the nodes that run.
-func (r *Region) Any() *node.Node {
+// Any returns one of the nodes that run. A test of when a node gives up takes its Node, or one of Nodes.
+func (r *Region) Any() PatientNode {
 	for _, running := range r.Nodes {
-		return running
+		return Patient(running)
 	}
-	return nil
+	return PatientNode{}
 }
 
 // Leader waits until a node knows of a leader, and returns its id.
