@@ -14,3 +14,13 @@ If the leader is honest, nothing may be dropped for the copy. If its key is stol
 | The source checks the digests of what is held, and has it sealed again only if one is not its own | A new link protocol, and a new leader knows no digests |
 | One more quota for all copies together | A third leader in one backlog displaces records again |
 | Charge a stream as its largest lot | **Chosen.** No protocol changes, and the sixteen quotas still bound the disk |
+
+## An old boat
+
+"The next boat is better than a guess" saved a harbour one copy of its cargo, and stopped a pair for good if no boat came. These options were judged by reading:
+
+| Option | Verdict |
+|---|---|
+| Forget a boat after some days | Boats come weeks apart, so a harbour would stop saying that it is the way |
+| Guess once cargo is overdue | That takes half an hour under one leader. A source that is itself switched off between short windows never gets there |
+| Always guess | **Chosen.** It removes a rule, and costs one bounded copy |

@@ -71,6 +71,19 @@ func TestEveryNodeOfAHarbourRemembersTheBoatThroughARestart(t *testing.T) {
 	}
 }
 
+// The peer is switched off between its windows, so it never knows the way.
+func TestABoatThatCameOnceKeepsNoCargoFromARelay(t *testing.T) {
+	const hop, relay, far = 10 * time.Minute, 2, 9
+	for _, age := range []time.Duration{time.Minute, 1000 * time.Hour, -1000 * time.Hour} {
+		now, routes := time.Unix(1e9, 0), newRoutes(hop)
+		routes.boatCame(now.Add(-age), far)
+		routes.heard(now, relay, nil)
+		if got, relays := routes.roleOf(now.Add(routes.grace), relay, far); !relays || got != (role{sample: true}) {
+			t.Errorf("with a boat %v ago, the peer's role is %+v (%t)", age, got, relays)
+		}
+	}
+}
+
 // No receipt comes back from a drive, so the harbour must see this for itself.
 func TestAHoldForgetsAParcelOnceNoNodeIsLeftToOpenIt(t *testing.T) {
 	network := chartertest.New("replaced", 3)

@@ -134,7 +134,8 @@
 //
 // With no such peer, one is tried on a guess, since it may have forgotten its route in a restart.
 // It gets only the oldest 16,384 records of each stream, and the rest once some are acknowledged. A
-// relay gives such a peer a sample of what it has held for half an hour.
+// relay gives such a peer a sample of what it has held for half an hour. A harbour guesses too, since
+// its last boat may have been the last of all.
 //
 // A peer may lie about whom it reaches, and only a destination's statement shows that cargo has
 // arrived. So when nothing of a stream has been acknowledged for half an hour, the source and any

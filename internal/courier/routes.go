@@ -148,8 +148,8 @@ func (r *routes) relays(now time.Time, destination charter.RegionID) (peers []ch
 	noBetter := func(peer charter.RegionID) bool { return !r.through[peer][destination].After(direct) }
 	if better := slices.DeleteFunc(slices.Clone(peers), noBetter); len(better) > 0 {
 		peers = better
-	} else if !r.settled(now) || direct.After(r.lastLink[destination]) {
-		return nil, false // A peer that is about to connect, or the next boat, is better than a guess.
+	} else if !r.settled(now) {
+		return nil, false // A peer that is about to connect is better than a guess.
 	} else {
 		copies, guess = 1, true
 	}

@@ -463,6 +463,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
 - [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
+- [One boat, once, stopped all relaying between two regions](one-old-boat-stopped-all-relaying.md)
 - [`pending` held all of a firm's exports in memory](pending-held-every-export-in-memory.md)
 - [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
 - [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
