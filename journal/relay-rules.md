@@ -24,3 +24,15 @@ If the leader is honest, nothing may be dropped for the copy. If its key is stol
 | Forget a boat after some days | Boats come weeks apart, so a harbour would stop saying that it is the way |
 | Guess once cargo is overdue | That takes half an hour under one leader. A source that is itself switched off between short windows never gets there |
 | Always guess | **Chosen.** It removes a rule, and costs one bounded copy |
+
+## Exports behind their cancels
+
+A sample of 16,384 records from each stream had 13,616 of 30,000 cancelled payments made. These options were judged by reading:
+
+| Option | Verdict |
+|---|---|
+| Never send a cancelled export | The cancel settles it alone. But scattered cancels leave one parcel, and one block at a relay, for each export between them |
+| Send no exports until the control fits the sample | One stolen key's junk, or one member's free orders, would keep a pair's exports off every detour |
+| Send all the control | **Chosen.** The quota bounds it |
+
+The order had been kept in three places, for links, siblings and drives, and the last of them had a race. It is now kept once, under the spool's lock.

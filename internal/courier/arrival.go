@@ -36,8 +36,8 @@ type arrival struct {
 
 	// newest is closed when the parcel that was started last, of each stream, is done. Only take uses it.
 	newest map[certificate.Stream]chan struct{}
-	// unkept has the control for other regions that found no room. Only take uses it.
-	unkept map[spool.Lot]bool
+	// unkept spans the control for other regions that found no room. Only take uses it.
+	unkept map[spool.Lot]certificate.Interval
 	// offered is all the control for other regions that has come, and crowded has the sources that have been
 	// short of room meanwhile. informed is set while the spool has the newest statements. Only take uses them.
 	offered  cargo.Spans
@@ -54,7 +54,7 @@ type arrival struct {
 func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a := &arrival{Courier: c, way: way, turnedAway: make(map[charter.RegionID]cargo.Span)}
 	a.newest = make(map[certificate.Stream]chan struct{})
-	a.unkept = make(map[spool.Lot]bool)
+	a.unkept = make(map[spool.Lot]certificate.Interval)
 	a.offered = cargo.Spans{}
 	a.crowded = make(map[charter.RegionID]bool)
 	a.unamended = make(map[certificate.Stream]bool)
@@ -178,10 +178,7 @@ func (a *arrival) noteControl(control cargo.Span, err error) {
 	if !mayPassAtAnyMoment(err) && !errors.Is(err, ledger.ErrNotVouched) {
 		return
 	}
-	if earlier, found := a.turnedAway[control.Stream.Source]; found {
-		control.Records.First = min(control.Records.First, earlier.Records.First)
-		control.Records.End = max(control.Records.End, earlier.Records.End)
-	}
+	control.Records = hull(a.turnedAway[control.Stream.Source].Records, control.Records)
 	a.turnedAway[control.Stream.Source] = control
 }
 

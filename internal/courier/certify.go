@@ -89,6 +89,7 @@ func (s *session) hurryCancels(exports cargo.Span, own map[certificate.Stream]ce
 		return false, nil
 	}
 	err = s.node.ViewStale(func(view ledger.View) error {
+		control.Records.End = view.Size(control.Stream) // More may be lacking beyond a gap.
 		hurried = view.AsksToCancel(control.Stream.Destination, control.Records, exports.Records)
 		return nil
 	})
@@ -121,7 +122,7 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
 				lacking := s.sent.Lacking(unsettled)
-				if len(lacking) == 0 || to.sample && lacking[0].Records.First >= unsettled[0].Records.First+sampleRecords {
+				if len(lacking) == 0 || to.leavesOut(lacking[0], unsettled[0].Records.First) {
 					continue
 				}
 				next := lacking[0].Records

@@ -89,6 +89,18 @@ func TestARelayKeepsNoExportWhoseCancelUnderAnotherKeyIsOverTheQuota(t *testing.
 	}
 }
 
+// The export is in flight behind the control, so its caller has yet to learn of the refusal.
+func TestALinksExportWaitsAtARelayForItsOwnKeysControlThatFoundNoRoom(t *testing.T) {
+	c := newCrowding(t)
+	uncounted := c.labelled(c.export.Parcel.Signer, c.export.Parcel.Stream.Destination, certificate.Controls, 1)
+	if _, export := c.offer(2, byLink, swollen(uncounted, crowdedBlocks+1), c.export); export {
+		t.Error("the export is held without the control before it")
+	}
+	if _, export := c.offer(3, byLink, swollen(uncounted, crowdedBlocks+1), c.export, uncounted, c.export); !export {
+		t.Error("the export is still turned away once the control is held")
+	}
+}
+
 func TestAnExportDoesNotDisplaceItsCancelUnderAnotherKey(t *testing.T) {
 	c := newCrowding(t)
 	if control, export := c.offer(2, byDrive, swollen(c.control, crowdedBlocks), c.export); !control || export {

@@ -48,6 +48,8 @@
 // A relay cannot read cancels. So it sends a pair's exports after all the control that it holds for
 // that pair, whether to a peer or to its own new leader. If that control is skipped, the exports
 // wait for the part that their own key sealed, and the destination holds them back for the rest.
+// Exports may be in flight behind control that finds no room at a relay. The relay turns those away
+// too, until it has that control, or the caller next asks what it holds.
 //
 // Backoff. A receipt that skips a parcel pauses its stream for a second, doubling to ten minutes.
 // While control is paused, so are the exports behind it. A receipt with both a parcel and `early`
@@ -133,13 +135,14 @@
 // any loop of relays.
 //
 // With no such peer, one is tried on a guess, since it may have forgotten its route in a restart.
-// It gets only the oldest 16,384 records of each stream, and the rest once some are acknowledged. A
-// relay gives such a peer a sample of what it has held for half an hour. A harbour guesses too, since
+// It gets a sample: all the control, since a cancel may be anywhere in it, and the oldest 16,384
+// exports. It gets the rest once some are acknowledged.
+// A relay gives such a peer a sample of what it has held for half an hour. A harbour guesses too, since
 // its last boat may have been the last of all.
 //
 // A peer may lie about whom it reaches, and only a destination's statement shows that cargo has
 // arrived. So when nothing of a stream has been acknowledged for half an hour, the source and any
-// relay that holds some of it give its oldest 16,384 records to one more peer: a detour. Peers take
+// relay that holds some of it give a sample to one more peer: a detour. Peers take
 // turns at that, best placed first, at intervals that double to four hours. If an acknowledgement
 // follows, that peer gets all the rest.
 //

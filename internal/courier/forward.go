@@ -37,7 +37,7 @@ type forwarding struct {
 }
 
 func (s *session) forwardingOf(span spool.HeldSpan) *forwarding {
-	of := spool.Lot{Stream: span.Stream, Sealer: span.Sealer}
+	of := span.Lot()
 	if s.forwarded[of] == nil {
 		s.forwarded[of] = new(forwarding)
 	}
@@ -108,37 +108,26 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 // been cancelled, so they go after all the control of their pair, and wait for their own key's.
 func (s *session) nextHeld(now time.Time, source, destination charter.RegionID) (spool.HeldSpan, []byte) {
 	exports := certificate.Stream{Source: source, Destination: destination, Kind: certificate.Exports}
-	resting := map[spool.Sealer]bool{}
-	if span, frame := s.nextReady(now, controlOf(exports), resting); frame != nil {
-		return span, frame
-	}
-	span, frame := s.nextReady(now, exports, resting)
-	if frame == nil {
-		return spool.HeldSpan{}, nil
-	}
-	// The export and its cancel may both have come since control was looked for.
-	if control, frame := s.nextReady(now, controlOf(exports), map[spool.Sealer]bool{}); frame != nil {
-		return control, frame
-	}
-	return span, frame
+	controlRests, exportsRest := s.restingKeys(now, controlOf(exports)), s.restingKeys(now, exports)
+	oldest := s.spool.Oldest(exports)
+	return s.spool.NextWanted(exports, func(held spool.HeldSpan) bool {
+		rests := controlRests[held.Sealer] || held.Stream == exports && exportsRest[held.Sealer]
+		return !rests && !s.destinations[destination].leavesOut(held.Span, oldest[held.Sealer]) && s.isUnsent(held)
+	})
 }
 
-// nextReady adds the keys whose lots of a stream are resting to those given, and passes over them all.
-func (s *session) nextReady(now time.Time, stream certificate.Stream, resting map[spool.Sealer]bool) (spool.HeldSpan, []byte) {
-	unsent := func(held spool.HeldSpan) bool {
-		return !s.sent.Covers(held.Span) && !s.forwardingOf(held).sent.Covers(held.Records)
-	}
-	oldest := s.spool.Oldest(stream)
-	for by := range oldest {
+// restingKeys returns the keys that have parcels of a stream to send, and whose lots are resting.
+func (s *session) restingKeys(now time.Time, stream certificate.Stream) map[spool.Sealer]bool {
+	resting := map[spool.Sealer]bool{}
+	for by := range s.spool.Oldest(stream) {
 		rests := !s.reached(now, s.forwardingOf(spool.HeldSpan{Span: cargo.Span{Stream: stream}, Sealer: by}).setback.until)
-		if rests && s.spool.Has(stream, func(held spool.HeldSpan) bool { return held.Sealer == by && unsent(held) }) {
-			resting[by] = true
-		}
+		resting[by] = rests && s.spool.Has(stream, func(held spool.HeldSpan) bool { return held.Sealer == by && s.isUnsent(held) })
 	}
-	return s.spool.NextWanted(stream, func(held spool.HeldSpan) bool {
-		beyondSample := s.destinations[stream.Destination].sample && held.Records.First >= oldest[held.Sealer]+sampleRecords
-		return !resting[held.Sealer] && !beyondSample && unsent(held)
-	})
+	return resting
+}
+
+func (s *session) isUnsent(held spool.HeldSpan) bool {
+	return !s.sent.Covers(held.Span) && !s.forwardingOf(held).sent.Covers(held.Records)
 }
 
 // heldReceipted acts on what the peer did with another region's parcel.

@@ -49,7 +49,7 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 			next <- reply{kindReceipt, encodeReceipt(cargo.Delivery{}), c.hearOfBoat(body)}
 		default:
 			answering.Store(true)
-			body, err := c.answerHello(from, body)
+			body, err := c.answerHello(arrival, from, body)
 			next <- reply{kindAnswer, body, err}
 		}
 	}
@@ -94,11 +94,12 @@ func sendReplies(arrival *arrival, line *line, replies <-chan chan reply, answer
 	}
 }
 
-func (c *Courier) answerHello(caller *peer, body []byte) ([]byte, error) {
+func (c *Courier) answerHello(arrival *arrival, caller *peer, body []byte) ([]byte, error) {
 	greeting, err := parseHello(body)
 	if err != nil {
 		return nil, err
 	}
+	arrival.beginAfresh(greeting.asks)
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
 	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.begun)}
 	relaying := slices.ContainsFunc(greeting.asks, func(region charter.RegionID) bool { return region != home })

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,18 +11,24 @@ import (
 	"kestrelsound.coop/islandline/internal/courier/spool"
 )
 
-// sampleRecords is the most of a stream that goes to a relay which is only being tried: half
-// a day of an ordinary one. A flood would only reach its destination twice.
+// sampleRecords is the most of a stream of exports that goes to a relay which is only being tried:
+// half a day of an ordinary one. A flood would only reach its destination twice.
 const sampleRecords = 4 * certificate.MaxRecords
 
 // A role is what a peer carries for one destination.
 type role struct {
-	// sample limits it to the oldest records that wait in each stream.
+	// sample limits it to the oldest exports that wait in each stream.
 	sample bool
 	// held is set if it takes what this region holds for others, besides this region's own.
 	held bool
 	// prompt is set if it is expected to pass cargo on at once.
 	prompt bool
+}
+
+// leavesOut reports whether a span lies beyond the sample of a stream whose oldest waiting record
+// is given. Control never does, since the cancel of a sampled export may be anywhere in it.
+func (r role) leavesOut(span cargo.Span, oldest uint64) bool {
+	return r.sample && span.Stream.Kind == certificate.Exports && span.Records.First >= oldest+sampleRecords
 }
 
 // roleOf reports whether a peer is to relay for a destination, and how.
@@ -124,7 +131,7 @@ func crampedQuota(quota int64, piece cargo.Piece) int64 {
 const mostOffered = 64
 
 // keepBehindControl puts a parcel for another region in the spool, unless it is exports whose control has
-// just been turned away. A full quota may be one key's junk, so that stops another key's exports
+// been turned away, and is still missing. A full quota may be one key's junk, so that stops another key's exports
 // only if the spool lacks control which their source's statement counts.
 func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if err := a.catchUpFor(piece.Parcel); err != nil {
@@ -134,7 +141,7 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
 	}
 	control, by := controlOf(piece.Parcel.Stream), spool.SealerOf(piece.Parcel)
-	if rank(piece) == rankExports && (a.unkept[spool.Lot{Stream: control, Sealer: by}] || a.unkept[spool.Lot{Stream: control, Sealer: spool.AnyKey}]) {
+	if rank(piece) == rankExports && (a.stillUnkept(control, by) || a.stillUnkept(control, spool.AnyKey)) {
 		return cargo.Delivery{OverQuota: 1}, nil
 	}
 	if rank(piece) == rankExports && a.unamended[control] {
@@ -159,17 +166,42 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if hasDisk && result.Relayed+result.OverQuota > 0 {
 		a.noteOffered(piece.Parcel.Span)
 	}
-	// A link's call may last for days, and its caller rests the same key's exports by itself.
-	if a.way == byLink {
-		return result, nil
-	}
 	if result.OverQuota > 0 {
-		a.unkept[spool.Lot{Stream: control, Sealer: by}] = true
+		lot := spool.Lot{Stream: control, Sealer: by}
+		a.unkept[lot] = hull(a.unkept[lot], piece.Parcel.Records)
 	}
-	if result.Forged > 0 && a.lacksKeysOf(piece.Parcel) {
+	// On a link, amendments come first. So none will make this good, and the call may last for days.
+	if a.way != byLink && result.Forged > 0 && a.lacksKeysOf(piece.Parcel) {
 		a.unamended[control] = true
 	}
 	return result, nil
+}
+
+// stillUnkept reports whether control that found no room has been neither kept nor delivered since.
+func (a *arrival) stillUnkept(control certificate.Stream, by spool.Sealer) bool {
+	lot := spool.Lot{Stream: control, Sealer: by}
+	records, unkept := a.unkept[lot]
+	if unkept && a.spool.Covers(spool.HeldSpan{Span: cargo.Span{Stream: control, Records: records}, Sealer: by}) {
+		delete(a.unkept, lot)
+		return false
+	}
+	return unkept
+}
+
+// beginAfresh is due when a caller asks about some destinations. It then sends all their control
+// that is still needed, and what was turned away may have settled by another way.
+func (a *arrival) beginAfresh(destinations []charter.RegionID) {
+	maps.DeleteFunc(a.unkept, func(lot spool.Lot, _ certificate.Interval) bool {
+		return slices.Contains(destinations, lot.Stream.Destination)
+	})
+}
+
+// hull returns the least interval that has both. The first may be empty.
+func hull(a, b certificate.Interval) certificate.Interval {
+	if a.Empty() {
+		return b
+	}
+	return certificate.Interval{First: min(a.First, b.First), End: max(a.End, b.End)}
 }
 
 // quotaFor returns the quota within which a parcel is to be kept, unless the disk has no room for it.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -20,6 +21,21 @@ func (n cuttingNode) Cut(under certificate.SignedCheckpoint, want certificate.In
 	slice, end, err := n.Node.Cut(under, want)
 	n.onCut(under.Stream.Kind, certificate.Interval{First: want.First, End: end})
 	return slice, end, err
+}
+
+// writeControl makes so many control records for a region, in batches of 256.
+func (i *island) writeControl(to charter.RegionID, count int) {
+	for range count / 256 {
+		orders := make([]*order.Signed, 256)
+		for at := range orders {
+			orders[at] = i.Sign(1, order.Standing{Region: to, Cap: 1, Low: 1, High: 2}, i.Member(1))
+		}
+		for at, answer := range i.Any().Submit(nodetest.Patience(i.t), orders...) {
+			if answer.Err != nil {
+				i.Submit(orders[at])
+			}
+		}
+	}
 }
 
 func TestExportsPassABacklogOfControlRecordsButNeverTheirOwnCancels(t *testing.T) {
@@ -42,17 +58,7 @@ func TestExportsPassABacklogOfControlRecordsButNeverTheirOwnCancels(t *testing.T
 		}}
 	})
 	home.export(away.ID, 4, noMemo)
-	for range backlog / 256 {
-		orders := make([]*order.Signed, 256)
-		for i := range orders {
-			orders[i] = home.Sign(1, order.Standing{Region: away.ID, Cap: 1, Low: 1, High: 2}, home.Member(1))
-		}
-		for i, answer := range home.Any().Submit(nodetest.Patience(t), orders...) {
-			if answer.Err != nil {
-				home.Submit(orders[i])
-			}
-		}
-	}
+	home.writeControl(away.ID, backlog)
 	home.Do(1, order.EndStanding{Region: away.ID}, home.Member(1))
 	for _, index := range []uint64{0, 2} {
 		home.Do(1, order.Cancel{Destination: away.ID, Index: index}, home.Member(1))

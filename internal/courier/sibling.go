@@ -52,11 +52,11 @@ func (c *Courier) passHold(leader charter.Node) error {
 	// What the leader has no room for stays here, and is offered again. It takes no exports ahead of such control.
 	refused := map[spool.Lot]bool{}
 	unhanded := func(held spool.HeldSpan) bool {
-		return !handed[held] && !refused[spool.Lot{Stream: held.Stream, Sealer: held.Sealer}]
+		return !handed[held] && !refused[held.Lot()]
 	}
 	for _, stream := range c.spool.Streams() {
 		for c.node.Leader() == leader.ID {
-			span, frame := c.nextToHand(stream, unhanded)
+			span, frame := c.spool.NextWanted(stream, unhanded)
 			if frame == nil {
 				break
 			}
@@ -65,7 +65,7 @@ func (c *Courier) passHold(leader charter.Node) error {
 			case err != nil:
 				return err
 			case result.Postponed() > 0:
-				refused[spool.Lot{Stream: span.Stream, Sealer: span.Sealer}] = true
+				refused[span.Lot()] = true
 			case span.Stream.Kind == certificate.Exports:
 				c.spool.Drop(span)
 			default:
@@ -77,15 +77,6 @@ func (c *Courier) passHold(leader charter.Node) error {
 		c.dropHandedControl(control)
 	}
 	return nil
-}
-
-// nextToHand looks for control last, since an export and its cancel may come at any moment.
-func (c *Courier) nextToHand(stream certificate.Stream, unhanded func(spool.HeldSpan) bool) (spool.HeldSpan, []byte) {
-	span, frame := c.spool.NextWanted(stream, unhanded)
-	if frame != nil && stream.Kind == certificate.Exports && c.spool.Has(controlOf(stream), unhanded) {
-		return c.spool.NextWanted(controlOf(stream), unhanded)
-	}
-	return span, frame
 }
 
 // dropHandedControl keeps control for as long as exports of its pair are here, or may be

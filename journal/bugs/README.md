@@ -219,6 +219,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
+- [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)

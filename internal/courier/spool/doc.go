@@ -13,6 +13,9 @@
 // statement counts, and which no other key has supplied. It is evicted only after all its pair's
 // exports, and never to make room for them.
 //
+// Parcels leave by one way, for a link, a drive or a new leader, and that gives a pair's control before
+// its exports. If control is found unreadable, or nobody is left to open it, the pair's exports are dropped too.
+//
 // A relay cannot tell junk from cargo, so one key's parcel never stands in for another's. It keeps,
 // lists and forwards each key's parcels separately. A source leaves out only what its calling node
 // has sealed. The leader's own key may be the stolen one. So from level 2, once relayed cargo has

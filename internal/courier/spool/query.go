@@ -10,31 +10,67 @@ import (
 	"kestrelsound.coop/islandline/charter"
 )
 
-// Next returns the oldest parcel of a stream that is not covered by except.
+// Next is NextWanted for the parcels that are not covered by except.
 func (s *Spool) Next(stream certificate.Stream, except cargo.Spans) (span cargo.Span, frame []byte) {
 	found, frame := s.NextWanted(stream, func(held HeldSpan) bool { return !except.Covers(held.Span) })
 	return found.Span, frame
 }
 
-// NextWanted returns the oldest parcel of a stream that is wanted, or no frame.
+// NextWanted returns the oldest parcel of a stream that is wanted, or no frame. It is the only way out
+// of the spool. Nobody here can read a cancel, so any wanted control of the pair comes before its exports.
 func (s *Spool) NextWanted(stream certificate.Stream, wanted func(HeldSpan) bool) (span HeldSpan, frame []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
-		at := slices.IndexFunc(s.parcels[stream], func(p heldParcel) bool { return wanted(p.HeldSpan) })
-		if at < 0 {
+		parcel, found := s.firstWanted(ofKind(stream, certificate.Controls), wanted)
+		if !found {
+			parcel, found = s.firstWanted(stream, wanted)
+		}
+		if !found {
 			return HeldSpan{}, nil
 		}
-		parcel := s.parcels[stream][at]
 		frame = s.read(parcel)
 		if piece, err := cargo.Parse(frame); err == nil && piece.Parcel != nil && piece.Parcel.Span == parcel.Span {
 			return parcel.HeldSpan, frame
 		}
-		s.evict(stream, func(held heldParcel) bool { return held == parcel })
+		s.lose(parcel.Stream, func(held heldParcel) bool { return held == parcel })
 	}
 }
 
-// Has reports whether NextWanted would find a parcel.
+func (s *Spool) firstWanted(stream certificate.Stream, wanted func(HeldSpan) bool) (heldParcel, bool) {
+	for _, parcel := range s.parcels[stream] {
+		if wanted(parcel.HeldSpan) {
+			return parcel, true
+		}
+	}
+	return heldParcel{}, false
+}
+
+// ofKind returns one of the two streams of a stream's pair.
+func ofKind(stream certificate.Stream, kind certificate.Kind) certificate.Stream {
+	stream.Kind = kind
+	return stream
+}
+
+// Covers reports whether each record of a span has arrived, or is held under its key, which may be AnyKey.
+func (s *Spool) Covers(span HeldSpan) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.coversUnder(span.Span, func(by Sealer) bool { return span.Sealer == AnyKey || by == span.Sealer })
+}
+
+func (s *Spool) coversUnder(span cargo.Span, counts func(Sealer) bool) bool {
+	have := cargo.Spans{}
+	have.Add(SpansOf(s.arrived, span.Stream)...)
+	for by, held := range s.held {
+		if counts(by) {
+			have.Add(SpansOf(held, span.Stream)...)
+		}
+	}
+	return have.Covers(span)
+}
+
+// Has reports whether a parcel of a stream is wanted.
 func (s *Spool) Has(stream certificate.Stream, wanted func(HeldSpan) bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -99,14 +99,7 @@ func (s *Spool) lacksCounted(span cargo.Span, except Sealer) bool {
 	if span.Records.Empty() {
 		return false
 	}
-	have := cargo.Spans{}
-	have.Add(SpansOf(s.arrived, span.Stream)...)
-	for by, held := range s.held {
-		if by != except {
-			have.Add(SpansOf(held, span.Stream)...)
-		}
-	}
-	return !have.Covers(span)
+	return !s.coversUnder(span, func(by Sealer) bool { return by != except })
 }
 
 // LacksAnyCounted is lacksCounted for several spans, under whatever key.

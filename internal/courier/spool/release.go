@@ -75,9 +75,9 @@ func (s *Spool) noteCharter(network *charter.Charter) {
 	}
 	s.network = network
 	for _, stream := range slices.Collect(maps.Keys(s.parcels)) {
-		s.evict(stream, func(held heldParcel) bool {
-			label := cargo.Label{Span: held.Span, Charter: held.charter}
-			return held.Records.First < floorOf(network, stream) || label.Outdated(network)
+		s.evict(stream, func(held heldParcel) bool { return held.Records.First < floorOf(network, stream) })
+		s.lose(stream, func(held heldParcel) bool {
+			return cargo.Label{Span: held.Span, Charter: held.charter}.Outdated(network)
 		})
 	}
 }
@@ -87,6 +87,15 @@ func (s *Spool) Drop(span HeldSpan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.evict(span.Stream, func(held heldParcel) bool { return held.HeldSpan == span })
+}
+
+// lose evicts parcels that can no longer be delivered. Control takes its pair's exports with it,
+// since it may have held their cancels. Their source sends both again.
+func (s *Spool) lose(stream certificate.Stream, lost func(heldParcel) bool) {
+	if stream.Kind == certificate.Controls && slices.ContainsFunc(s.parcels[stream], lost) {
+		s.evict(ofKind(stream, certificate.Exports), func(heldParcel) bool { return true })
+	}
+	s.evict(stream, lost)
 }
 
 func (s *Spool) evict(stream certificate.Stream, unwanted func(heldParcel) bool) {

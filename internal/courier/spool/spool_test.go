@@ -82,6 +82,24 @@ func TestEveryKeysCopyIsHeldBesideAFullQuotaAndDisplacesNothing(t *testing.T) {
 	}
 }
 
+func TestExportsLeaveAHoldBehindTheirControlOrNotAtAll(t *testing.T) {
+	network := chartertest.New("behind", 3)
+	control, exports := spooltest.Parcel(t, network, 1, certificate.Controls, 0), spooltest.Parcel(t, network, 1, certificate.Exports, 0)
+	spool, err := Open(vfs.Default, t.TempDir(), 1<<20)
+	check(t, err)
+	spool.store(control)
+	spool.store(exports)
+	if next, _ := spool.Next(exports.Parcel.Stream, nil); next != control.Parcel.Span {
+		t.Errorf("%v leaves first", next)
+	}
+
+	check(t, os.Truncate(spool.path(spool.parcels[control.Parcel.Stream][0]), 0)) // As by a power cut.
+	spool.Next(control.Parcel.Stream, nil)
+	if next, frame := spool.Next(exports.Parcel.Stream, nil); frame != nil {
+		t.Errorf("%v leaves without the control that was lost", next)
+	}
+}
+
 // labelled returns one block of cargo from region 1 to region 3.
 func labelled(by charter.NodeID, kind certificate.Kind, index uint64) cargo.Piece {
 	stream := certificate.Stream{Source: 1, Destination: 3, Kind: kind}
