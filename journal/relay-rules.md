@@ -36,3 +36,14 @@ A sample of 16,384 records from each stream had 13,616 of 30,000 cancelled payme
 | Send all the control | **Chosen.** The quota bounds it |
 
 The order had been kept in three places, for links, siblings and drives, and the last of them had a race. It is now kept once, under the spool's lock.
+
+## Exports that a cap holds
+
+Over 900 of 1,000 held exports passed cancels that were on the same drive as their room. These options were judged by reading:
+
+| Option | Verdict |
+|---|---|
+| Apply a stream's control in order | An unload is several requests at once, to different nodes. And the room may come first, or from an amendment |
+| A rule of the ledger: admit nothing while known control is missing | An outcome that was cut off with its window would hold payments for a whole split, whatever cap the trustees set |
+| The leader pauses all releases | It needs no level, but one source that trickled its control would hold up every other |
+| The leader leaves out that source, while its control keeps coming | **Chosen.** Control that stands still for 30 s has not arrived first |

@@ -17,6 +17,10 @@
 // applied. So a cancel in the same delivery wins. If control finds no room, meets a fence or awaits
 // a statement, that source's exports are turned away until it has been taken.
 //
+// From level 3, exports that a cap holds wait for control too. The leader lets none in while it lacks
+// control that their source's statement counts, or that lies before some which has come. It goes on
+// once none of that has come for 30 seconds. An order that sets the cap takes its first step at once.
+//
 // A bad piece is counted and skipped. A replacement node that cannot open an older parcel hands it
 // to the other four in turn.
 //

@@ -328,7 +328,8 @@
 // received and undecided, while smaller ones pass. A cap names the cap that it replaces, and is
 // refused unless that is the last. A waiting export is decided, by the list under "Deciding an
 // export" and at that later time, when the trustees set the cap again or trade the other way makes
-// room. It can be cancelled meanwhile. Control records never wait.
+// room. It can be cancelled meanwhile. Control records never wait. From level 3, each step of a
+// release names the sources that it may let in, and the leader leaves out any whose control is still coming.
 //
 // The charter's cap applies to every pair that has none of its own. An amendment that names it
 // begins all those counts afresh. An order for a cap of zero returns a pair to it.

@@ -3,19 +3,34 @@ package ledger
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 )
 
 // Releasable reports whether Release has work to do.
-func (l *Ledger) Releasable() bool {
+func (l *Ledger) Releasable() bool { return l.ReleasableFrom(anySource) }
+
+// Sources says whose waiting exports a release may let in.
+type Sources func(charter.RegionID) bool
+
+func anySource(charter.RegionID) bool { return true }
+
+// Only returns the Sources that are listed.
+func Only(listed []charter.RegionID) Sources {
+	return func(source charter.RegionID) bool { return slices.Contains(listed, source) }
+}
+
+// ReleasableFrom reports whether ReleaseFrom has work to do.
+func (l *Ledger) ReleasableFrom(sources Sources) bool {
 	if l.summary.Fence.Up || l.summary.Fence.Hold.On() {
 		return false
 	}
-	return slices.ContainsFunc(l.peers, l.releasable) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
+	hasWork := func(p *peer) bool { return l.releasable(p, sources) }
+	return slices.ContainsFunc(l.peers, hasWork) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
 }
 
-func (l *Ledger) releasable(p *peer) bool {
-	return p.unrestated != 0 || !p.unasked.Empty() || l.hasSweepsDue(p) || p.mayAdmit()
+func (l *Ledger) releasable(p *peer, sources Sources) bool {
+	return p.unrestated != 0 || !p.unasked.Empty() || l.hasSweepsDue(p) || p.mayAdmit() && sources(p.Region)
 }
 
 // Release takes one short step through work that would hold up payments if it
@@ -23,11 +38,16 @@ func (l *Ledger) releasable(p *peer) bool {
 // importing exports that waited for room under a cap, and last, shelving what has settled.
 // Its only error is a *[Wanted]. Exports that wait in the archived slices which are lost go on waiting.
 func (l *Ledger) Release(now charter.Time, lost ...uint64) (Counts, error) {
-	if !l.Releasable() {
+	return l.ReleaseFrom(now, anySource, lost...)
+}
+
+// ReleaseFrom is Release, but the exports of other sources go on waiting.
+func (l *Ledger) ReleaseFrom(now charter.Time, sources Sources, lost ...uint64) (Counts, error) {
+	if !l.ReleasableFrom(sources) {
 		return Counts{}, nil
 	}
 	l.now = now
-	next := l.nextToRelease()
+	next := l.nextToRelease(sources)
 	if next == nil {
 		l.shelve(l.peers[slices.IndexFunc(l.peers, (*peer).mayShelve)])
 		return Counts{}, nil
@@ -51,12 +71,40 @@ func (l *Ledger) Release(now charter.Time, lost ...uint64) (Counts, error) {
 }
 
 // nextToRelease serves peers by turns, since one of them can make its own work endless.
-func (l *Ledger) nextToRelease() *peer {
+func (l *Ledger) nextToRelease(sources Sources) *peer {
 	first, _ := l.seekPeer(l.summary.LastReleased + 1)
 	for i := range l.peers {
-		if p := l.peers[(first+i)%len(l.peers)]; l.releasable(p) {
+		if p := l.peers[(first+i)%len(l.peers)]; l.releasable(p, sources) {
 			return p
 		}
 	}
 	return nil
+}
+
+// An Admissible is a source whose waiting exports a release would now judge.
+type Admissible struct {
+	Source charter.RegionID
+	// Written is the control that the source is known to have written in this generation, by its
+	// newest statement or by the last record to have come. Any that is not Received may hold a cancel.
+	Written  certificate.Interval
+	Received certificate.Intervals
+}
+
+// Admissible lists those sources.
+func (v View) Admissible() (sources []Admissible) {
+	for _, p := range v.Peers() {
+		if !p.mayAdmit() {
+			continue
+		}
+		written := certificate.Interval{First: p.floor(), End: p.floor()}
+		if said := v.SaidBy(p.Region); said != nil && said.Generation == p.Generation {
+			written.End = max(written.End, said.ControlsMade)
+		}
+		received := v.Received(certificate.Stream{Source: p.Region, Kind: certificate.Controls})
+		for records := range received.All() {
+			written.End = max(written.End, records.End)
+		}
+		sources = append(sources, Admissible{p.Region, written, received})
+	}
+	return sources
 }

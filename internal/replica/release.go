@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"encoding/binary"
+	"math"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/wire"
@@ -10,11 +13,21 @@ import (
 const (
 	releaseWithout    = 1 // the numbers of the archived slices that are lost
 	releaseReconsider = 2 // nothing
+	releaseFrom       = 3 // from level 3: a list of sources, and then as for releaseWithout
 )
 
 // ProposeReleaseWithout is ProposeRelease, but passes over the archived slices that are lost.
 func ProposeReleaseWithout(lost ...uint64) []byte {
 	return wire.AppendUvarints([]byte{kindRelease, releaseWithout}, lost...)
+}
+
+// ProposeReleaseFrom is ProposeReleaseWithout, but lets in only the exports of these sources. It needs level 3.
+func ProposeReleaseFrom(sources []charter.RegionID, lost ...uint64) []byte {
+	proposal := wire.AppendUvarints([]byte{kindRelease, releaseFrom}, uint64(len(sources)))
+	for _, source := range sources {
+		proposal = binary.BigEndian.AppendUint16(proposal, uint16(source))
+	}
+	return wire.AppendUvarints(proposal, lost...)
 }
 
 // ProposeReconsider returns a proposal to judge again what releases have passed over.
@@ -26,8 +39,12 @@ func prepareRelease(now charter.Time, payload []byte) step {
 		if in := wire.NewReader(payload); in.Len() > 0 && l.Activated() {
 			switch in.Byte() {
 			case releaseWithout:
-				for in.Len() > 0 && in.Err() == nil {
-					lost = append(lost, in.Uvarint())
+				lost = readLost(in)
+			case releaseFrom:
+				if l.Level() >= charter.Level3 { // Level 2 ignores a payload that it does not know.
+					sources := readSources(in)
+					counts, err := l.ReleaseFrom(now, ledger.Only(sources), readLost(in)...)
+					return []Imported{{counts, err}}
 				}
 			case releaseReconsider:
 				l.Reconsider()
@@ -37,4 +54,18 @@ func prepareRelease(now charter.Time, payload []byte) step {
 		counts, err := l.Release(now, lost...)
 		return []Imported{{counts, err}}
 	}
+}
+
+func readSources(in *wire.Reader) (sources []charter.RegionID) {
+	for range in.Count(math.MaxUint16) {
+		sources = append(sources, charter.RegionID(in.Uint16()))
+	}
+	return sources
+}
+
+func readLost(in *wire.Reader) (lost []uint64) {
+	for in.Len() > 0 && in.Err() == nil {
+		lost = append(lost, in.Uvarint())
+	}
+	return lost
 }

@@ -294,6 +294,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
+- [Exports that a cap held passed their cancels on the same drive](held-exports-passed-cancels-on-the-same-drive.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
 - [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
 - [In a split, a member who went past the warning paid one sale from home and from a purse](home-and-purse-both-pay-in-a-split.md)

@@ -34,6 +34,7 @@ type Imports struct {
 	loading   *schedule.Turns // of slices' weight, queued or on its way to the log
 	importing chan queuedSlice
 	heldUp    heldUp
+	awaited   awaitedControl
 
 	duplicates, badSlices atomic.Uint64
 }

@@ -3,7 +3,9 @@ package ingress
 import (
 	"context"
 	"errors"
+	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -13,11 +15,11 @@ import (
 // The leader calls it now and then, from one goroutine.
 func (im *Imports) Release(ctx context.Context) {
 	im.reconsider(ctx)
-	for im.releasable() {
-		result, err := im.proposeRelease(ctx, replica.ProposeRelease())
+	for step := im.nextRelease(); step != nil; step = im.nextRelease() {
+		result, err := im.proposeRelease(ctx, step())
 		heldUp := im.wantsLostVolume(err)
 		if heldUp {
-			err = im.passOver(ctx, replica.WantedBy(result))
+			err = im.passOver(ctx, step, replica.WantedBy(result))
 		}
 		im.heldUp.release.Store(heldUp && err != nil)
 		if err != nil {
@@ -30,10 +32,36 @@ func (im *Imports) Release(ctx context.Context) {
 // NotLeading takes the place of Release, in the same goroutine, while the node does not lead.
 func (im *Imports) NotLeading() {
 	im.heldUp.lacked = 0 // Another leader may pass over what this node can read.
+	im.awaited = awaitedControl{}
 }
 
-func (im *Imports) releasable() (releasable bool) {
-	return im.replica.Store.Read(func(l *ledger.Ledger) { releasable = l.Releasable() }) == nil && releasable
+// A releaseStep returns its proposal, given the archived slices that are lost.
+type releaseStep func(lost ...uint64) []byte
+
+// nextRelease returns nil if there is nothing to do for now.
+func (im *Imports) nextRelease() releaseStep {
+	im.awaited.noteCharter(time.Now(), im.replica.Charter().Number)
+	if !im.holds((*ledger.Ledger).Releasable) {
+		im.awaited.waits = nil
+		return nil
+	}
+	if im.replica.Level() < charter.Level3 {
+		return replica.ProposeReleaseWithout
+	}
+	var admissible []ledger.Admissible
+	_ = im.replica.ViewStale(func(view ledger.View) error { // A store that fails stops the node.
+		admissible = view.Admissible()
+		return nil
+	})
+	sources := im.awaited.cleared(time.Now(), im.replica.Charter().Number, admissible)
+	if !im.holds(func(l *ledger.Ledger) bool { return l.ReleasableFrom(ledger.Only(sources)) }) {
+		return nil
+	}
+	return func(lost ...uint64) []byte { return replica.ProposeReleaseFrom(sources, lost...) }
+}
+
+func (im *Imports) holds(condition func(*ledger.Ledger) bool) (holds bool) {
+	return im.replica.Store.Read(func(l *ledger.Ledger) { holds = condition(l) }) == nil && holds
 }
 
 // proposeRelease sees one step through, and returns what came of it before any exhibit was brought.
@@ -46,7 +74,7 @@ func (im *Imports) proposeRelease(ctx context.Context, proposal []byte) (first a
 }
 
 // passOver proposes a step again, without the slices that it wanted and that no node has.
-func (im *Imports) passOver(ctx context.Context, wanted *ledger.Wanted) error {
+func (im *Imports) passOver(ctx context.Context, step releaseStep, wanted *ledger.Wanted) error {
 	missing, err := im.replica.Store.MissingVolumes() // First, so that a volume which comes now is noticed.
 	var lost []uint64
 	err = errors.Join(err, im.replica.ViewStale(func(view ledger.View) error {
@@ -60,7 +88,7 @@ func (im *Imports) passOver(ctx context.Context, wanted *ledger.Wanted) error {
 		return err
 	}
 	im.heldUp.lacked = max(im.heldUp.lacked, len(missing))
-	_, err = im.proposeRelease(ctx, replica.ProposeReleaseWithout(lost...))
+	_, err = im.proposeRelease(ctx, step(lost...))
 	return err
 }
 
