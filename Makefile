@@ -62,7 +62,7 @@ soak:
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
 	$(GO) test ./internal/lab/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
 	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 5000 -first $$(date +%s)00000
-	for job in MembersAreBroughtIn ALostPhoneIsFrozen EveryMemberIsPaid ALargePayroll TheDailyJobs; do \
+	for job in ALostPhoneIsFrozen EveryMemberIsPaid ALargePayroll TheDailyJobs; do \
 		$(GO) test ./internal/web -v -count=1 -timeout 0 -run $$job -members 300000 || exit; done
 
 # make mutants plants each bug in internal/lab/mutants/testdata, and demands that tests fail.

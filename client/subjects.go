@@ -21,9 +21,6 @@ type Registry struct {
 	History  string    `json:"history,omitempty" doc:"It changes when the region is restored"`
 	Handover *Handover `json:"handover,omitempty" doc:"The recovery that waits for a second registrar"`
 
-	Unclaimed bool `json:"unclaimed,omitempty" doc:"It was brought in from a roll, and nobody holds its key yet"`
-	WrongCard bool `json:"wrong_card,omitempty" doc:"It is unclaimed, and its card lacks the number that it was brought in under"`
-
 	HandedTo *charter.Key `json:"handed_to,omitempty" doc:"The key of the last hand-over, if that was carried out and no recovery has followed"`
 }
 

@@ -1,5 +1,7 @@
 # Languages
 
+> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
+
 **The problem.** Every text was English. An amount or a PIN in Arabic digits was refused, and the styles said left and right.
 An earlier try (c5d6ef8) had numbered placeholders, no plurals, no console and no gateway. Its catalogue was a JavaScript module, so a translation could run code beside the key. Only its way of finding a digit's value is kept.
 
@@ -28,7 +30,7 @@ An Arabic phone fetches one more file, of about 125 kB.
 - **The pages dropped all direction marks,** to contain memos. A sentence needs them around its values. Whole pairs of first-strong isolates are now kept, since they can move nothing outside themselves.
 - **Reading the text does not test direction.** The test measures where each character of an address, a code or a sum is drawn. It found a sale's reference jumbled after an Arabic memo. The search for English found that a node names the treasury.
 - **A USSD screen holds 80 characters in Arabic, not 182.** That was already so for English with an Arabic name in it. A long screen now has pages. The menus see a turn as a repeated callback, which already paid nothing.
-  That was [not quite enough](bugs/a-key-at-a-page-of-an-outcome-denied-the-payment.md). Sums there stay in Latin digits, as on the keypad, and are followed by a right-to-left mark, which is older than isolates. No real handset was tried.
+  That was not quite enough. Sums there stay in Latin digits, as on the keypad, and are followed by a right-to-left mark, which is older than isolates. No real handset was tried.
 
 ## What is left
 

@@ -1198,7 +1198,7 @@ A report gives its backup's time only to the second. The judge tries each instan
 
 | Scenario | Seed | Broke | |
 |---|---|---|---|
-| `rival-rolls` | 3867904862 | 97 | At 8f670363, 561 members were opened twice, and nobody was funded twice: [the known bug](bugs/two-registrars-different-rolls-open-members-twice.md). A draft whose runs were cut short had missed it |
+| `rival-rolls` | 3867904862 | 97 | At 8f670363, 561 members were opened twice, and nobody was funded twice: the known bug. A draft whose runs were cut short had missed it |
 | `rolls`, `rival-rolls` | 511048335, 1527326264 | 90, 97, 98 | The check took the crowd's invited newcomers for members of the roll, and did not read them all |
 | `stalls` | 715784117 | 94 | The check looked for two dead nodes under `node_down`. They are rightly named under `region_at_risk` |
 | `rolls` | 3444219043 | 2, 29 | The scenario closed accounts by a command, off the record. It now signs that order itself |

@@ -1,6 +1,8 @@
 # Reports
 
-> **Since this was written:** statements cut the history where reports do, and a delivery [has a place in it](bugs/a-false-jump-of-the-clocks-misdates-a-report.md).
+> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
+
+> **Since this was written:** statements cut the history where reports do, and a delivery has a place in it.
 
 ## The problem
 

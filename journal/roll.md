@@ -1,5 +1,7 @@
 # Bringing in the existing members
 
+> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
+
 The only way to bring in 45,000 members was to make all their keys on one machine, and run 44 payrolls. The release was near, so at first the ledger could have no new rule.
 The options below were weighed on paper, and only the chosen ones were built.
 
@@ -27,7 +29,7 @@ A corrected member number looks like a new member. Matching by name or phone fai
 
 ## Opening once
 
-Registrars have ids of their own, and the ledger lets two accounts have one key. So at first two registrars who opened different files at once [both succeeded](bugs/two-registrars-different-rolls-open-members-twice.md).
+Registrars have ids of their own, and the ledger lets two accounts have one key. So at first two registrars who opened different files at once both succeeded.
 
 | Option | Why, or why not |
 |---|---|

@@ -89,9 +89,6 @@ func Judge(r *record.Record) (*Findings, error) {
 	j.bills()
 	j.errands()
 	j.webhooks()
-	j.rolls()
-	j.reports()
-	j.statements()
 	j.scans()
 	j.faults()
 	for _, note := range r.Notes {

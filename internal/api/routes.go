@@ -33,7 +33,6 @@ func (s *Server) addRoutes() {
 	s.addExportRoutes()
 	s.addProposalRoutes()
 	s.addPayrollRoute()
-	s.addRollRoute()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

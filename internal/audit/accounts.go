@@ -28,7 +28,6 @@ type account struct {
 	debits         []debit        // under that, oldest first
 	debt           charter.Amount // to the treasury
 	briefings      []*briefing
-	unbriefed      []charter.RegionID // where it has had a purse that has been told nothing
 
 	purse *purse // nil unless the row says that it is one
 }
@@ -47,49 +46,38 @@ type payment struct {
 }
 
 func (d *deep) readAccounts() {
-	known := d.accounts // from a checkpoint
-	d.accounts = nil
 	for row := range d.view.Accounts() {
 		if slot, found := d.view.Slot(row.ID); !found || slot != len(d.accounts) {
 			d.find(ForgedAccount, "the number of account %d does not lead to its row", row.ID)
 		}
 		d.slots.Add(row.ID)
-		if slot := len(d.accounts); slot < len(known) {
-			known[slot].row = row
-			d.accounts = append(d.accounts, known[slot])
-		} else {
-			d.accounts = append(d.accounts, &account{row: row, opened: row.ID == charter.Treasury})
-		}
+		d.accounts = append(d.accounts, account{row: row, opened: row.ID == charter.Treasury})
 	}
-	clear(d.purses)
-	for slot, a := range d.accounts {
+	for slot := range d.accounts {
+		a := &d.accounts[slot]
 		switch home := a.row.Home; {
 		case home == charter.Address{}:
-		case slot < len(known):
-			d.noteIfCurrent(a)
 		case a.opened || home.Account == charter.Treasury || d.purseFor(home, a.row.Anchor) != nil:
 			d.find(ForgedAccount, "account %d cannot be the purse of account %d of region %d", a.row.ID, home.Account, home.Region)
 		default:
-			d.accounts[slot] = d.readPurse(a.row)
+			d.readPurse(a)
 		}
 	}
 }
 
-func (d *deep) readPurse(row ledger.Account) *account {
-	a := d.purseNamed(row.Home, row.Anchor)
-	delete(d.rowless, ledger.PurseName{Home: row.Home, Anchor: row.Anchor})
-	a.row = row
-	if a.purse.purses == nil {
-		a.purse.purses, a.purse.first = map[charter.Anchor]*account{}, row.ID
+func (d *deep) readPurse(a *account) {
+	home := a.row.Home
+	if other := d.purses[home]; other != nil {
+		a.purse = &purse{traveller: other.purse.traveller}
+	} else {
+		a.purse = &purse{traveller: &traveller{purses: map[charter.Anchor]*account{}, first: a.row.ID}}
 	}
-	a.purse.purses[row.Anchor] = a
-	d.noteIfCurrent(a)
-	return a
-}
-
-func (d *deep) noteIfCurrent(a *account) {
-	if current, _ := d.view.Visitor(a.row.Home); current == a.row.ID || d.purses[a.row.Home] == nil {
-		d.purses[a.row.Home] = a
+	a.purse.purses[a.row.Anchor] = a
+	if current, _ := d.view.Visitor(home); current == a.row.ID || d.purses[home] == nil {
+		d.purses[home] = a
+	}
+	if a.row.Anchor.IsZero() {
+		a.purse.cure.rank, a.purse.cure.lines = d.view.CureOf(&a.row)
 	}
 }
 
@@ -99,7 +87,7 @@ func (d *deep) row(id charter.AccountID) *account {
 	if !found {
 		return nil
 	}
-	return d.accounts[slot]
+	return &d.accounts[slot]
 }
 
 // account returns one that has been opened, or nil.
@@ -124,7 +112,6 @@ func (d *deep) open(number uint64, member order.Member) {
 	d.lastOpened = slot
 	a.opened = true
 	a.keys = []charter.Key{member.Key}
-	d.notePlaceholder(a, member.Key)
 }
 
 func (a *account) holds(key charter.Key) bool {
@@ -169,7 +156,8 @@ func (d *deep) book(p *ledger.Posting) {
 // checkAccounts holds the rows, which the region acts on, to the whole history.
 func (d *deep) checkAccounts() {
 	d.hearBefore(d.totals.Archived)
-	for _, a := range d.accounts {
+	for slot := range d.accounts {
+		a := &d.accounts[slot]
 		if held := d.books.Balance(a.row.ID); held != a.balance {
 			d.find(Unbalanced, "account %d holds %d, and its history comes to %d", a.row.ID, held, a.balance)
 		}

@@ -84,7 +84,7 @@ func (d *deep) takeFor(r *reconciliation, a order.Adjustment, from charter.Accou
 	}
 	d.correctAccount(r, charter.Treasury, order.ChargePayer, lent, ledger.AdvanceMemo)
 	if from != charter.Treasury {
-		d.setDebt(payer, bounded(payer.debt+lent), r.receipt.Time)
+		payer.debt = bounded(payer.debt + lent)
 	}
 	return paid
 }
@@ -131,7 +131,6 @@ func (d *deep) isAdjustment(p *ledger.Posting) bool {
 // casesStand holds to the history the rows from which the trustees' next draft will be worked out.
 func (d *deep) casesStand() bool {
 	held := d.view.CaseIndexes()
-	clear(d.cases.Rivals)
 	for s, payments := range d.rivals {
 		for _, p := range payments {
 			d.cases.Rivals[p.asFiled()] = s.asFiled()

@@ -39,9 +39,6 @@ func (d *deep) sliceWith(source charter.RegionID, kind certificate.Kind, index u
 	if !last.run.Contains(index) {
 		last.run, last.archived = d.view.Arrival(stream, index)
 	}
-	if !last.run.Contains(index) {
-		return nil
-	}
 	s := d.openSlice(last.archived)
 	if s == nil || s.Stream() != stream || !s.Records().Contains(index) {
 		return nil
@@ -68,7 +65,7 @@ func (d *deep) controlAt(source charter.RegionID, index uint64) certificate.Cont
 
 // readArchive verifies every slice again, and gathers what they say of purses.
 func (d *deep) readArchive(ctx context.Context) {
-	for number := d.report.Slices; number < d.totals.Archived && ctx.Err() == nil; number++ {
+	for number := uint64(0); number < d.totals.Archived && ctx.Err() == nil; number++ {
 		d.report.Slices++
 		s := d.openSlice(number)
 		if s == nil {
@@ -79,7 +76,6 @@ func (d *deep) readArchive(ctx context.Context) {
 			d.find(ForgedCargo, "slice %d of the archive is signed with keys that were retired before its generation", number)
 		}
 		d.notePurses(s, number)
-		d.extractSlice(s, number)
 	}
 }
 

@@ -78,10 +78,14 @@ func (d *deep) makeRoomForPending(to charter.RegionID, t *trade, archivedBefore 
 		_, archived := d.view.Arrival(outcomes, e.Outcome)
 		return archived >= archivedBefore
 	}
-	for index, e := range d.exportsFrom(to, t.cap.oldestOpen) {
-		if e.State.Open() || settledUnderIt(e) {
+	for index := t.cap.oldestOpen; index < t.nextExport; index++ {
+		e, found := d.view.Export(to, index)
+		switch {
+		case !found:
+			index = certificate.Ceiling(index) // Its generation ended here.
+		case e.State.Open() || settledUnderIt(&e):
 			oldest = min(oldest, index)
-			t.cap.makeRoom(e)
+			t.cap.makeRoom(&e)
 		}
 	}
 	t.cap.oldestOpen = oldest

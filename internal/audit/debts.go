@@ -5,21 +5,6 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-// A DebtChange says what an account owed from some point of the history on.
-type DebtChange struct {
-	Lines   uint64 // how many of the region's came before it
-	Time    charter.Time
-	Account charter.AccountID
-	Owes    charter.Amount
-}
-
-func (d *deep) setDebt(a *account, debt charter.Amount, at charter.Time) {
-	if debt != a.debt {
-		a.debt = debt
-		d.report.Debts = append(d.report.Debts, DebtChange{d.booked, at, a.row.ID, debt})
-	}
-}
-
 // checkRepayment judges a correction that no order caused. It must take all that an account
 // can pay of its debt, or else be the very next line, which gives that to the treasury.
 // What the treasury pays of its own debt goes to nobody, and is no longer held twice.
@@ -45,7 +30,7 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 		d.unexplained(p)
 		return
 	}
-	d.setDebt(a, a.debt-amount, p.Time)
+	a.debt -= amount
 	if p.Account == charter.Treasury {
 		d.loss -= due.Amount
 		return
@@ -53,7 +38,7 @@ func (d *deep) checkRepayment(p *ledger.Posting) {
 	if destroyed := d.cases.ForgedDebts[p.Account] - a.debt; destroyed > 0 {
 		setSum(d.cases.ForgedDebts, p.Account, a.debt)
 		treasury := d.account(charter.Treasury)
-		d.setDebt(treasury, bounded(treasury.debt+destroyed), p.Time)
+		treasury.debt = bounded(treasury.debt + destroyed)
 	}
 	d.repaid = ledger.Posting{
 		Account: charter.Treasury, Time: p.Time, Kind: ledger.Corrected, Amount: amount,

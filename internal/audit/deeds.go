@@ -89,8 +89,8 @@ func (d *deep) pursesStand(held ledger.Indexes) bool {
 	listed := func(a *account) bool {
 		return a != nil && held.Anchored[ledger.PurseName{Home: a.row.Home, Anchor: a.row.Anchor}] == a.row.ID
 	}
-	for _, a := range d.accounts {
-		if a.purse != nil && a.purse.first != a.row.ID && !(listed(a) && listed(d.row(a.purse.first))) {
+	for i := range d.accounts {
+		if a := &d.accounts[i]; a.purse != nil && a.purse.first != a.row.ID && !(listed(a) && listed(d.row(a.purse.first))) {
 			return false
 		}
 	}
@@ -102,7 +102,7 @@ func (d *deep) pursesStand(held ledger.Indexes) bool {
 	return !slices.ContainsFunc(d.accounts, d.misfilesPurse)
 }
 
-func (d *deep) misfilesPurse(a *account) bool {
+func (d *deep) misfilesPurse(a account) bool {
 	if a.purse == nil {
 		return a.row.Retired || !a.row.Anchor.IsZero() || slices.ContainsFunc(d.view.Purses(a.row.ID), func(in charter.RegionID) bool {
 			return !a.mayHaveFounded(d.view.Deed(a.row.ID, in))

@@ -68,8 +68,6 @@
 //     before the backup. With `--backup`, it uses the one in the backup. It exits 5 if there is
 //     none to compare with, as behind a fence.
 //
-// One that finds nothing wrong leaves a checkpoint, from which the next can [CarryOn].
-//
 // It does not judge everything:
 //
 //   - It counts other refusals as not judged, and likewise an order that may have expired with its

@@ -19,5 +19,3 @@ func SalesHeld(t *testing.T, founding *charter.Charter, books Books) int {
 	d.read(t.Context())
 	return len(d.sales)
 }
-
-var EncryptCheckpoint, DecryptCheckpoint = Checkpoints.encrypt, Checkpoints.decrypt

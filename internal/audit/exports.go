@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"iter"
-
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -34,36 +32,17 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	} else if payer := d.account(due.Payer); payer != nil {
 		due.Purse = payer.row.AsPayer()
 	}
-	d.noteDelivery(ledger.ExportID{Destination: to, Index: index}, &e)
+	t.cap.makeRoom(&e)
+	if e.State == ledger.Delivered && due.Home.Region != 0 && due.Home.Region != to && due.Purse == nil {
+		own := certificate.PurseNumber{Account: due.Payee, Home: due.Home}
+		d.purseExports = append(d.purseExports, purseExport{ledger.ExportID{Destination: to, Index: index}, e.Outcome, own})
+	}
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}
 	return ledger.Posting{
 		Account: due.Payer, Time: at, Kind: ledger.Exported, Amount: -due.Amount,
 		Counterparty: charter.Address{Region: to, Account: due.Payee}, Order: id, Index: index, Memo: due.Memo,
-	}
-}
-
-// noteDelivery takes account of an export that was delivered in the end, if it was.
-func (d *deep) noteDelivery(id ledger.ExportID, e *ledger.Export) {
-	d.tradeWith(id.Destination).cap.makeRoom(e)
-	if home := e.Record.Home; e.State == ledger.Delivered && home.Region != 0 && home.Region != id.Destination && e.Record.Purse == nil {
-		d.purseExports = append(d.purseExports, purseExport{id, e.Outcome, certificate.PurseNumber{Account: e.Record.Payee, Home: home}})
-	}
-}
-
-// exportsFrom yields those that the history has made so far, but for any that had been shelved by the last checkpoint.
-func (d *deep) exportsFrom(to charter.RegionID, first uint64) iter.Seq2[uint64, *ledger.Export] {
-	return func(yield func(uint64, *ledger.Export) bool) {
-		t := d.tradeWith(to)
-		for index := max(first, t.unshelved[certificate.Exports]); index < t.nextExport; index++ {
-			e, found := d.view.Export(to, index)
-			if !found {
-				index = certificate.Ceiling(index) // Its generation ended here.
-			} else if !yield(index, &e) {
-				return
-			}
-		}
 	}
 }
 

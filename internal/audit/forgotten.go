@@ -61,20 +61,18 @@ func (d *deep) passStranger(party charter.AccountID, c order.ExportCorrection) c
 	return charter.Treasury
 }
 
-func (d *deep) listUnclaimed() (all []Unclaimed) {
+func (d *deep) listUnclaimed() {
 	for _, account := range slices.Sorted(maps.Keys(d.forgotten)) {
 		if held := d.forgotten[account].Held; held > 0 {
-			all = append(all, Unclaimed{account, held})
+			d.report.Unclaimed = append(d.report.Unclaimed, Unclaimed{account, held})
 		}
 	}
-	return all
 }
 
-func (d *deep) listKeyless() (all []KeylessPurse) {
+func (d *deep) listKeyless() {
 	for _, a := range d.accounts {
 		if a.purse != nil && len(a.keys) == 0 && a.balance > 0 {
-			all = append(all, KeylessPurse{a.row.Home, a.balance})
+			d.report.Keyless = append(d.report.Keyless, KeylessPurse{a.row.Home, a.balance})
 		}
 	}
-	return all
 }

@@ -2,10 +2,8 @@ package audit
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
-	"iter"
+	"hash/maphash"
 	"math"
 	"slices"
 
@@ -22,22 +20,10 @@ var mostHashes = 32 << 20
 // is full it gives up the upper half of its range of hashes, which another pass
 // through the history must cover. So 100 million orders take four passes.
 type ids struct {
-	seed        [16]byte
-	first, last uint64                `saved:"no"` // the range of hashes that this pass keeps
-	hashes      []uint64              `saved:"no"`
-	repeated    map[uint64]bool       `saved:"no"`
-	earlier     iter.Seq[fingerprint] `saved:"no"` // those from before a checkpoint
-}
-
-// A fingerprint is all that is left of an id from before a checkpoint. Among a billion orders, the odds that two share one by chance are 1 in 10¹¹.
-type fingerprint [12]byte
-
-func (f fingerprint) hash() uint64 { return binary.BigEndian.Uint64(f[:]) }
-
-func (s *ids) fingerprint(name orderName) fingerprint {
-	text := binary.BigEndian.AppendUint32(append(make([]byte, 0, 128), s.seed[:]...), uint32(name.account))
-	sum := sha256.Sum256(append(append(text, name.id[:]...), name.asks[:]...))
-	return fingerprint(sum[:])
+	seed        maphash.Seed
+	first, last uint64 // the range of hashes that this pass keeps
+	hashes      []uint64
+	repeated    map[uint64]bool
 }
 
 type orderName struct {
@@ -58,13 +44,11 @@ func nameOf(signed *order.Signed) orderName {
 }
 
 func newIDs() ids {
-	s := ids{last: math.MaxUint64, repeated: map[uint64]bool{}, earlier: slices.Values([]fingerprint{})}
-	rand.Read(s.seed[:])
-	return s
+	return ids{seed: maphash.MakeSeed(), last: math.MaxUint64, repeated: map[uint64]bool{}}
 }
 
 func (s *ids) add(name orderName) {
-	hash := s.fingerprint(name).hash()
+	hash := maphash.Comparable(s.seed, name)
 	if hash < s.first || hash > s.last {
 		return
 	}
@@ -95,11 +79,6 @@ func (s *ids) sift() {
 // nextPass moves on to the next range of the same width, if there is one.
 func (s *ids) nextPass() bool {
 	s.sift()
-	for old := range s.earlier {
-		if _, again := slices.BinarySearch(s.hashes, old.hash()); again && len(s.repeated) < maxFindings {
-			s.repeated[old.hash()] = true
-		}
-	}
 	s.hashes = s.hashes[:0]
 	if s.last == math.MaxUint64 {
 		return false
@@ -126,19 +105,13 @@ func (d *deep) checkIDs(ctx context.Context) {
 	if len(d.ids.repeated) == 0 {
 		return
 	}
-	answers := map[fingerprint]int{}
-	for old := range d.ids.earlier {
-		if d.ids.repeated[old.hash()] {
-			answers[old] = 1
-		}
-	}
+	answers := map[orderName]int{}
 	eachOrder(func(name orderName) {
-		id := d.ids.fingerprint(name)
-		if !d.ids.repeated[id.hash()] {
+		if !d.ids.repeated[maphash.Comparable(d.ids.seed, name)] {
 			return
 		}
-		answers[id]++
-		if answers[id] == 2 {
+		answers[name]++
+		if answers[name] == 2 {
 			d.find(UsedTwice, "the id %s of account %d was used more than once", name.id, name.account)
 		}
 	})

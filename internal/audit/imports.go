@@ -22,7 +22,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		return
 	}
 	// These outlast the slice, which the lines before this one may close.
-	export := s.ExportAt(p.Index)
+	export := s.Exports()[p.Index-s.Records().First]
 	archived := d.archive.number
 	var mark uint64 // It takes some hashing, and only a sale needs it.
 	if export.Sale != 0 {

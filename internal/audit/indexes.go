@@ -34,7 +34,7 @@ func (d *deep) checkIndexes() {
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
 	demand(maps.EqualFunc(held.Stops, d.stops, func(lost uint64, named uint32) bool { return lost <= uint64(named) }), "stops")
-	demand(!slices.ContainsFunc(d.accounts, d.misplacesCure), "what purses spent before a cure")
+	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
 	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
 	demand(d.casesStand(), "cases")
@@ -98,17 +98,17 @@ func (d *deep) ownPursesStand() bool {
 	slices.SortFunc(d.purseExports, func(a, b purseExport) int { // So that each slice is opened about once.
 		return cmp.Or(cmp.Compare(a.Destination, b.Destination), cmp.Compare(a.outcome, b.outcome))
 	})
+	named := map[ledger.ExportID]bool{}
 	for _, e := range d.purseExports {
 		outcome, _ := d.controlAt(e.Destination, e.outcome).(certificate.Outcome)
 		if _, decided := outcome.VerdictOn(e.Index); !decided {
 			return false
 		}
 		if slices.Contains(outcome.Purses, e.own) {
-			d.ownPurses[e.ExportID] = true
+			named[e.ExportID] = true
 		}
 	}
-	d.purseExports = nil
-	return maps.Equal(d.view.OwnPursePayments(), d.ownPurses)
+	return maps.Equal(d.view.OwnPursePayments(), named)
 }
 
 // capWasRecalled reports whether a cap is tighter than the history's, and is in a statement that the region signed.
@@ -129,7 +129,7 @@ func (d *deep) capWasRecalled(peer ledger.Peer) bool {
 	return false
 }
 
-func (d *deep) forgetsARevocation(a *account) bool {
+func (d *deep) forgetsARevocation(a account) bool {
 	for _, was := range a.revoked {
 		if !d.view.RevokedForEver(a.row.ID, was.key) {
 			return true
@@ -139,7 +139,7 @@ func (d *deep) forgetsARevocation(a *account) bool {
 }
 
 // lacksAPurse reports whether a revocation would fail to follow an account to one of its purses.
-func (d *deep) lacksAPurse(a *account) bool {
+func (d *deep) lacksAPurse(a account) bool {
 	if a.row.ID == charter.Treasury || len(a.briefings) == 0 {
 		return false
 	}

@@ -119,50 +119,15 @@ func (d *deep) amendPurse(r *reconciliation, c order.ExportCorrection) {
 	}
 }
 
-// A revocation is one that an order made at a purse.
-type revocation struct {
-	key   charter.Key
-	by    []charter.Key // those of its signers that could spend
-	heard uint64        // the rank of the purse's last word
-}
-
-func (d *deep) revokeKey(a *account, key charter.Key, signers []charter.Key) {
+// mayBeDisowned reports whether home, after a cure that was yet to be heard of, knows none of an order's signers at a purse.
+func (d *deep) mayBeDisowned(a *account, signers []charter.Key) bool {
 	if a.purse == nil {
-		a.revoke(key)
-		return
-	}
-	made := revocation{key, slices.DeleteFunc(slices.Clone(signers), func(key charter.Key) bool { return !a.spends(key) }), a.purse.heard.rank}
-	a.revoke(key)
-	if !d.disowns(a, made) {
-		a.purse.revocations = append(a.purse.revocations, made)
-	}
-}
-
-// reviewRevocations holds those from before a checkpoint to the cures that have come since.
-func (d *deep) reviewRevocations() {
-	for _, a := range d.accounts {
-		if a.purse != nil {
-			a.purse.revocations = slices.DeleteFunc(a.purse.revocations, func(made revocation) bool { return d.disowns(a, made) })
-		}
-	}
-}
-
-// disowns lets a key come back, and reports true, if its revocation may be undone.
-func (d *deep) disowns(a *account, made revocation) bool {
-	if !d.mayBeDisowned(a, made) {
 		return false
 	}
-	delete(a.revoked, made.key.Hash())
-	a.purse.disowned = append(a.purse.disowned, made.key)
-	return true
-}
-
-// mayBeDisowned reports whether home, after a cure that was yet to be heard of, knows none of an order's signers at a purse.
-func (d *deep) mayBeDisowned(a *account, made revocation) bool {
+	robbedBelow := pastOf(d.newest(), a.row.Home.Region, d.report.Region).robbedBelow
 	return slices.ContainsFunc(a.purse.histories, func(h ledger.KeyHistory) bool {
-		robbedBelow := pastOf(d.newest(), a.row.Home.Region, d.report.Region).robbedBelow
-		known := slices.ContainsFunc(made.by, func(key charter.Key) bool { return slices.Contains(h.Keys, key) })
-		return !known && made.heard < min(robbedBelow, certificate.Floor(generationOf(h.Index)))
+		known := slices.ContainsFunc(signers, func(key charter.Key) bool { return a.spends(key) && slices.Contains(h.Keys, key) })
+		return !known && a.purse.heard.rank < min(robbedBelow, certificate.Floor(generationOf(h.Index)))
 	})
 }
 

@@ -9,15 +9,12 @@ import (
 // A level1Purse is what the audit keeps only of a purse with no anchor.
 type level1Purse struct {
 	// lastAsked is one more than the highest number of a recall that it knows of. No homecoming may answer a later one.
-	lastAsked     uint64
-	highestBefore uint64 // of all its recalls
+	lastAsked uint64
 	// histories are home's lists of the account's keys, in the whole archive.
 	histories []ledger.KeyHistory
 	// disowned are the keys whose revocation here one of those may undo, and a later one make again.
 	disowned []charter.Key
-	// revocations are the others that were made here.
-	revocations []revocation
-	cure        cure
+	cure     cure
 	// stranded is what a recall had sent home, and has just come back. It may be sent again.
 	stranded charter.Amount
 	// heldBack is all that has come back so while it was frozen here, for the thaw to send.
@@ -25,23 +22,25 @@ type level1Purse struct {
 }
 
 func (p *purse) noteSendHome(index uint64, request certificate.SendHome) {
-	p.highestBefore = max(p.highestBefore, request.Before)
-	p.addRecall(recall{index: index, before: min(request.Before, certificate.Ceiling(index)), highestBefore: p.highestBefore})
+	r := recall{index: index, before: min(request.Before, certificate.Ceiling(index)), highestBefore: request.Before}
+	if len(p.recalls) > 0 {
+		r.highestBefore = max(r.highestBefore, p.recalls[len(p.recalls)-1].highestBefore)
+	}
+	p.recalls = append(p.recalls, r)
 	p.lastAsked = max(p.lastAsked, min(request.Number, index)+1)
 }
 
-func (p *purse) noteLoadAtLevel1(index, rank uint64, amount charter.Amount) {
-	p.addLoad(load{ofLevel1: true, index: index, rank: rank, change: amount})
-}
-
-// countAtLevel1 has two things to say that a load followed a recall: its index, and its rank. They agree
+// noteLoadAtLevel1 has two things to say that a load followed a recall: its index, and its rank. They agree
 // unless home was restored or has lied.
-func (r *recall) countAtLevel1(index, rank uint64, amount charter.Amount) {
-	if index >= r.before {
-		r.most = min(r.most+amount, charter.MaxAmount)
-	}
-	if index >= r.highestBefore && rank > r.index {
-		r.least = min(r.least+amount, charter.MaxAmount)
+func (p *purse) noteLoadAtLevel1(index, rank uint64, amount charter.Amount) {
+	for i := range p.recalls {
+		r := &p.recalls[i]
+		if index >= r.before {
+			r.most = min(r.most+amount, charter.MaxAmount)
+		}
+		if index >= r.highestBefore && rank > r.index {
+			r.least = min(r.least+amount, charter.MaxAmount)
+		}
 	}
 }
 

@@ -12,20 +12,17 @@ import (
 // capHistory is what the audit knows of one peer's caps, beside the present count.
 type capHistory struct {
 	starts []ledger.CapStart // under the charter's cap, which the history has yet to reach
-	known  int               // how many starts have been read, by this audit or earlier ones
-	read   bool              `saved:"no"` // by this one
 	// The last order for a cap:
 	ordered    charter.Amount
 	generation uint32
 }
 
 func (d *deep) capHistoryOf(source charter.RegionID) *capHistory {
-	h := &d.tradeWith(source).capHistory
-	if !h.read {
-		all := slices.Collect(d.view.CapStarts(source))
-		h.starts, h.known, h.read = all[h.known:], len(all), true
+	t := d.tradeWith(source)
+	if t.capHistory == nil {
+		t.capHistory = &capHistory{starts: slices.Collect(d.view.CapStarts(source))}
 	}
-	return h
+	return t.capHistory
 }
 
 // reachCapStarts begins any count under the charter's cap that came before a credit which has just been tallied.
@@ -37,18 +34,12 @@ func (d *deep) reachCapStarts(credit *ledger.Posting) {
 		if start.Generation > generation || start.Generation == generation && start.Imported >= t.in(generation).imported.Count {
 			return
 		}
-		d.startNextCap(source)
-	}
-}
-
-func (d *deep) startNextCap(source charter.RegionID) {
-	t, h := d.tradeWith(source), d.capHistoryOf(source)
-	start := h.starts[0]
-	h.starts = h.starts[1:]
-	if limit := d.newest().At(start.Amendment).InflowCap; d.mayStartCap(source, start) && d.caps[source] == 0 {
-		d.reportExcess()
-		t.cap = inflowCap{limit: limit, oldestOpen: t.cap.oldestOpen}
-		d.makeRoomForPending(source, t, start.Archived)
+		h.starts = h.starts[1:]
+		if limit := d.newest().At(start.Amendment).InflowCap; d.mayStartCap(source, start) && d.caps[source] == 0 {
+			d.reportExcess()
+			t.cap = inflowCap{limit: limit, oldestOpen: t.cap.oldestOpen}
+			d.makeRoomForPending(source, t, start.Archived)
+		}
 	}
 }
 

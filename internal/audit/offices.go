@@ -20,14 +20,18 @@ type invitation struct {
 
 // administer is rule for the orders that keep accounts, and for the trustees'.
 func (d *deep) administer(r *ruling, signers []charter.Key) {
-	d.forbid(r, d.opensTwice(r.Body), "a member had an account under the same placeholder")
 	switch body := r.Body.(type) {
 	case order.AddKey:
 		d.addKey(r, body)
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
 		r.by.passBriefings()
-		d.revokeKey(r.by, body.Key, signers)
+		if d.mayBeDisowned(r.by, signers) {
+			r.by.drop(body.Key)
+			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
+		} else {
+			r.by.revoke(body.Key)
+		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.Open:
 		r.number = r.receipt.Number

@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/opening"
-	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -21,7 +20,7 @@ import (
 type carried struct {
 	opening.History
 	read       uint64
-	hash       hash.Hash `saved:"no"`
+	hash       hash.Hash
 	record     []byte
 	unreadable map[uint64][]byte
 	returns    []ledger.Posting
@@ -30,7 +29,7 @@ type carried struct {
 // readOpening comes once the rows of accounts and the briefings have been read.
 func (d *deep) readOpening() {
 	named, migrated := d.charters[0].Openings[d.report.Region]
-	if !migrated || d.cut != (store.Cut{}) {
+	if !migrated {
 		return
 	}
 	document := d.view.Opening()
@@ -42,7 +41,7 @@ func (d *deep) readOpening() {
 	d.carried = carried{History: o.History, hash: sha256.New(), unreadable: maps.Collect(d.view.UnreadableOrders()), returns: ledger.Returns(o)}
 	d.passUnreadable()
 	for slot := range o.Accounts {
-		d.openCarried(d.accounts[slot], &o.Accounts[slot])
+		d.openCarried(&d.accounts[slot], &o.Accounts[slot])
 	}
 	d.lastOpened = len(o.Accounts) - 1
 	d.carryOffices(o)
@@ -61,9 +60,6 @@ func (d *deep) openCarried(a *account, was *opening.Account) {
 		return
 	}
 	a.opened, a.frozen, a.closed, a.budget = true, was.Frozen, was.Closed, was.Budget
-	if len(was.Keys) > 0 {
-		d.notePlaceholder(a, was.Keys[0].Key)
-	}
 	for _, held := range was.Keys {
 		if held.ReadOnly {
 			a.readers = append(a.readers, held.Key)

@@ -41,7 +41,6 @@ type purse struct {
 	owed charter.Amount
 	// trips are those of its loads, as far as they show that some may have been merged.
 	trips []uint64
-	loads []load // so far, for a recall that comes after a checkpoint
 	level1Purse
 }
 
@@ -95,26 +94,16 @@ func (a *account) followsHome() bool {
 	return !slices.ContainsFunc(a.keys, isUnlisted) && (a.purse.frozen || !heard.frozen || heard.purse != a)
 }
 
-// mention returns the purse that a record asks for.
+// mention returns the purse that a record names. If there was no room for that, it returns one with no row.
 func (d *deep) mention(home charter.Address, anchor charter.Anchor) *account {
-	a := d.purseNamed(home, anchor)
-	a.opened = true
-	return a
-}
-
-// purseNamed returns one with no row, if there was no room for it. Later books may give it one.
-func (d *deep) purseNamed(home charter.Address, anchor charter.Anchor) *account {
 	if a := d.purseFor(home, anchor); a != nil {
+		a.opened = true
 		return a
 	}
-	if d.travellers[home] == nil {
-		d.travellers[home] = new(traveller)
+	if current := d.purses[home]; current != nil {
+		return &account{purse: &purse{traveller: current.purse.traveller}}
 	}
-	name := ledger.PurseName{Home: home, Anchor: anchor}
-	if d.rowless[name] == nil {
-		d.rowless[name] = &account{row: ledger.Account{Home: home, Anchor: anchor}, purse: &purse{traveller: d.travellers[home]}}
-	}
-	return d.rowless[name]
+	return &account{purse: &purse{traveller: new(traveller)}}
 }
 
 // notePurses finds out which rows that claim to be purses are, and queues the changes to them.
@@ -150,8 +139,9 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 				t.restated[generationOf(index)] = index
 			}
 		case certificate.KeyHistory:
-			a := d.purseNamed(charter.Address{Region: source, Account: record.Home}, charter.Anchor{})
-			a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
+			if a := d.purseFor(charter.Address{Region: source, Account: record.Home}, charter.Anchor{}); a != nil {
+				a.purse.histories = append(a.purse.histories, ledger.KeyHistory{Index: index, Keys: record.Keys})
+			}
 		case certificate.Standing:
 			mentioned(record.Account, charter.Anchor{})
 		case certificate.SendHome:

@@ -26,28 +26,7 @@ func (d *deep) stampWithin(home charter.RegionID, index, stamp uint64) uint64 {
 
 func (p *purse) noteRecall(stamp uint64) {
 	p.highestStamp = max(p.highestStamp, stamp)
-	p.addRecall(recall{before: stamp, highestBefore: p.highestStamp})
-}
-
-// A load is one that was credited, or taken back. At level 1 it has an index and a rank, and no trip.
-type load struct {
-	ofLevel1          bool
-	trip, index, rank uint64
-	change            charter.Amount
-}
-
-func (p *purse) addRecall(r recall) {
-	for _, l := range p.loads {
-		r.count(l)
-	}
-	p.recalls = append(p.recalls, r)
-}
-
-func (p *purse) addLoad(l load) {
-	p.loads = append(p.loads, l)
-	for i := range p.recalls {
-		p.recalls[i].count(l)
-	}
+	p.recalls = append(p.recalls, recall{before: stamp, highestBefore: p.highestStamp})
 }
 
 // noteLoad takes a negative change for a load that a correction has taken back.
@@ -55,19 +34,14 @@ func (p *purse) noteLoad(trip uint64, change charter.Amount) {
 	if !slices.Contains(p.trips, trip) && len(p.trips) <= ledger.MaxOpenTrips {
 		p.trips = append(p.trips, trip)
 	}
-	p.addLoad(load{trip: trip, change: change})
-}
-
-func (r *recall) count(l load) {
-	if l.ofLevel1 {
-		r.countAtLevel1(l.index, l.rank, l.change)
-		return
-	}
-	if l.trip >= r.before {
-		r.most = min(r.most+max(l.change, 0), charter.MaxAmount)
-	}
-	if l.trip >= r.highestBefore {
-		r.least = max(min(r.least+l.change, charter.MaxAmount), 0)
+	for i := range p.recalls {
+		r := &p.recalls[i]
+		if trip >= r.before {
+			r.most = min(r.most+max(change, 0), charter.MaxAmount)
+		}
+		if trip >= r.highestBefore {
+			r.least = max(min(r.least+change, charter.MaxAmount), 0)
+		}
 	}
 }
 

@@ -36,8 +36,6 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return d.needsApproval(r), true
 	case ledger.AlreadyRun:
 		return r.rerun, true
-	case ledger.AlreadyOpened:
-		return d.opensTwice(r.Body), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:

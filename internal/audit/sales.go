@@ -61,14 +61,6 @@ func (d *deep) holdSale(s sale) {
 	}
 }
 
-// holdIfRefiled takes into memory a sale that was only counted by the last checkpoint, if the books have filed another payment since.
-func (d *deep) holdIfRefiled(s sale, was payment) {
-	if _, held := d.sales[s]; !held && d.filedPayment(s) != was {
-		d.sales[s] = was
-		d.salesCounted--
-	}
-}
-
 func (d *deep) filedPayment(s sale) payment {
 	filed := d.view.LastPayment(d.report.Region, s.asFiled())
 	return payment{filed.Payee, filed.Source, filed.Number, filed.Mark}

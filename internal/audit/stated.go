@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -12,10 +11,6 @@ import (
 // A backup is one node's word, and a statement is that of three. A history that is
 // cut short or made up would prove nothing about the region, so it must pass through
 // a point where its orders, its supply, its balances and its trade are those of the statement.
-
-type statementName [sha256.Size]byte
-
-func nameOfStatement(s *certificate.Statement) statementName { return sha256.Sum256(s.Text()) }
 
 // awaitStatements picks the statements that the history must reach. One from before
 // the region's latest restart may be of a history that the region has rightly lost.
@@ -33,37 +28,15 @@ func (d *deep) awaitStatements(signed []*certificate.Statement) {
 	home := d.newest().Region(d.report.Region)
 	for _, s := range signed {
 		if s.Region == d.report.Region && home != nil && !d.totals.Fence.Up && generationOf(s.Number) >= home.Generation {
-			d.demanded = append(d.demanded, s)
-		}
-	}
-	if unsigned, made := d.view.LastMade(); made {
-		signed = append(signed, unsigned)
-	}
-	d.watchFor(signed)
-}
-
-// watchFor also takes statements that only the next audit will demand, since that could not go back for them.
-func (d *deep) watchFor(statements []*certificate.Statement) {
-	earlier := d.reached
-	d.reached = map[statementName]uint64{}
-	for _, s := range statements {
-		if orders, reached := earlier[nameOfStatement(s)]; reached {
-			d.reached[nameOfStatement(s)] = orders
-		} else if s.Region == d.report.Region {
 			d.awaited = append(d.awaited, s)
 		}
 	}
 	d.passStatements()
 }
 
-// unreached returns the demanded statements that the history has not passed through.
-func (d *deep) unreached() []*certificate.Statement {
-	return slices.DeleteFunc(slices.Clone(d.demanded), func(s *certificate.Statement) bool { return !slices.Contains(d.awaited, s) })
-}
-
 func (d *deep) noteHistory(signed *order.Signed, receipt ledger.Receipt) {
 	d.history = certificate.NextHistory(d.history, receipt.Time, uint8(receipt.Refusal), signed.Bytes())
-	d.ruled++
+	d.report.Unstated++
 }
 
 // passStatements is called wherever the history could have been at rest.
@@ -72,7 +45,8 @@ func (d *deep) passStatements() {
 		if !d.standsAs(s) {
 			return false
 		}
-		d.reached[nameOfStatement(s)] = d.ruled
+		d.report.Statement = max(d.report.Statement, s.Number)
+		d.report.Unstated = 0
 		return true
 	})
 }
@@ -91,18 +65,7 @@ func (d *deep) standsAs(s *certificate.Statement) bool {
 }
 
 func (d *deep) checkStatements() {
-	for _, s := range d.unreached() {
+	for _, s := range d.awaited {
 		d.find(NotAsStated, "at no point of this history are the books those of the region's signed statement %d", s.Number)
 	}
-}
-
-// lastStated returns the newest statement that the history has reached, and how many orders follow all of those.
-func (d *deep) lastStated() (number, unstated uint64) {
-	unstated = d.ruled
-	for _, s := range d.demanded {
-		if orders, reached := d.reached[nameOfStatement(s)]; reached {
-			number, unstated = max(number, s.Number), min(unstated, d.ruled-orders)
-		}
-	}
-	return number, unstated
 }

@@ -65,10 +65,9 @@ func (a *account) hasRevoked(named []charter.KeyHash) bool {
 // readBriefings comes before the history.
 func (d *deep) readBriefings() {
 	for _, peer := range d.view.Peers() {
-		told := d.tradeWith(peer.Region).told
-		for generation := generationOf(told); generation <= peer.Generation; generation++ {
-			index := max(told, certificate.Floor(generation))
-			for record := range d.view.Told(peer.Region, index) {
+		for generation := range peer.Generation + 1 {
+			index := certificate.Floor(generation)
+			for record := range d.view.Told(peer.Region, generation) {
 				if change, is := record.(certificate.VisitorChange); is {
 					d.brief(peer.Region, toldAt{change, index})
 				}
@@ -86,7 +85,7 @@ func (d *deep) brief(peer charter.RegionID, change toldAt) {
 		return
 	}
 	if a.briefingOf(peer) == nil {
-		a.briefings = append(a.briefings, &briefing{peer: peer, begun: slices.Contains(a.unbriefed, peer)})
+		a.briefings = append(a.briefings, &briefing{peer: peer})
 	}
 	b := a.briefingOf(peer)
 	b.unmatched = append(b.unmatched, change)
@@ -105,8 +104,6 @@ func (a *account) noteLoad(peer charter.RegionID) {
 func (a *account) notePurse(peer charter.RegionID) {
 	if b := a.briefingOf(peer); b != nil {
 		b.begun = true
-	} else if !slices.Contains(a.unbriefed, peer) {
-		a.unbriefed = append(a.unbriefed, peer)
 	}
 }
 

@@ -11,34 +11,19 @@ type trade struct {
 	tallies    map[uint32]*tallies // by generation
 	nextExport uint64
 	cap        inflowCap
-	capHistory capHistory
+	capHistory *capHistory
 
 	credited, returned certificate.Intervals // of their exports, and of ours
 	cancelled          certificate.Intervals // our exports that their payers asked to have back
 	granted            certificate.Intervals // their top-up requests
 	controlsMade       map[uint32]uint64     // the size of our control stream, by generation
 
-	arrivals    [2]arrival            `saved:"no"` // the last looked up, by kind
+	arrivals    [2]arrival            // the last looked up, by kind
 	controls    certificate.Intervals // those met so far in the archive
 	lastControl map[uint32]uint64     // the last control slice of each generation, by its number in the archive
 	restated    map[uint32]uint64     // where each generation first says that all its purses have been restated
 	// level1End is where the peer first said that its records of level 1 end.
 	level1End map[certificate.Kind]uint64
-
-	// uncredited are the verdicts that we have given on exports which a later credit would belie.
-	uncredited []toldVerdict
-
-	// The rest are as of the last checkpoint.
-	unshelved [2]uint64             // our first record of each kind that still had a row
-	told      uint64                // the size of our control stream
-	open      certificate.Intervals // our exports that had not been settled
-}
-
-// A toldVerdict is one run of an outcome, which was made in some generation.
-type toldVerdict struct {
-	certificate.Run
-	judged     certificate.Head
-	generation uint32
 }
 
 // tallies are those that a statement gives.
@@ -52,13 +37,10 @@ func newTrade() *trade {
 }
 
 func (d *deep) tradeWith(region charter.RegionID) *trade {
-	if d.lastTrade == nil || d.lastPeer != region {
-		if d.trade[region] == nil {
-			d.trade[region] = newTrade()
-		}
-		d.lastPeer, d.lastTrade = region, d.trade[region]
+	if d.trade[region] == nil {
+		d.trade[region] = newTrade()
 	}
-	return d.lastTrade
+	return d.trade[region]
 }
 
 func (t *trade) in(generation uint32) *tallies {
@@ -83,11 +65,8 @@ func (d *deep) checkTrade() {
 		if *t.in(peer.Generation) != stated || size != max(t.nextExport, certificate.Floor(peer.Generation)) {
 			d.find(Unbalanced, "the region's history does not bear out what it states of its trade with region %d", peer.Region)
 		}
-		for _, told := range t.uncredited {
-			d.checkToldVerdict(peer.Region, told)
-		}
-		for generation := generationOf(t.told); generation <= peer.Generation; generation++ {
-			for record := range d.view.Told(peer.Region, max(t.told, certificate.Floor(generation))) {
+		for generation := range peer.Generation + 1 {
+			for record := range d.view.Told(peer.Region, generation) {
 				d.checkTold(peer.Region, generation, record)
 			}
 		}
@@ -98,10 +77,8 @@ func (d *deep) checkTold(peer charter.RegionID, generation uint32, record certif
 	switch record := record.(type) {
 	case certificate.Outcome:
 		for _, run := range record.Runs {
-			told, t := toldVerdict{run, record.Judged, generation}, d.tradeWith(peer)
-			d.checkToldVerdict(peer, told)
-			if !t.credited.Covers(certificate.Interval{First: run.First, End: run.First + run.Count}) {
-				t.uncredited = append(t.uncredited, told)
+			if generationOf(run.First) == generation || d.answersFromArchive(peer, record.Judged) {
+				d.checkVerdict(peer, run)
 			}
 		}
 	case certificate.CancelRequest:
@@ -109,12 +86,6 @@ func (d *deep) checkTold(peer charter.RegionID, generation uint32, record certif
 		if generationOf(record.Index) == generation && !d.tradeWith(peer).cancelled.Contains(record.Index) {
 			d.find(UnorderedEntry, "region %d was asked to refuse export %d, which its payer never cancelled", peer, record.Index)
 		}
-	}
-}
-
-func (d *deep) checkToldVerdict(peer charter.RegionID, told toldVerdict) {
-	if generationOf(told.First) == told.generation || d.answersFromArchive(peer, told.judged) {
-		d.checkVerdict(peer, told.Run)
 	}
 }
 

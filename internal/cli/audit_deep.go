@@ -2,20 +2,15 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 func (s *session) auditBackup(path string, key backupKeyFlag) error {
@@ -32,7 +27,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	report, err := s.auditStored(bufio.NewReaderSize(backup, 1<<20), key, scratch)
+	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch)
 	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
@@ -44,9 +39,9 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 		return failf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.regionName(info.Region)), err).
 			hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
 	}
-	if len(info.Lacks) > 0 && len(report.Findings) == 0 {
+	if len(info.Lacks) > 0 {
 		return failf("%s", info.describe(path, s.regionName(info.Region))).
-			hinting("what it holds is undamaged, but its history is not whole without those volumes")
+			hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")
 	}
 	var p page
 	p.line("%s", info.describe(path, s.regionName(info.Region)))
@@ -90,32 +85,7 @@ func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepRepo
 	return reports, err
 }
 
-// auditRegion fetches the volumes that it has passed before only if it cannot do without them, or has found something.
-func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (audit.DeepReport, error) {
-	passed := s.checkpoints(operated).Passed(operated.region.ID)
-	recent, err := s.auditWithout(passed, operated, signed)
-	_, lacking := errors.AsType[audit.LacksVolume](err)
-	if len(passed) == 0 || !lacking && len(recent.Findings) == 0 {
-		return recent, err
-	}
-	whole, err := s.auditWithout(nil, operated, signed)
-	switch {
-	case err == nil:
-	case !lacking:
-		return recent, s.ctx.Err()
-	case recent.UnusableCheckpoint != "":
-		fmt.Fprintf(s.stderr, "The audit of %s needs every volume, since its checkpoint is of no use: %s.\n", operated.region.Name, recent.UnusableCheckpoint)
-	}
-	return whole, err
-}
-
-func (s *session) auditWithout(volumes store.Held, operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
-	fetch := func(ctx context.Context) (io.ReadCloser, error) {
-		if len(volumes) == 0 {
-			return operated.Backup(ctx)
-		}
-		return operated.BackupIncrement(ctx, slices.Collect(maps.Keys(volumes)))
-	}
+func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return report, err
@@ -126,11 +96,11 @@ func (s *session) auditWithout(volumes store.Held, operated *actor, signed []*ce
 		return report, err
 	}
 	defer backup.Close()
-	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(fetch) })
+	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(operated.Backup) })
 	if err != nil {
 		return report, err
 	}
-	return s.auditDeeply(s.checkpoints(operated), io.NewSectionReader(backup, 0, length), volumes, scratch, signed...)
+	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
 }
 
 // historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.
@@ -168,13 +138,6 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
 		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
 		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
-	if deep.CarriedOnFrom > 0 {
-		p.line("  It carried on from the seal of volume %d, and took %s as checked. To check those again, delete %s.",
-			deep.CarriedOnFrom, count(deep.CheckedEarlier, "order"), s.path(checkpointsDir))
-	}
-	if deep.UnusableCheckpoint != "" {
-		p.line("  It began from the first line, since the last checkpoint is of no use: %s.", deep.UnusableCheckpoint)
-	}
 	if deep.Unstated > 0 && !unvouched(deep) {
 		p.line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", count(deep.Unstated, "order"))
 	}

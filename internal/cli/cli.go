@@ -69,7 +69,6 @@ type commands struct {
 	Approval approvalCommand `cmd:"" group:"Treasurers and registrars" help:"Approve or decline spending that takes two officers."`
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
-	Members membersCommand `cmd:"" group:"Registrars" help:"Bring in the existing members from a spreadsheet, with their balances."`
 
 	Issue       issueCommand       `cmd:"" group:"Trustees" help:"Draft an order that creates supply."`
 	Cap         capCommand         `cmd:"" group:"Trustees" help:"Draft an order that bounds the inflow from a region."`
@@ -82,7 +81,6 @@ type commands struct {
 	Init     initCommand          `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
 	Node     nodeCommand          `cmd:"" group:"Operators" help:"Run a node."`
 	Backup   backupCommand        `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
-	Report   reportCommand        `cmd:"" group:"Operators" help:"Write a period's reports from a backup, as plots and CSV."`
 	Recover  recoverRegionCommand `cmd:"" group:"Operators" help:"Lead a lost region from empty machines to members paying, or rehearse that."`
 	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Doctor   doctorCommand        `cmd:"" group:"Operators" help:"Check this machine, and write a bundle for support."`
@@ -91,7 +89,6 @@ type commands struct {
 	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	USSD     ussdCommand          `cmd:"" name:"ussd" group:"Operators" help:"Run the gateway for plain phones, and register them."`
-	Language languageCommand      `cmd:"" group:"Operators" help:"Translate the pages and the gateway for plain phones."`
 	Evidence evidenceCommand      `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
 	Confirm  confirmCommand       `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
 	Rotate   rotateCommand        `cmd:"" group:"Operators" help:"Make a node's next keys."`

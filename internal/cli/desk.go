@@ -141,10 +141,6 @@ func (c handOverCommand) Run(s *session) error {
 	if registry.HandedTo != nil && *registry.HandedTo == key {
 		return c.finish(s, by, address, registry, account)
 	}
-	if registry.WrongCard {
-		return failf("the card of %s lacks the member number that it was brought in under, so it may be a namesake's account. Nothing was changed.", account).
-			hinting(`"islandline members open" puts the cards right. Then find the member again`)
-	}
 	waiting := registry.Handover
 	if waiting == nil || waiting.By == by.key.Public() {
 		if err := c.signFirst(s, by, order.Recover{Account: address.Account, Key: key, Replaces: registry.LastRecovery}); err != nil {

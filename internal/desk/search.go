@@ -103,9 +103,6 @@ func isUnspaced(word string) bool {
 // NumberKey is the same for every way of writing one member number: "M-0042" and "m42".
 func NumberKey(number string) string { return string(appendNumberKey(nil, number)) }
 
-// PhoneKey is the same however one phone number is spaced.
-func PhoneKey(phone string) string { return string(appendDigits(nil, phone)) }
-
 // appendNumberKey keeps a break between digits, since 1-23 is not 12-3.
 func appendNumberKey(to []byte, number string) []byte {
 	folded := appendFolded(to, number)
@@ -139,7 +136,7 @@ func appendDigits(to []byte, phone string) []byte {
 }
 
 // plainLetters has those that Unicode does not take apart into a letter and an accent.
-var plainLetters = map[rune]string{'ø': "o", 'æ': "ae", 'œ': "oe", 'ß': "ss", 'ð': "d", 'đ': "d", 'þ': "th", 'ł': "l", 'ı': "i", 'ς': "σ", '\u0649': "\u064a", '\u0629': "\u0647"}
+var plainLetters = map[rune]string{'ø': "o", 'æ': "ae", 'œ': "oe", 'ß': "ss", 'ð': "d", 'đ': "d", 'þ': "th", 'ł': "l", 'ı': "i", 'ς': "σ"}
 
 // appendFolded writes small letters with no accents, and digits. Apostrophes are dropped, and all else is a space.
 func appendFolded(to []byte, text string) []byte {

@@ -148,9 +148,6 @@ func (h *Home) MarkDir() string {
 // CourierDir holds cargo kept for other regions, all of which can be sent again.
 func (h *Home) CourierDir() string { return h.path("courier") }
 
-// LanguageDir holds the cooperative's own catalogues.
-func (h *Home) LanguageDir() string { return h.path("languages") }
-
 func (h *Home) generationFile() string {
 	if h.Config.GenerationFile == "" {
 		return ""

@@ -68,11 +68,7 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 	if invited.ended(l.home(), l.now, l.elapsed) {
 		return 0, InvitationEnded
 	}
-	member := order.Member{Key: enrol.Key, Name: invited.Name}
-	if l.opensTwice(member) {
-		return 0, AlreadyOpened
-	}
-	return l.open(member)
+	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
 }
 
 // withdraw tells a registrar who comes too late, since a stranger may then hold

@@ -94,7 +94,6 @@ func (l *Ledger) admit(signers []charter.Key, members int) bool {
 func (l *Ledger) seat(account Account) {
 	l.accounts.add(account)
 	l.repeatFlags(&account)
-	l.notePlaceholder(&account)
 	for _, held := range account.Keys {
 		if !held.Revoked {
 			l.holders.add(held.Key, account.ID)

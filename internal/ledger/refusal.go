@@ -48,7 +48,6 @@ const (
 	TooManyProposals
 	AlreadyRun
 	SignatureReplaced
-	AlreadyOpened
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -93,7 +92,6 @@ var refusals = [...]struct{ code, text string }{
 	TooManyProposals:   {"too_many_proposals", "a treasurer may make 1,024 proposals in seven days"},
 	AlreadyRun:         {"already_run", "another run or proposal of the same payroll was answered first, and may have paid these rows"},
 	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
-	AlreadyOpened:      {"already_opened", "one of those members has been brought in already, so none of them was opened"},
 }
 
 // Refusals lists every refusal.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -117,32 +116,4 @@ func (o outbound) tableRows(in certificate.Interval) iter.Seq[recordRow] {
 func (v View) tableExport(destination charter.RegionID, index uint64) (e Export, found bool) {
 	found = v.get(recordTable, streamKey(destination, certificate.Exports, index), &e)
 	return e, found
-}
-
-// FirstUnshelved returns the index of the first record to a destination that has a row, or else the size of its stream.
-func (v View) FirstUnshelved(destination charter.RegionID, kind certificate.Kind) uint64 {
-	if row, found := first(v.stream(destination, kind).tableRows(certificate.Interval{End: math.MaxUint64})); found {
-		return row.index
-	}
-	return v.Size(certificate.Stream{Destination: destination, Kind: kind})
-}
-
-// TreeRows yields the rows, beside the records themselves, that fix the marks of the first so many exports to a
-// destination: the secrets that salt them, and the kept hashes. Each lasts one step.
-func (v View) TreeRows(destination charter.RegionID, size uint64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		stream := streamKey(destination, certificate.Exports)
-		for name, secret := range v.Scan(secretTable, stream, after(stream)) {
-			generation := keyParts(secretTable, name[len(stream):], 1)[0]
-			if generation<<certificate.GenerationLevel < size && !yield(secret) {
-				return
-			}
-		}
-		for name, hash := range v.Scan(subtreeTable, stream, after(stream)) {
-			parts := keyParts(subtreeTable, name[len(stream):], 2)
-			if level, index := parts[0], parts[1]; index < size>>level && !yield(hash) {
-				return
-			}
-		}
-	}
 }

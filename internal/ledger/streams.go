@@ -146,21 +146,13 @@ func (v View) AsksToCancel(destination charter.RegionID, controls, exports certi
 	return asks
 }
 
-// Told yields the control records that this region wrote for another, from an index to the end of its generation.
-func (v View) Told(destination charter.RegionID, from uint64) iter.Seq[certificate.Control] {
+// Told yields the control records that this region wrote for another in one generation.
+func (v View) Told(destination charter.RegionID, generation uint32) iter.Seq[certificate.Control] {
 	return func(yield func(certificate.Control) bool) {
-		for leaf := range v.ControlLeaves(destination, certificate.Interval{First: from, End: certificate.Floor(certificate.GenerationOf(from) + 1)}) {
-			if record, _ := certificate.ParseControl(leaf); !yield(record) {
-				return
-			}
-		}
-	}
-}
-
-// ControlLeaves yields some of the control records for a destination, as they were written. Each lasts one step.
-func (v View) ControlLeaves(destination charter.RegionID, in certificate.Interval) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		_ = v.stream(destination, certificate.Controls).Leaves(in.First, in.End, yield)
+		_ = v.stream(destination, certificate.Controls).Leaves(certificate.Floor(generation), certificate.Floor(generation+1), func(leaf []byte) bool {
+			record, _ := certificate.ParseControl(leaf)
+			return yield(record)
+		})
 	}
 }
 

@@ -5,9 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"io"
 	"iter"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -137,21 +135,6 @@ func TestWhatAnOldRestoreVoidedStaysVoid(t *testing.T) {
 	}))
 }
 
-// A node that has restarted finds the placeholder among the rows, so one that has not must know it too.
-func TestACarriedPlaceholderOpensNoSecondAccount(t *testing.T) {
-	all, member := someBooks(t), order.Member{Key: order.MemberHash{1}.Placeholder(), Name: "Ada"}
-	for _, books := range all[:3] {
-		books.Accounts = append(books.Accounts, opening.Account{ID: 1, Name: member.Name, Keys: []opening.Key{{Key: member.Key}}})
-	}
-	plan, registrar := must(migrate.Prepare(all))(t), chartertest.New("migrated", 2).Regions[1].Registrars[0]
-	again := order.Order{Network: plan.Charter.Network, Region: 1, ID: order.NewID(), Body: order.Open{Members: []order.Member{member}}}
-	check(t, open(t, plan, plan.Regions[0].Document).Apply(store.Position{Index: 2}, func(l *ledger.Ledger) {
-		if receipt, _, err := l.Apply(7, must(again.Sign(registrar))(t)); receipt.Refusal != ledger.AlreadyOpened {
-			t.Errorf("the answer is %+v, %v", receipt, err)
-		}
-	}))
-}
-
 // doctored are books whose keeper has changed their history.
 type doctored struct {
 	*store.View
@@ -187,19 +170,4 @@ func TestTheDeepAuditHoldsMigratedBooksToTheOpeningThatWasSigned(t *testing.T) {
 			t.Errorf("another memo on %s passed", name)
 		}
 	}
-}
-
-func TestADeepAuditOfMigratedBooksCarriesOn(t *testing.T) {
-	plan := must(migrate.Prepare(someBooks(t)))(t)
-	check(t, open(t, plan, plan.Regions[0].Document).View(func(view *store.View) error {
-		var checkpoint bytes.Buffer
-		first := must(audit.CarryOn(t.Context(), plan.Charter, view, nil, &checkpoint))(t)
-		last := io.NewSectionReader(bytes.NewReader(checkpoint.Bytes()), 0, int64(checkpoint.Len()))
-		second, err := audit.CarryOn(t.Context(), plan.Charter, view, last, io.Discard)
-		first.CarriedOnFrom, first.CheckedEarlier = uint64(len(view.Volumes())), first.Orders
-		if !reflect.DeepEqual(first, second) {
-			t.Errorf("after %+v came %+v", first, second)
-		}
-		return err
-	}))
 }

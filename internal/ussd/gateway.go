@@ -17,7 +17,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/language"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -38,10 +37,6 @@ type Gateway struct {
 	// Connect returns one of the charter's regions, as seen with a key.
 	Connect func(charter.RegionID, *charter.Secret) Ledger
 	Log     *slog.Logger
-	// Languages are those that a caller may choose, by default the built-in ones.
-	Languages []*language.Catalogue
-	// FirstLanguage is the tag of the one that she gets until she does, by default English.
-	FirstLanguage string
 }
 
 // A Callback is one step of a session.
@@ -65,40 +60,25 @@ type call struct {
 	own     charter.Address
 	session string
 	inputs  []string
-	// turns counts the pages turned. A turn settles nothing, or it would show the rest of another screen.
-	turns int
 }
 
 // Answer returns the next screen. It stops waiting for the region when ctx ends.
 func (g *Gateway) Answer(ctx context.Context, callback Callback) Screen {
-	c := &call{Gateway: g, phone: &phone{}, ctx: ctx, session: callback.Session}
-	if callback.Text != "" {
-		typed := strings.Split(callback.Text, "*")
-		for i := range typed {
-			typed[i], _ = charter.LatinDigits(typed[i])
-		}
-		c.inputs, c.turns = withoutTurns(typed)
-	}
-	screen, err := c.answer(callback.Phone)
-	if err != nil {
-		screen = c.excuse(err)
-	}
-	return screen.page(c.turns, c.t("More"))
-}
-
-func (c *call) excuse(err error) Screen {
+	screen, err := g.answer(ctx, callback)
 	switch code := client.CodeOf(err); {
+	case err == nil:
+		return screen
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
-		return end(c.t("This phone is not registered. Ask at the cooperative's office."))
+		return end("This phone is not registered. Ask at the cooperative's office.")
 	case code == client.CodeForbidden:
-		return end(c.t("This phone can no longer use the account. Ask at the cooperative's office."))
+		return end("This phone can no longer use the account. Ask at the cooperative's office.")
 	}
-	c.Log.Warn("a callback failed", "error", err)
-	return end(c.t("The service is not answering just now. Dial again."))
+	g.Log.Warn("a callback failed", "error", err)
+	return end("The service is not answering just now. Dial again.")
 }
 
-func (c *call) answer(number string) (Screen, error) {
-	p, err := c.open(number)
+func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error) {
+	p, err := g.open(callback.Phone)
 	if err != nil {
 		return "", err
 	}
@@ -106,11 +86,14 @@ func (c *call) answer(number string) (Screen, error) {
 	if p.Account == "" {
 		return "", fs.ErrNotExist
 	}
-	c.phone = p
-	if c.own, err = c.Charter.ParseAddress(p.Account); err != nil {
+	c := &call{Gateway: g, phone: p, ctx: ctx, session: callback.Session}
+	if c.own, err = g.Charter.ParseAddress(p.Account); err != nil {
 		return "", err
 	}
-	c.ledger = c.Connect(c.own.Region, p.Secret)
+	c.ledger = g.Connect(c.own.Region, p.Secret)
+	if callback.Text != "" {
+		c.inputs = strings.Split(callback.Text, "*")
+	}
 	return c.enter()
 }
 

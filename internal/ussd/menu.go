@@ -8,8 +8,10 @@ import (
 	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/language"
 )
+
+// screenful is the most characters that one USSD message holds.
+const screenful = 182
 
 func (c *call) menu(inputs []string) (Screen, error) {
 	if len(inputs) == 0 {
@@ -24,20 +26,18 @@ func (c *call) menu(inputs []string) (Screen, error) {
 		return c.lastPayments()
 	case "4":
 		return c.choosePIN(inputs[1:])
-	case "5":
-		return c.chooseLanguage(inputs[1:])
 	}
-	return end(c.t("There is no such choice.")), nil
+	return end("There is no such choice."), nil
 }
 
 // front begins with how a recent payment ended, since its own last screen may never have arrived.
 func (c *call) front() (Screen, error) {
-	choices := fmt.Sprintf("1 %s\n2 %s\n3 %s\n4 %s\n5 %s", c.t("Balance"), c.t("Pay"), c.t("Last payments"), c.t("Change PIN"), c.t("Language"))
+	const choices = "1 Balance\n2 Pay\n3 Last payments\n4 Change PIN"
 	if err := c.settleLast(); err != nil {
 		return "", err
 	}
 	if c.Last.inDoubt() || c.Last.isRecent() {
-		return ask(c.t("Last: {outcome}", c.lastOutcome()), choices), nil
+		return ask("Last: "+c.Last.outcome(), choices), nil
 	}
 	return ask(choices), nil
 }
@@ -47,18 +47,16 @@ func (c *call) balance() (Screen, error) {
 	if err != nil {
 		return "", err
 	}
-	lines := []string{c.t("Balance {amount}", c.money(account.Balance)), account.Address}
+	lines := []string{"Balance " + c.money(account.Balance), account.Address}
 	switch limit := account.Limit; {
-	case account.State == "closed":
-		lines = append(lines, c.t("The account is closed."))
 	case account.State != "open":
-		lines = append(lines, c.t("The account is frozen."))
+		lines = append(lines, "The account is "+account.State+".")
 	case limit == nil:
-		lines = append(lines, c.noLimit())
+		lines = append(lines, noLimit)
 	case limit.Raise != nil:
-		lines = append(lines, c.t("Your daily limit is being raised. If you did not ask, tell the office now."))
+		lines = append(lines, "Your daily limit is being raised. If you did not ask, tell the office now.")
 	default:
-		lines = append(lines, c.t("Daily limit left {amount}", c.money(limit.Left)))
+		lines = append(lines, "Daily limit left "+c.money(limit.Left))
 	}
 	return end(lines...), nil
 }
@@ -67,10 +65,6 @@ func (c *call) balance() (Screen, error) {
 func (c *call) lastPayments() (Screen, error) {
 	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
 	var rows []string
-	layout := "02/01 15:04"
-	if c.languageOf(c.Language) == language.English {
-		layout = "2 Jan 15:04"
-	}
 	for _, line := range page.Lines {
 		if line.Amount == 0 {
 			continue
@@ -79,20 +73,13 @@ func (c *call) lastPayments() (Screen, error) {
 		if line.Amount > 0 {
 			sum = "+" + sum
 		}
-		row := c.t("{time} {amount} {who}", line.Time.UTC().Local().Format(layout), sum, cmp.Or(c.shownName(line.Name, line.Counterparty), line.Counterparty, line.Kind))
+		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", cmp.Or(shortName(line.Name), line.Counterparty, line.Kind))
 		if utf8.RuneCountInString(strings.Join(append(rows, row), "\n")) > screenful {
 			break
 		}
 		rows = append(rows, row)
 	}
-	return end(cmp.Or(strings.Join(rows, "\n"), c.t("No recent payments."))), err
-}
-
-func (c *call) shownName(name, address string) string {
-	if name != "" && strings.Contains(address, "-0-") {
-		return c.t("Treasury")
-	}
-	return shortName(name)
+	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
 }
 
 // shortName keeps a stranger's name to part of one line, so that it cannot pass for the screen's own words or push them off.

@@ -2,6 +2,7 @@ package ussd
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -29,9 +30,7 @@ type offer struct {
 // offerLife outlasts any operator's session.
 const offerLife = 5 * time.Minute
 
-func (c *call) noLimit() string {
-	return c.t("Paying by phone needs a daily limit. Ask at the office.")
-}
+const noLimit = "Paying by phone needs a daily limit. Ask at the office."
 
 // A mistake is for the caller to read, and ends the session before anything has been sent.
 type mistake string
@@ -41,9 +40,9 @@ func (m mistake) Error() string { return string(m) }
 func (c *call) pay(inputs []string) (Screen, error) {
 	switch len(inputs) {
 	case 0:
-		return ask(c.t("Enter the account's number or address, or the till's code")), nil
+		return ask("Enter the account's number or address, or the till's code"), nil
 	case 1:
-		return ask(c.t("Enter the amount in {currency}", c.Charter.Currency.Code)), nil
+		return ask("Enter the amount in " + c.Charter.Currency.Code), nil
 	case 2:
 		screen, err := c.makeOffer(inputs[0], inputs[1])
 		if told, ok := errors.AsType[mistake](err); ok {
@@ -58,29 +57,29 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	if err := c.settleLast(); err != nil {
 		return "", err
 	} else if c.Last.inDoubt() {
-		return end(c.t("Last: {outcome}", c.lastOutcome()), c.t("No new payment was made.")), nil
+		return end("Last: "+c.Last.outcome(), "No new payment was made."), nil
 	}
 	amount, err := c.Charter.Currency.Parse(sum)
 	if err != nil || amount == 0 {
-		return "", mistake(c.t("That is not an amount. Write it like {example}. Nothing was paid.", c.Charter.Currency.Number(1240)))
+		return "", mistake("That is not an amount. Write it like " + c.Charter.Currency.Number(1240) + ". Nothing was paid.")
 	}
 	if account, err := c.ledger.Account(c.ctx, c.own.Account); err != nil {
 		return "", err
 	} else if account.Limit == nil {
-		return "", mistake(c.noLimit())
+		return "", mistake(noLimit)
 	}
 	next := &offer{Session: c.step(0), Step: c.thisStep(), Made: time.Now(), Yes: "1", Amount: amount}
 	if err := c.address(next, payee); err != nil {
 		return "", err
 	}
-	question := c.t("Pay {payment}?", next.Words) + "\n1 " + c.t("Pay")
+	question := fmt.Sprintf("Pay %s?\n1 Pay", next.Words)
 	// Another key, so that a thumb that knows the way does not pay twice.
 	if last := c.Last; last.isRecent() && last.Paid && last.To == next.To && last.Amount == amount {
-		question = c.t("You have JUST PAID {payment}.", next.Words) + "\n9 " + c.t("Pay it again")
+		question = fmt.Sprintf("You have JUST PAID %s.\n9 Pay it again", next.Words)
 		next.Yes = "9"
 	}
 	c.Offer = next
-	return ask(question, "2 "+c.t("Cancel")), c.save()
+	return ask(question, "2 Cancel"), c.save()
 }
 
 // address fills in an offer's payee and id from what the caller typed.
@@ -95,22 +94,22 @@ func (c *call) address(next *offer, typed string) error {
 	case isSale:
 		to, next.Memo = code.To, code.Memo("")
 	case errors.Is(err, sale.ErrMismatch):
-		return mistake(c.t("The code and the amount do not match. Nothing was paid."))
+		return mistake("The code and the amount do not match. Nothing was paid.")
 	default:
 		to, err = c.Charter.ParseAddress(strings.Join(strings.Fields(typed), "-"))
 	}
 	if err != nil {
-		return mistake(c.t("That is no account's number or address. Nothing was paid."))
+		return mistake("That is no account's number or address. Nothing was paid.")
 	}
 	next.To = c.Charter.FormatAddress(to)
 	name, err := c.nameOf(to)
 	if err != nil {
 		return err
 	}
-	next.Words = c.t("{amount} to {payee}", c.money(next.Amount), strings.TrimSpace(name+" "+next.To))
+	next.Words = fmt.Sprintf("%s to %s", c.money(next.Amount), strings.TrimSpace(name+" "+next.To))
 	switch {
 	case name == "" && notNumber == nil: // A bare number has no check characters.
-		return mistake(c.t("That number's name cannot be shown, so enter the whole address. Nothing was paid."))
+		return mistake("That number's name cannot be shown, so enter the whole address. Nothing was paid.")
 	case isSale:
 		next.ID, err = c.saleID(code)
 	default:
@@ -122,15 +121,15 @@ func (c *call) address(next *offer, typed string) error {
 // nameOf returns "" for a payee whose name this region cannot or will not tell.
 func (c *call) nameOf(to charter.Address) (string, error) {
 	if to == c.own {
-		return "", mistake(c.t("That is your own account. Nothing was paid."))
+		return "", mistake("That is your own account. Nothing was paid.")
 	} else if to.Region != c.own.Region {
 		return "", nil
 	}
 	payee, err := c.ledger.Payee(c.ctx, to.Account)
 	if client.CodeOf(err) == client.CodeNotFound || payee.State == "closed" {
-		return "", mistake(c.t("There is no such open account. Nothing was paid."))
+		return "", mistake("There is no such open account. Nothing was paid.")
 	}
-	return c.shownName(payee.Name, payee.Address), err
+	return shortName(payee.Name), err
 }
 
 // sessionID is the same whenever this session is played, so the ledger knows a replay that the gateway has forgotten.
@@ -142,7 +141,7 @@ func (c *call) sessionID() (order.ID, error) {
 	} else if err != nil {
 		return id, err
 	}
-	return id, mistake(c.t("This session has already been answered. Dial again and see Last payments."))
+	return id, mistake("This session has already been answered. Dial again and see Last payments.")
 }
 
 // saleID is the id that the member's wallet would use, so the sale is paid once between them.
@@ -156,7 +155,7 @@ func (c *call) saleID(code sale.Sale) (order.ID, error) {
 		case err != nil:
 			return id, err
 		case receipt.Refusal == "":
-			return id, mistake(c.t("You have already paid that code. It was not paid again."))
+			return id, mistake("You have already paid that code. It was not paid again.")
 		}
 	}
 }

@@ -3,6 +3,7 @@ package ussd
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -34,23 +35,22 @@ const (
 func (p *payment) inDoubt() bool  { return p != nil && p.Outcome == "" }
 func (p *payment) isRecent() bool { return p != nil && isWithin(recently, p.Ended) }
 
-func (c *call) lastOutcome() string {
-	return cmp.Or(c.Last.Outcome, c.t("Not confirmed yet: {payment}. It may be paid.", c.Last.Words))
+func (p *payment) outcome() string {
+	return cmp.Or(p.Outcome, "Not confirmed yet: "+p.Words+". It may be paid.")
 }
 
 // accept answers the input that follows an offer.
 func (c *call) accept() (Screen, error) {
-	const accepting = 5 // the PIN, the menu, the payee, the amount and the yes. Any more were typed at a page of the outcome.
-	if c.Last != nil && c.Last.Accepted == c.step(accepting) {
+	if c.Last != nil && c.Last.Accepted == c.thisStep() {
 		return c.send(false), nil
 	}
 	shown, choice := c.Offer, len(c.inputs)-1
 	if shown == nil || shown.Step != c.step(choice) || !isWithin(offerLife, shown.Made) {
-		return end(c.t("That was not understood, so no new payment was made. Write an amount with a point, like {example}.", c.Charter.Currency.Number(1240))), nil
+		return end("That was not understood, so no new payment was made. Write an amount with a point, like " + c.Charter.Currency.Number(1240) + "."), nil
 	}
 	c.Offer = nil
 	if c.inputs[choice] != shown.Yes {
-		return end(c.t("Cancelled. No new payment was made.")), c.save()
+		return end("Cancelled. No new payment was made."), c.save()
 	}
 	c.Last = &payment{offer: *shown, Accepted: c.thisStep()}
 	signed, err := c.sign(shown)
@@ -83,13 +83,13 @@ func (c *call) sign(shown *offer) (*order.Signed, error) {
 
 // send says only what is on the disk or in the ledger, so a failure to save leaves the payment in doubt.
 func (c *call) send(isFirst bool) Screen {
-	if c.Last.inDoubt() && (isFirst || c.turns == 0) {
+	if c.Last.inDoubt() {
 		if err := c.submit(isFirst); err != nil {
 			c.Log.Warn("a payment's outcome was not saved", "error", err)
 		}
 	}
 	if c.Last.inDoubt() {
-		return end(c.lastOutcome(), c.t("Dial again to see."))
+		return end(c.Last.outcome(), "Dial again to see.")
 	}
 	return end(c.Last.Outcome)
 }
@@ -114,13 +114,13 @@ func (c *call) submit(isFirst bool) error {
 // turnedAway ends a payment that has surely not been made, so that no repeat of its callback makes it.
 func (c *call) turnedAway(cause error) error {
 	c.Log.Warn("the region did not take a payment", "account", c.Account, "error", cause)
-	return c.conclude(false, c.t("Not paid: {payment}. Try later.", c.Last.Words))
+	return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
 }
 
 // settleLast ends the doubt about the last payment, if the region answers. It sends an expired order
 // under the same id, and whichever of the two reaches the ledger first takes that id.
 func (c *call) settleLast() error {
-	if !c.Last.inDoubt() || c.turns > 0 {
+	if !c.Last.inDoubt() {
 		return nil
 	}
 	signed, err := order.Parse(c.Last.Signed)
@@ -134,7 +134,7 @@ func (c *call) settleLast() error {
 		return err
 	}
 	if _, err = c.ledger.Submit(c.ctx, callOff); client.CodeOf(err) == client.CodeBeforeRestore {
-		return c.conclude(false, c.t("Ask the office if this was paid: {payment}.", c.Last.Words))
+		return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
 	}
 	return c.readOutcome()
 }
@@ -147,25 +147,22 @@ func (c *call) readOutcome() error {
 	return c.record(receipt)
 }
 
-func (c *call) reasonFor(refusal client.Code) string {
-	reasons := map[client.Code]string{
-		client.CodeInsufficientFunds: c.t("Balance too small"),
-		client.CodeExpired:           c.t("It came too late"),
-		"over_daily_limit":           c.t("Over your daily limit"),
-		"account_frozen":             c.t("Your account is frozen"),
-		"already_paid":               c.t("You had already paid it"),
-	}
-	return cmp.Or(reasons[refusal], c.t("Refused, {code}", string(refusal)))
+var refusals = map[client.Code]string{
+	client.CodeInsufficientFunds: "Balance too small",
+	client.CodeExpired:           "It came too late",
+	"over_daily_limit":           "Over your daily limit",
+	"account_frozen":             "Your account is frozen",
+	"already_paid":               "You had already paid it",
 }
 
 func (c *call) record(receipt client.Receipt) error {
 	switch {
 	case receipt.Refusal != "":
-		return c.conclude(false, c.t("Not paid: {payment}. {reason}.", c.Last.Words, c.reasonFor(receipt.Refusal)))
+		return c.conclude(false, fmt.Sprintf("Not paid: %s. %s.", c.Last.Words, cmp.Or(refusals[receipt.Refusal], "Refused, "+string(receipt.Refusal))))
 	case receipt.Export != nil:
-		return c.conclude(true, c.t("Sent {payment}. It goes by link or boat.", c.Last.Words))
+		return c.conclude(true, "Sent "+c.Last.Words+". It goes by link or boat.")
 	}
-	return c.conclude(true, c.t("Paid {payment}.", c.Last.Words))
+	return c.conclude(true, "Paid "+c.Last.Words+".")
 }
 
 func (c *call) conclude(paid bool, outcome string) error {

@@ -25,8 +25,6 @@ type phone struct {
 	PIN     pin             `json:"pin,omitzero"`
 	Offer   *offer          `json:"offer,omitempty"`
 	Last    *payment        `json:"last,omitempty"`
-	// Language is the tag of the one that the member chose.
-	Language string `json:"language,omitempty"`
 
 	path   string
 	unlock func()

@@ -19,25 +19,26 @@ type pin struct {
 	Reply Screen `json:"reply,omitempty"`
 }
 
+var locked = end("Too many wrong PINs. Ask at the cooperative's office for a new starting code.")
+
 // enter checks the PIN, which is every session's first input. A wrong try is on the disk before it is told.
 func (c *call) enter() (Screen, error) {
-	locked := end(c.t("Too many wrong PINs. Ask at the cooperative's office for a new starting code."))
 	switch {
 	case c.PIN.Wrong >= mostTries:
 		return locked, nil
 	case c.PIN.Step == c.thisStep():
 		return c.PIN.Reply, nil
 	case len(c.inputs) == 0 && c.PIN.Starting:
-		return ask(c.t("Enter the starting code from the office")), nil
+		return ask("Enter the starting code from the office"), nil
 	case len(c.inputs) == 0:
-		return ask(c.t("Enter your PIN")), nil
+		return ask("Enter your PIN"), nil
 	}
 	// A right PIN is saved too. Otherwise a full disk would tell it from a wrong one, and count neither.
 	if c.PIN.Wrong++; c.digestOf("pin", c.inputs[0]) != c.PIN.Digest {
 		if c.PIN.Wrong == mostTries {
 			return c.savePIN(locked)
 		}
-		return c.savePIN(end(c.t("That is wrong. Tries left: {number}.", fmt.Sprint(mostTries-c.PIN.Wrong))))
+		return c.savePIN(end(fmt.Sprintf("That is wrong. Tries left: %d.", mostTries-c.PIN.Wrong)))
 	}
 	c.PIN.Wrong = 0
 	if c.Offer != nil && c.Offer.Session != c.step(0) && len(c.inputs) == 1 {
@@ -62,18 +63,18 @@ var pinShape = regexp.MustCompile(`^\d{4,12}$`)
 func (c *call) choosePIN(inputs []string) (Screen, error) {
 	switch {
 	case len(inputs) == 0:
-		return ask(c.t("Choose a PIN of 4 to 12 digits")), nil
+		return ask("Choose a PIN of 4 to 12 digits"), nil
 	case !pinShape.MatchString(inputs[0]):
-		return end(c.t("A PIN is 4 to 12 digits. Nothing has changed.")), nil
+		return end("A PIN is 4 to 12 digits. Nothing has changed."), nil
 	case isObvious(inputs[0]), inputs[0] == c.inputs[0]:
-		return end(c.t("A thief would try that PIN first. Nothing has changed.")), nil
+		return end("A thief would try that PIN first. Nothing has changed."), nil
 	case len(inputs) == 1:
-		return ask(c.t("Enter the new PIN again")), nil
+		return ask("Enter the new PIN again"), nil
 	case inputs[1] != inputs[0]:
-		return end(c.t("The two PINs differ. Nothing has changed.")), nil
+		return end("The two PINs differ. Nothing has changed."), nil
 	}
 	c.PIN = pin{Digest: c.digestOf("pin", inputs[0])}
-	return c.savePIN(end(c.t("Your PIN is set. Dial again to use it.")))
+	return c.savePIN(end("Your PIN is set. Dial again to use it."))
 }
 
 func isObvious(digits string) bool {

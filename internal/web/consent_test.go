@@ -73,6 +73,6 @@ func TestNoOrderIsGivenUntilTheScreenHasBeenLeftAloneInFront(t *testing.T) {
 // dropPIN makes the wallet like one from the first release, where only the box stands between a finger and an order.
 func (m member) dropPIN() {
 	m.await(`const { shelf } = await (await import("/lib/network.js")).Network.load();
-		for (const name of ["pin/", "pin/due/"]) await shelf.put(name + (await shelf.get("holder/wallet")).key.id, undefined);
+		await shelf.put("pin/" + (await shelf.get("holder/wallet")).key.id, undefined);
 		return true`)
 }

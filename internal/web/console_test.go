@@ -37,7 +37,7 @@ func TestARegistrarInvitesFromTheConsole(t *testing.T) {
 	console.fill("Name", "Morag")
 	console.press("Make an invitation")
 	phone.open(console.scan())
-	phone.openAccount()
+	phone.press("Open my account")
 	phone.see("Morag", "0.00 KSD")
 	console.press("Sign out")
 	console.see("Your key file")

@@ -55,8 +55,8 @@
 //
 // # The PIN and the limit
 //
-// A new wallet chooses the limit as its account opens, and then shows nothing else until it has a
-// PIN. Both can be changed under Safety. The wallet suggests a limit of 1,000, and its first screen
+// A new wallet chooses the limit and the PIN as its account opens.
+// Both can be changed under Safety. The wallet suggests a limit of 1,000, and its first screen
 // shows any pending raise. A region at level 1 has no limits. Safety then says so, and the wallet
 // sets the member's choice at her first visit after the activation. In a browser that already has a
 // wallet, an invitation only opens that wallet.
@@ -205,9 +205,7 @@
 //
 // # Working on the pages
 //
-// Write each text whole, as `t("Pay {amount}", { amount })`. Then run
-// `go test ./internal/language -update`, and add it to that package's `catalogues/ar.json`. A new
-// section of the console is one file, and a line in `console/sections.js`. docs/pictures/forty.png
+// A new section of the console is one file, and a line in `console/sections.js`. docs/pictures/forty.png
 // is from the tests, where 38 of the regions never run. This saves a picture of every tab:
 //
 //	go test ./internal/web -shots DIRECTORY

@@ -17,7 +17,7 @@ func TestInFirefoxAMemberIsInvitedPaysATillAndIsRefunded(t *testing.T) {
 	office.fill("Name", "Bram")
 	office.press("Make an invitation")
 	office.open(office.scan())
-	office.openAccount()
+	office.press("Open my account")
 	office.see("Bram", "0.00 KSD")
 	office.await(`return isSecureContext && location.origin.startsWith("https://skerry.islandline.test:")`)
 

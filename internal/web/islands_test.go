@@ -177,10 +177,6 @@ func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string
 	m := member{tab: device, world: w, origin: origin, secret: second, ledger: region.Client().As(second)}
 	m.open(origin + w.invite(t, region, name))
 	m.await(findControl+pressAtOnce, "Open my account")
-	// The previous release's pages ask for no PIN.
-	if m.await(`return document.querySelector("[name=newPin], .sea .code").className`) == "pin" {
-		m.press("Save the PIN")
-	}
 	m.see(name, "0.00 KSD")
 	m.address = m.await(`return document.querySelector(".sea .code").innerText`)
 	address := must(w.Charter.ParseAddress(m.address))(t)
@@ -194,13 +190,6 @@ func (w *world) enrolOn(device tab, region *localnet.Region, origin, name string
 	m.see("100.00 KSD")
 	m.await(`return (await navigator.serviceWorker.getRegistration()).active.state === "activated"`)
 	return m
-}
-
-// openAccount uses the invitation that is on the screen, and chooses a PIN.
-func (b tab) openAccount() {
-	b.Helper()
-	b.press("Open my account")
-	b.press("Save the PIN")
 }
 
 // pressAtOnce ticks a control's box without waiting for it to wake.

@@ -67,7 +67,7 @@ func TestATabLeftOpenOnAnOfferDoesNotThrowAwayTheNextKey(t *testing.T) {
 	newer.press("Set this device up again")
 	newer.see("I have an invitation")
 	newer.open(ada.origin + w.invite(t, w.skerry, "Finn"))
-	newer.openAccount()
+	newer.press("Open my account")
 	newer.see("Finn", "History")
 	finn := newer.await(`return document.querySelector(".sea .code").innerText`)
 	newer.open("about:blank")
@@ -88,10 +88,10 @@ func TestATapOnOneSpotEnrolsNobody(t *testing.T) {
 		const { left, top } = button.getBoundingClientRect();
 		return (left + 30) + " " + (top + 20)`), &x, &y))(t)
 	phone.do(chromedp.MouseClickXY(x, y))
-	phone.await(`return /tick the box first|is open/.test(document.body.innerText)`)
-	phone.lacks("is open")
+	phone.await(`return /tick the box first|History/.test(document.body.innerText)`)
+	phone.lacks("History")
 
 	phone.open(w.front(w.skerry) + w.invite(t, w.skerry, "Ada"))
-	phone.openAccount()
+	phone.press("Open my account")
 	phone.see("Ada", "History")
 }

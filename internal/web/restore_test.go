@@ -215,7 +215,7 @@ func aPurseKeepsItsOnlyKey(t *testing.T, w *world, backup, restore func()) {
 	}
 	must(w.skerry.Client().Submit(t.Context(), must(invite.Sign(w.skerry.Registrars[0]))(t)))(t)
 	ada.open(ada.origin + "/wallet#enrol?invitation=skerry." + string(must(secret.MarshalText())(t)))
-	ada.openAccount()
+	ada.press("Open my account")
 	ada.see("Ada", "0.00 KSD")
 	opened := ada.await(`return document.querySelector(".sea .code").innerText`)
 

@@ -14,39 +14,19 @@ import (
 func TestANewWalletHasAPINAndADailyLimit(t *testing.T) {
 	w, phone := calm(t), newDevice(t)
 	phone.open(w.front(w.skerry) + w.invite(t, w.skerry, "Ada"))
-	phone.see("Daily limit")
+	phone.see("Choose a PIN", "Daily limit")
 	phone.look("enrol")
-	phone.press("Open my account")
-	phone.see("Your account skerry-", "Choose a PIN")
-	phone.look("first-pin")
-
-	// No other screen opens first, in any tab.
-	phone.reload()
-	other := phone.anotherTab()
-	for _, screen := range []string{"", "add-device?key=" + charter.NewSecret().Key().String(), "limit", "new-payment"} {
-		other.open(w.front(w.skerry) + "/wallet#" + screen)
-		other.see("is open", "Choose a PIN")
-	}
-	other.await(`location.hash = "limit"; return new Promise((changed) => addEventListener("hashchange", changed))`)
-	other.see("is open")
-	other.open(w.front(w.skerry) + "/till")
-	other.press("Take payments into")
-	other.fill("Choose a PIN", "7391")
-	other.fill("The same PIN again", "7391")
-
 	for pin, complaint := range map[string]string{"12": "4 to 12 digits.", "1234": "would try that PIN first", "7391": "The two PINs differ"} {
 		phone.fill("Choose a PIN", pin)
-		phone.press("Save the PIN")
+		phone.press("Open my account")
 		phone.await(`return document.querySelector(".complaint").innerText.includes(%s)`, complaint)
 	}
 	phone.fill("Choose a PIN", thePIN)
-	phone.press("Save the PIN")
+	phone.press("Open my account")
 	phone.see("History", "Daily limit 1,000.00 KSD")
 	phone.press("Safety")
 	phone.see("asks for its PIN", "Daily limit 1,000.00 KSD")
 	phone.look("safety")
-	other.press("Save the PIN")
-	other.see("A PIN has been set since")
 }
 
 func TestAThiefWithoutThePINGivesNoOrderAndIsLockedOut(t *testing.T) {
@@ -128,7 +108,7 @@ func TestALimitThatCouldNotBeSentAtEnrolmentIsSentLater(t *testing.T) {
 	phone.fill("Daily limit", "35")
 	phone.await(`const real = fetch;
 		return (window.fetch = (url, options) => url.includes("/v1/accounts/") ? Promise.reject(new TypeError()) : real(url, options))`)
-	phone.openAccount()
+	phone.press("Open my account")
 	phone.see("History", "Daily limit 35.00 KSD")
 }
 

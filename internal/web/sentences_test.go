@@ -11,7 +11,7 @@ func TestHerOwnUsedInvitationOpensHerWallet(t *testing.T) {
 	w := calm(t)
 	phone, link := newDevice(t), w.front(w.skerry)+w.invite(t, w.skerry, "Ada")
 	phone.open(link)
-	phone.openAccount()
+	phone.press("Open my account")
 	phone.see("Ada", "History")
 	phone.open(link)
 	phone.see("Ada", "History")
@@ -23,7 +23,7 @@ func TestHerOwnUsedInvitationOpensHerWallet(t *testing.T) {
 	his := newDevice(t)
 	his.open(w.front(w.skerry) + "/wallet#enrol")
 	his.fill("Invitation", "<"+another[:len(another)-20]+" "+another[len(another)-20:]+">")
-	his.openAccount()
+	his.press("Open my account")
 	his.see("Bram", "History")
 }
 

@@ -2,7 +2,6 @@ package web_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/localnet"
-	"kestrelsound.coop/islandline/internal/report"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -73,7 +71,7 @@ func (w *world) dividend(t *testing.T, region *localnet.Region, count int) strin
 	return string(rows)
 }
 
-func TestEveryMemberIsPaidADividendOnceAndItIsReported(t *testing.T) {
+func TestEveryMemberIsPaidADividendOnce(t *testing.T) {
 	w := rough(t)
 	check(t, w.skerry.Issue(t.Context(), charter.Amount(*rollSize)))
 	rows := w.dividend(t, w.skerry, *rollSize)
@@ -97,22 +95,6 @@ func TestEveryMemberIsPaidADividendOnceAndItIsReported(t *testing.T) {
 	if got := w.treasury(t); got != left {
 		t.Fatalf("the treasury has %d, want %d", got, left)
 	}
-
-	treasurer.await(`location.hash = "reports"; return true`)
-	w.measure(treasurer, "the treasury's report", func() {
-		treasurer.press("Show the treasury")
-		treasurer.see("Closing balance " + cents(int(left)))
-	})
-	treasurer.await(`location.hash = "reports"; return true`)
-	treasurer.see("The file report.json")
-	w.measure(treasurer, "a backup's reports", func() {
-		backup, dir := must(w.skerry.Client().As(w.skerry.Operator).Backup(t.Context()))(t), t.TempDir()
-		defer backup.Close()
-		check(t, must(report.Backup(t.Context(), w.Charter, backup, t.TempDir(), report.Request{Zone: time.UTC, DormantDays: 365}))(t).Write(dir))
-		treasurer.drive(treasurer.upload, filepath.Join(dir, report.ConsoleFile))
-		treasurer.press("Open the reports")
-		treasurer.see("Accounts by closing balance", cents(int(left)))
-	})
 }
 
 func TestALargePayrollForTwoIslandsIsApprovedDuringASplit(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/version"
+	"kestrelsound.coop/islandline/internal/web"
 )
 
 const keptStorage = "testdata/wallet-e1dfa224.json"
@@ -95,7 +96,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	console.see("Region's level 3", "Network's level 1")
 
 	ada.open(ada.origin + "/wallet")
-	ada.await(`return (await caches.keys()).join() === %s`, site.Edition)
+	ada.await(`return (await caches.keys()).join() === %s`, web.Edition())
 	ada.reload()
 	ada.await(`return document.querySelector(".history")`) // Only today's pages have this.
 	ada.see("Ada", "Holm Ready to spend there", "is not confirmed yet")
@@ -112,7 +113,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 
 	// A sale that was on a till through the upgrade keeps its link, and so its id. No short code has that id.
 	till.reload()
-	till.await(`return (await caches.keys()).join() === %s`, site.Edition)
+	till.await(`return (await caches.keys()).join() === %s`, web.Edition())
 	till.reload()
 	till.see("Oars", "The money is coming by boat")
 	till.lacks("Or type")

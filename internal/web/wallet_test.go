@@ -40,7 +40,7 @@ func TestAnInvitationWorksOnce(t *testing.T) {
 	link := w.front(w.skerry) + w.invite(t, w.skerry, "Ada")
 	first, second := newDevice(t), newDevice(t)
 	first.open(link)
-	first.openAccount()
+	first.press("Open my account")
 	first.see("Ada")
 	second.open(link)
 	second.press("Open my account")
@@ -196,7 +196,7 @@ func TestATabLeftOpenOnARemovedKeyDoesNotThrowAwayTheNextOne(t *testing.T) {
 	fresh.press("Set this device up again")
 	fresh.see("I have an invitation")
 	fresh.open(ada.origin + w.invite(t, w.skerry, "Finn"))
-	fresh.openAccount()
+	fresh.press("Open my account")
 	fresh.see("Finn", "History")
 	fresh.open("about:blank")
 

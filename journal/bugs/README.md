@@ -171,7 +171,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
-- [After a false jump of the clocks, a report can differ from a statement](a-false-jump-of-the-clocks-misdates-a-report.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
@@ -180,12 +179,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
-- [A key at a page of an outcome denied the payment](a-key-at-a-page-of-an-outcome-denied-the-payment.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
 - [A later correction hid what level 1 had spared](a-later-correction-hid-what-level-1-had-spared.md)
-- [A line of totals was brought in as a member](a-line-of-totals-was-brought-in-as-a-member.md)
 - [A line that a second restore brought back looked like a repeated webhook](a-line-that-came-back-looked-like-a-repeat.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
@@ -226,7 +223,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
-- [A roll's row was taken for a comment](a-rolls-row-was-taken-for-a-comment.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
@@ -247,7 +243,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
-- [A whole balance before a phone number was refused](a-whole-balance-before-a-phone-was-refused.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
@@ -360,7 +355,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
 - [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
-- [Two registrars who opened different rolls opened members twice](two-registrars-different-rolls-open-members-twice.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
@@ -481,7 +475,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Shutdown returned while its address was in use](shutdown-returned-with-its-address-in-use.md)
 - [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
-- [The deep audit needs every volume](the-deep-audit-needs-every-volume.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
@@ -537,7 +530,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
-- [A roll's fault advised paying a registrar's decoy](a-rolls-fault-advised-paying-a-registrars-decoy.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-It was found by reading, an hour after [set-backs](a-false-jump-of-the-clocks-misdates-a-report.md) were first stored, and was in no release.
+It was found by reading, an hour after set-backs were first stored, and was in no release.
 A region whose time had once gone back is restored from a backup of level 1, after the switch. Its statements and reports then put every older line before any period.
 
 ## What caused it

@@ -2,7 +2,7 @@
 
 import { h } from "/lib/dom.js";
 import { note } from "/lib/parts.js";
-import { sentence, t, told } from "/lib/words.js";
+import { sentence } from "/lib/words.js";
 
 /**
  * @typedef {"now" | "today" | "soon"} Urgency
@@ -11,14 +11,14 @@ import { sentence, t, told } from "/lib/words.js";
  */
 
 /** The most urgent comes first. A node of level 1 gives none. */
-export const urgencies = { now: t("Act now"), today: t("Act today"), soon: t("Act this week") };
+export const urgencies = { now: "Act now", today: "Act today", soon: "Act this week" };
 
 export const rank = (/** @type {{ urgency?: Urgency }} */ { urgency = "today" }) => Object.keys(urgencies).indexOf(urgency);
 
 /** @param {Member} member */
 function machine({ id, api, own }) {
   const host = api.slice(0, api.lastIndexOf(":"));
-  return own?.site ? t("node {node} ({host}, at {site})", { node: id, host, site: own.site }) : t("node {node} ({host})", { node: id, host });
+  return `node ${id} (${host}${own?.site ? `, at ${own.site}` : ""})`;
 }
 
 /**
@@ -29,10 +29,10 @@ function machine({ id, api, own }) {
  * @returns {Alarm}
  */
 function outage({ id }, up) {
-  const detail = t("node {node} is not answering", { node: id });
-  const check = t("Check its power and network, and read `journalctl -u islandline` there.");
-  if (up > 3) return { code: "node_down", detail, urgency: "today", next: `${check} ${t("If it is dead, replace it.")}` };
-  return { code: up === 3 ? "region_at_risk" : "region_down", detail, urgency: "now", next: `${check} ${t("Stop no other node.")}` };
+  const detail = `node ${id} is not answering`;
+  const check = "Check its power and network, and read `journalctl -u islandline` there.";
+  if (up > 3) return { code: "node_down", detail, urgency: "today", next: `${check} If it is dead, replace it.` };
+  return { code: up === 3 ? "region_at_risk" : "region_down", detail, urgency: "now", next: `${check} Stop no other node.` };
 }
 
 /**
@@ -52,14 +52,12 @@ export function alarmNotes(members) {
   }
   return [...raised.values()]
     .sort((a, b) => rank(a) - rank(b))
-    .map(({ code, detail, urgency = "today", next = t("See docs/operate.md."), machines }) =>
+    .map(({ code, detail, urgency = "today", next = "See the runbook.", machines }) =>
       note(
         urgency === "now" ? "bad" : "wait",
         h("b", `${urgencies[urgency] ?? urgencies.today}. ${sentence(detail)}`),
-        " ",
-        machines.length === members.length ? t("Alarm {code}, on every node.", { code }) : t("Alarm {code}, on {nodes}.", { code, nodes: machines.join(", ") }),
-        " ",
-        told(next).split("`").map((part, i) => (i % 2 ? h("code", part) : part)),
+        ` Alarm ${code}, on ${machines.length === members.length ? "every node" : machines.join(", ")}. `,
+        next.split("`").map((part, i) => (i % 2 ? h("code", part) : part)),
       ),
     );
 }

@@ -11,7 +11,7 @@ import * as money from "/lib/money.js";
 import { badge, facts, figure, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { dotted, inEnglish, moment, plural, sentence, t } from "/lib/words.js";
+import { moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string }[] }} Proposed */
@@ -19,16 +19,16 @@ import { dotted, inEnglish, moment, plural, sentence, t } from "/lib/words.js";
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
-  waiting: ["wait", inEnglish("Waiting")],
-  approved: ["good", inEnglish("Approved")],
-  declined: ["plain", inEnglish("Declined")],
-  refused: ["bad", inEnglish("Not paid")],
-  lapsed: ["plain", inEnglish("Lapsed")],
-  mixed: ["bad", inEnglish("Mixed")],
+  waiting: ["wait", "Waiting"],
+  approved: ["good", "Approved"],
+  declined: ["plain", "Declined"],
+  refused: ["bad", "Not paid"],
+  lapsed: ["plain", "Lapsed"],
+  mixed: ["bad", "Mixed"],
 };
 
 /** @type {Record<string, string>} */
-const kinds = { refund: t("A refund."), standing: t("A standing allowance: that treasury may draw up to this in all.") };
+const kinds = { refund: "A refund.", standing: "A standing allowance: that treasury may draw up to this in all." };
 
 /** @param {Console} app */
 async function readAll({ network, keys }) {
@@ -41,10 +41,6 @@ async function readAll({ network, keys }) {
   }
 }
 
-/** The console gives these titles itself, and the ledger has them in English. */
-const ownTitles = [inEnglish("Opening balances"), inEnglish("Ask to cancel"), inEnglish("Send the request"), inEnglish("Return it")];
-const titleOf = (/** @type {string} */ title) => (ownTitles.includes(title) ? t(title) : title);
-
 const isWaiting = (/** @type {{ state: string }} */ { state }) => state === "waiting";
 
 /** @param {Console} app @param {AbortSignal} signal */
@@ -52,7 +48,7 @@ export function approvalsBadge(app, signal) {
   const element = h("span");
   poll(signal, 15_000, async () => {
     const { length } = (await readAll(app)).filter(isWaiting);
-    show(element, length > 0 && badge("wait", t("{number} waiting", { number: length })));
+    show(element, length > 0 && badge("wait", `${length} waiting`));
   });
   return element;
 }
@@ -67,16 +63,16 @@ export async function approvals(app) {
       h(
         "a.row",
         { href: link("proposal", { number }) },
-        h("span.what", h("b", h("bdi", titleOf(title) || t("Proposal {number}", { number })), " ", badge(states[state][0], t(states[state][1]))), h("small", dotted(plural(payments, "{count} payment", "{count} payments"), moment(made)))),
+        h("span.what", h("b", h("bdi", title || `Proposal ${number}`), " ", badge(...states[state])), h("small", `${plural(payments, "payment")} · ${moment(made)}`)),
         h("b.sum", money.format(total)),
       ),
     );
   const list = (/** @type {string} */ name, /** @type {Proposal[]} */ some) => some.length > 0 && [h("h2", name), h("ul.card.rows", some.map(row))];
   return [
-    heading(t("Approvals")),
-    !all.some(isWaiting) && note("plain", t("Nothing is waiting for a second officer.")),
-    list(t("Waiting for a second officer"), all.filter(isWaiting)),
-    list(t("The last seven days"), all.filter((listed) => !isWaiting(listed))),
+    heading("Approvals"),
+    !all.some(isWaiting) && note("plain", "Nothing is waiting for a second officer."),
+    list("Waiting for a second officer", all.filter(isWaiting)),
+    list("The last seven days", all.filter((listed) => !isWaiting(listed))),
   ];
 }
 
@@ -100,22 +96,22 @@ export async function proposal({ network, keys }, query, signal) {
 
   const abroad = payments.filter(({ to }) => !to.startsWith(`${here.name}-`)).length;
   return [
-    heading(t("Proposal {number}", { number }), "#approvals"),
-    trouble && state === "waiting" && note("bad", t("{reason} It is safe to try again: nothing is paid twice.", { reason: trouble })),
+    heading(`Proposal ${number}`, "#approvals"),
+    trouble && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
     h(
       "section.card.stack",
-      h("div.centred", figure(total), badge(states[state][0], t(states[state][1]))),
-      facts([t("Title"), titleOf(title)], [t("From"), t("The treasury of {island}", { island: here.title })], [t("By the treasurer"), fingerprint(by)], [t("Made"), moment(made)]),
-      abroad > 0 && note("plain", plural(abroad, "Names on other islands cannot be checked from here. That is {count} payment.", "Names on other islands cannot be checked from here. That is {count} payments.")),
+      h("div.centred", figure(total), badge(...states[state])),
+      facts(["Title", title], ["From", `The treasury of ${here.title}`], ["By the treasurer", fingerprint(by)], ["Made", moment(made)]),
+      abroad > 0 && note("plain", `Names on other islands cannot be checked from here. That is ${plural(abroad, "payment")}.`),
       paymentsTable(payments, `proposal-${number}.csv`, true),
     ),
     drafts.length > 0 &&
       h(
         "section.card.stack",
         second
-          ? consentForm(approve, { consent: t("I have checked the payees and the amounts"), signal }, h("button", t("Approve {amount}", { amount: money.format(waiting) })))
-          : note("plain", t("You made this proposal. Another treasurer or a registrar must approve it, within seven days.")),
-        form(decline, h("button.quiet", second ? t("Decline for good") : t("Withdraw for good"))),
+          ? consentForm(approve, { consent: "I have checked the payees and the amounts", signal }, h("button", `Approve ${money.format(waiting)}`))
+          : note("plain", "You made this proposal. Another treasurer or a registrar must approve it, within seven days."),
+        form(decline, h("button.quiet", second ? "Decline for good" : "Withdraw for good")),
       ),
   ];
 }

@@ -5,44 +5,42 @@ import { keyFromSeed } from "/lib/keys.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { poll, sleep } from "/lib/wait.js";
-import { capital, rich, sentence, t, told } from "/lib/words.js";
+import { capital } from "/lib/words.js";
 
 export function demoPanel(network) {
   const { here, demo } = network;
   const locals = demo.members.filter(({ region }) => region === here.name);
   const stranger = demo.members.find(({ region }) => region !== here.name);
-  const said = h("p.said", { role: "status" }, t("Take these in order, and watch the map."));
+  const said = h("p.said", { role: "status" }, "Take these in order, and watch the map.");
   function step(label, why, act) {
     async function onclick() {
-      said.textContent = t("One moment…");
-      said.textContent = await act().then(sentence, (error) => error.message);
+      said.textContent = "One moment…";
+      said.textContent = await act().then(capital, (error) => error.message);
     }
     return h("li", h("button.quiet", { onclick }, label), h("small", why));
   }
   async function payAcross() {
     await pay(network, locals[0], network.locate(stranger.address), 3000, "wool");
-    return t("{payer} paid {payee} on {island} {amount}, and had an answer at once.", { payer: called(locals[0]), payee: called(stranger), island: capital(stranger.region), amount: money.format(3000) });
+    return `The ${locals[0].name} paid the ${stranger.name} on ${capital(stranger.region)} ${money.format(3000)}, and had an answer at once.`;
   }
-  const tab = (page, { name }, label) => h("a", { href: `/${page}?as=${name}`, target: "_blank" }, label);
-  const wallet = tab("wallet", locals[0], t("{name}'s wallet", { name: called(locals[0]) }));
-  const till = tab("till", locals[1], t("{name}'s till", { name: called(locals[1]) }));
+  const tab = (page, { name }) => h("a", { href: `/${page}?as=${name}`, target: "_blank" }, `the ${name}'s ${page}`);
   return h(
     "section.card.stack.demo",
     h(
       "div.titlebar",
-      h("h2", t("The whole idea in two minutes")),
-      h("p.aside", rich("Or open {wallet} and {till}.", { wallet, till })),
+      h("h2", "The whole idea in two minutes"),
+      h("p.aside", "Or open ", tab("wallet", locals[0]), " and ", tab("till", locals[1]), "."),
     ),
     h(
       "ol.tour",
-      step(t("Open the market"), t("Local payments begin."), async () => openMarket(network, locals.at(-1))),
+      step("Open the market", "Local payments begin.", async () => openMarket(network, locals.at(-1))),
       stranger && [
-        step(t("Cut the link"), t("The market carries on."), () => control("cut", here)),
-        step(t("Pay {island}", { island: capital(stranger.region) }), t("The money has to wait."), payAcross),
-        step(t("Sail the boat"), t("A drive delivers it, once."), () => control("boat")),
+        step("Cut the link", "The market carries on.", () => control("cut", here)),
+        step(`Pay ${capital(stranger.region)}`, "The money has to wait.", payAcross),
+        step("Sail the boat", "A drive delivers it, once.", () => control("boat")),
       ],
-      step(t("Kill the leader"), t("Another node takes over."), () => control("kill", here)),
-      stranger && step(t("Restore the link"), t("The islands catch up."), () => control("restore", here)),
+      step("Kill the leader", "Another node takes over.", () => control("kill", here)),
+      stranger && step("Restore the link", "The islands catch up.", () => control("restore", here)),
     ),
     said,
   );
@@ -72,7 +70,5 @@ function openMarket(network, member) {
     100,
     async () => void (await pay(network, member, { region: network.here, number: 0 }, 1, "market dues")),
   );
-  return t("For three minutes {name} pays the treasury {amount}, several times a second.", { name: called(member), amount: money.format(1) });
+  return `For three minutes the ${member.name} pays the treasury ${money.format(1)}, several times a second.`;
 }
-
-const called = ({ name }) => told(`the ${name}`);

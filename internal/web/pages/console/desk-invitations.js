@@ -6,7 +6,7 @@ import { fingerprint } from "/lib/keys.js";
 import { badge, form, heading, note } from "/lib/parts.js";
 import { fold } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { count, moment, plural, t } from "/lib/words.js";
+import { count, moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ key: string, name: string, by: string[], until?: number, state: string, opened?: string }} Invitation */
@@ -14,7 +14,7 @@ import { count, moment, plural, t } from "/lib/words.js";
 const mostShown = 100;
 
 /** In the order in which they are listed. @type {Record<string, [tone: string, words: string]>} */
-const states = { open: ["wait", t("Open")], used: ["good", t("Used")], ended: ["plain", t("Ended")] };
+const states = { open: ["wait", "Open"], used: ["good", "Used"], ended: ["plain", "Ended"] };
 
 /** @param {Console} app @param {unknown} _ @param {AbortSignal} signal */
 export async function invitations(app, _, signal) {
@@ -45,10 +45,10 @@ export async function invitations(app, _, signal) {
       h(
         "span.what",
         h("b", h("bdi", name), " ", badge(...states[state])),
-        h("small", state === "open" && until ? t("By registrar {key}, until {time}", { key: fingerprint(by[0]), time: moment(until) }) : t("By registrar {key}", { key: fingerprint(by[0]) })),
+        h("small", `By registrar ${fingerprint(by[0])}`, state === "open" && until && `, until ${moment(until)}`),
       ),
       opened && h("a", { href: link("member", { address: opened }) }, opened),
-      state === "open" && form(() => withdraw(invited), h("button.quiet", { "aria-label": t("Withdraw the invitation of {name}", { name }) }, t("Withdraw"))),
+      state === "open" && form(() => withdraw(invited), h("button.quiet", { "aria-label": `Withdraw the invitation of ${name}` }, "Withdraw")),
     );
   }
   function draw() {
@@ -58,10 +58,10 @@ export async function invitations(app, _, signal) {
     show(list);
     show(
       list,
-      h("p", { role: "status" }, plural(hits.length, "{count} invitation.", "{count} invitations."), hits.length > mostShown && [" ", t("These are the first {number}.", { number: count(mostShown) })]),
+      h("p", { role: "status" }, `${plural(hits.length, "invitation")}.`, hits.length > mostShown && ` These are the first ${count(mostShown)}.`),
       hits.length > 0 && h("ul.card.rows", hits.slice(0, mostShown).map(({ invited }) => row(invited))),
     );
   }
   draw();
-  return [heading(t("Invitations"), "#desk"), all.length ? [h("label.field", h("span", t("Find by name")), filter), list] : note("plain", t("Nobody has been invited."))];
+  return [heading("Invitations", "#desk"), all.length ? [h("label.field", h("span", "Find by name"), filter), list] : note("plain", "Nobody has been invited.")];
 }

@@ -5,7 +5,6 @@ import { newPart, sendAll, Signer } from "/console/spending.js";
 import { concat, counted, fromHex, u32, u8 } from "/lib/bytes.js";
 import { text } from "/lib/orders.js";
 import { declined } from "/lib/problem.js";
-import { t } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ address: string, what: string, bytes: Uint8Array, history?: string, time: number }} Kept */
@@ -35,7 +34,7 @@ export const bodies = {
 /** @param {Console} app @param {Uint8Array} bytes */
 export async function send({ network, keys }, bytes) {
   const [problem] = await sendAll(network, keys.registrar, [bytes], () => bytes);
-  if (problem) throw declined(problem) ? problem : new Error(t("{reason} It is safe to try again.", { reason: problem.message }));
+  if (problem) throw declined(problem) ? problem : new Error(`${problem.message} It is safe to try again.`);
 }
 
 /** Signs and sends an order, and returns its id and its bytes. @param {Console} app @param {Uint8Array} body */

@@ -11,7 +11,6 @@ import { h, show } from "/lib/dom.js";
 import { fingerprint, isKey } from "/lib/keys.js";
 import { facts, field, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { t } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 
@@ -22,8 +21,8 @@ async function keyIn({ code, checksum }) {
   const text = code.replace(/[\s\p{Cf}]/gu, "").toLowerCase();
   const [, scanned] = /#add-device\?key=([0-9a-f]{64})(&|$)/.exec(text) ?? [];
   if (scanned) return scanned;
-  if (!isKey(text)) throw new Error(t("That is not the code of a phone that waits for an account."));
-  if (checksum.trim().toLowerCase() !== (await sha256(text)).slice(0, 8)) throw new Error(t("The key does not match the checksum, so one of them is mistyped."));
+  if (!isKey(text)) throw new Error("That is not the code of a phone that waits for an account.");
+  if (checksum.trim().toLowerCase() !== (await sha256(text)).slice(0, 8)) throw new Error("The key does not match the checksum, so one of them is mistyped.");
   return text;
 }
 
@@ -35,14 +34,14 @@ async function keyIn({ code, checksum }) {
  */
 function scanCard(next, signal) {
   const [view, status, camera] = [viewfinder(), h("p.aside", { role: "status" }), new AbortController()];
-  const code = field(t("The phone's code or key"), { name: "code", class: "code", required: true });
+  const code = field("The phone's code or key", { name: "code", class: "code", required: true });
   /** @param {Record<string, string>} fields */
   async function take(fields) {
     show(card, next(await keyIn(fields)));
     camera.abort();
   }
-  const reader = /** @type {HTMLFormElement} */ (form(take, view, status, code, field(t("Checksum, if the key is typed"), { name: "checksum", class: "code" }), h("button.quiet", t("Take the key"))));
-  const card = h("section.card.stack", h("p", t("On the phone, open the wallet and choose “I have lost my phone or my key”, or “I have a letter about my account”. An heir who has a wallet chooses Devices, and “I have inherited an account”. Then show its code to the camera.")), reader);
+  const reader = /** @type {HTMLFormElement} */ (form(take, view, status, code, field("Checksum, if the key is typed", { name: "checksum", class: "code" }), h("button.quiet", "Take the key")));
+  const card = h("section.card.stack", h("p", "On the phone, open the wallet and choose “I have lost my phone or my key”. An heir who has a wallet chooses Devices, and “I have inherited an account”. Then show its code to the camera."), reader);
   /** @param {string} text */
   function found(text) {
     /** @type {HTMLInputElement} */ (code.querySelector("input")).value = text;
@@ -50,21 +49,15 @@ function scanCard(next, signal) {
   }
   readCodes(view, found, AbortSignal.any([signal, camera.signal])).catch(() => {
     view.hidden = true;
-    show(status, t("The camera did not start. Allow it, use a scanner that types, or type the key and its checksum."));
+    show(status, "The camera did not start. Allow it, use a scanner that types, or type the key and its checksum.");
   });
   return card;
 }
 
-/** @param {boolean} isHeir @param {{ unclaimed?: boolean }} held */
-function consentOf(isHeir, { unclaimed }) {
-  if (isHeir) return t("I have seen proof of the death and of the heir's right, and the heir's phone shows this check code");
-  return unclaimed ? t("I have seen proof of who she is, besides her letter, and her phone shows this check code") : t("I know this member, and her phone shows this check code");
-}
+const consentOf = (/** @type {boolean} */ isHeir) =>
+  isHeir ? "I have seen proof of the death and of the heir's right, and the heir's phone shows this check code" : "I know this member, and her phone shows this check code";
 
-const wrongCard = () =>
-  note("bad", t("This account's card lacks the member number that it was brought in under, so it may be a namesake's. Open the file again under “Bring in members”, which puts the cards right. Then find the member again."));
-
-const heirsTerms = t("The account is frozen until the second registrar signs. Then it is closed to payments, and the heir can pay out all that it holds.");
+const heirsTerms = "The account is frozen until the second registrar signs. Then it is closed to payments, and the heir can pay out all that it holds.";
 
 /** @param {Console} app @param {{ address: string, heir?: string }} query @param {AbortSignal} signal */
 export async function recover(app, { address, heir }, signal) {
@@ -72,7 +65,7 @@ export async function recover(app, { address, heir }, signal) {
   const { network, keys } = app;
   /** @param {string} key @param {string} name the heir's */
   async function sign(key, name) {
-    if (heir && !name) throw new Error(t("Give the heir's name."));
+    if (heir && !name) throw new Error("Give the heir's name.");
     const { draftID, body } = newPart(bodies.recover(held.account, key, held.last_recovery));
     const draft = await new Signer(network, keys.registrar, network.here.generation).sign(draftID, body, draftLife);
     const noted = bodies.note(heir ? "inheritance" : "recovery", held.account, name, draft);
@@ -83,26 +76,24 @@ export async function recover(app, { address, heir }, signal) {
   const review = (/** @type {string} */ key) =>
     consentForm(
       (/** @type {Record<string, string>} */ { name = "" }) => sign(key, name.trim()),
-      { consent: consentOf(Boolean(heir), held), signal },
-      facts([t("Check code"), fingerprint(key)]),
-      heir && field(t("The heir's name"), { name: "name", required: true }),
-      h("p", heir ? heirsTerms : t("Every other device is removed from the account.")),
-      h("button", t("Sign as the first registrar")),
+      { consent: consentOf(Boolean(heir)), signal },
+      facts(["Check code", fingerprint(key)]),
+      heir && field("The heir's name", { name: "name", required: true }),
+      h("p", heir ? heirsTerms : "Every other device is removed from the account."),
+      h("button", "Sign as the first registrar"),
     );
-  const title = held.unclaimed ? t("Hand to its member") : t("Recover to a new phone");
-  return [heading(heir ? t("Hand to an heir") : title, link("member", { address })), h("section.card", whose(held)), held.wrong_card ? wrongCard() : scanCard(review, signal)];
+  return [heading(heir ? "Hand to an heir" : "Recover to a new phone", link("member", { address })), h("section.card", whose(held)), scanCard(review, signal)];
 }
 
 /** @param {Console} app @param {{ address: string }} query @param {AbortSignal} signal */
 export async function secondRegistrar(app, { address }, signal) {
   const held = await readMember(app, address);
-  const title = [heading(t("Second registrar"), link("member", { address })), h("section.card", whose(held))];
-  if (held.wrong_card) return [title, wrongCard()];
-  if (!held.handover) return [title, note("plain", t("Nothing waits for a second registrar."))];
+  const title = [heading("Second registrar", link("member", { address })), h("section.card", whose(held))];
+  if (!held.handover) return [title, note("plain", "Nothing waits for a second registrar.")];
   const { by, errand, text, key, order } = held.handover;
   const isHeir = errand === "inheritance";
   const second = app.keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && app.network.here.registrars.includes(id));
-  if (!second) return [title, note("wait", t("You have signed. Take the phone to another registrar, who finds this member in her own console within seven days."))];
+  if (!second) return [title, note("wait", "You have signed. Take the phone to another registrar, who finds this member in her own console within seven days.")];
 
   const outcome = h("div.stack", { role: "status" });
   async function sign() {
@@ -113,14 +104,14 @@ export async function secondRegistrar(app, { address }, signal) {
       await give(app, bodies.close(held.account)).catch((problem) => problem.code === "account_closed" || Promise.reject(problem));
       await thaw(app, held);
     }
-    const back = h("a", { href: link("member", { address }) }, t("Back to the member"));
-    show(outcome, note("good", t("The account now has only that phone's key."), " ", !isHeir && held.frozen && [t("It is still frozen, until you thaw it."), " "], back));
+    const back = h("a", { href: link("member", { address }) }, "Back to the member");
+    show(outcome, note("good", "The account now has only that phone's key. ", !isHeir && held.frozen && "It is still frozen, until you thaw it. ", back));
   }
   /** @param {string} scanned */
   function review(scanned) {
-    if (scanned !== key) throw new Error(t("That is not the phone that the first registrar scanned. If it is the right one, begin again from the member's page."));
-    const details = facts([t("Check code"), fingerprint(key)], [t("Heir"), isHeir && text], [t("First registrar"), fingerprint(by)]);
-    return consentForm(sign, { consent: consentOf(isHeir, held), signal }, details, isHeir && h("p", heirsTerms), h("button", t("Sign as the second registrar")));
+    if (scanned !== key) throw new Error("That is not the phone that the first registrar scanned. If it is the right one, begin again from the member's page.");
+    const details = facts(["Check code", fingerprint(key)], ["Heir", isHeir && text], ["First registrar", fingerprint(by)]);
+    return consentForm(sign, { consent: consentOf(isHeir), signal }, details, isHeir && h("p", heirsTerms), h("button", "Sign as the second registrar"));
   }
   show(outcome, scanCard(review, signal));
   return [title, outcome];

@@ -7,7 +7,7 @@ import { fingerprint } from "/lib/keys.js";
 import { badge, field, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { count, dotted, moment, plural, rich, t, typedCode } from "/lib/words.js";
+import { capital, count, moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ address: string, name?: string, number?: string, phone?: string, state: string }} Member */
@@ -20,8 +20,8 @@ const memberRow = ({ address, name, number, phone, state }) =>
     h(
       "a.row",
       { href: link("member", { address }) },
-      h("span.what", h("b", h("bdi", name ?? t("No name"))), h("small", dotted(number && t("No. {number}", { number }), phone, address))),
-      state !== "open" && badge("bad", state === "closed" ? t("Closed") : t("Frozen")),
+      h("span.what", h("b", h("bdi", name ?? "No name")), h("small", h("bdi", [number && `No. ${number}`, phone, address].filter(Boolean).join(" · ")))),
+      state !== "open" && badge("bad", capital(state)),
     ),
   );
 
@@ -48,7 +48,7 @@ function watchForgotten(app, signal, onAnswer, onProblem) {
 /** @param {Console} app @param {AbortSignal} signal */
 export function deskBadge(app, signal) {
   const element = h("span");
-  watchForgotten(app, signal, ({ length }) => show(element, length > 0 && badge("bad", t("{number} forgotten", { number: length }))), console.debug);
+  watchForgotten(app, signal, ({ length }) => show(element, length > 0 && badge("bad", `${length} forgotten`)), console.debug);
   return element;
 }
 
@@ -57,8 +57,8 @@ function forgottenNotes(app, signal) {
   const element = h("div.stack");
   /** @param {import("/console/desk-orders.js").Kept} kept */
   const warning = (kept) => [
-    note("bad", whatWasForgotten(kept.what, h("a.code", { href: link("member", { address: kept.address }) }, kept.address))),
-    form(() => letGo(app, kept).then(() => replace("desk")), h("button.quiet", t("It is no longer needed"))),
+    note("bad", `The island was restored, and has forgotten the ${kept.what} of `, h("a", { href: link("member", { address: kept.address }) }, kept.address), ". Give it again."),
+    form(() => letGo(app, kept).then(() => replace("desk")), h("button.quiet", "It is no longer needed")),
   ];
   watchForgotten(app, signal, (lost) => show(element, lost.map(warning)), ({ message }) => show(element, note("wait", message)));
   return element;
@@ -70,41 +70,35 @@ export function desk(app, _, signal) {
   /** @param {Record<string, string>} fields */
   async function find({ words }) {
     show(results);
-    const isName = /\p{L}/u.test(words) && !words.includes("-"); // Only a name may have been saved with other digits.
-    const typed = (isName ? words : typedCode(words)).replace(/\s+/g, " ").trim();
+    const typed = words.replace(/\s+/g, " ").trim();
     // An address needs no search, so a lost phone can be frozen even while nothing can be put on record.
     if (new RegExp(`^${app.network.here.name}-\\d+-\\w{4}$`, "i").test(typed)) return location.assign(link("member", { address: typed.toLowerCase() }));
     /** @type {{ members: Member[], count: number }} */
     const found = await search(app, typed);
     show(
       results,
-      h("p", plural(found.count, "{count} member found.", "{count} members found."), found.count > found.members.length && [" ", t("These are {number}. Give more of the name, or a number.", { number: count(found.members.length) })]),
+      h("p", `${plural(found.count, "member")} found.`, found.count > found.members.length && ` These are ${count(found.members.length)}. Give more of the name, or a number.`),
       found.count > 0 && h("ul.card.rows", found.members.map(memberRow)),
     );
   }
   return [
-    heading(t("Members")),
+    heading("Members"),
     forgottenNotes(app, signal),
     h(
       "section.card",
       form(
         find,
-        field(t("Name, member number, phone or address"), { name: "words", type: "search", required: true, autofocus: true }, t("Each search is recorded, with your key.")),
-        h("button", t("Find")),
+        field("Name, member number, phone or address", { name: "words", type: "search", required: true, autofocus: true }, "Each search is recorded, with your key."),
+        h("button", "Find"),
       ),
     ),
     results,
-    h("a.button.quiet", { href: "#invitations" }, t("Invitations")),
+    h("a.button.quiet", { href: "#invitations" }, "Invitations"),
   ];
 }
 
-const whatWasForgotten = (/** @type {string} */ what, /** @type {Element} */ address) =>
-  what === "freeze"
-    ? rich("The island was restored, and has forgotten the freeze of {address}. Give it again.", { address })
-    : rich("The island was restored, and has forgotten the recovery of {address}. Give it again.", { address });
-
 /** @type {Record<string, string>} */
-const errands = { search: t("Searched for"), statement: t("Read a statement"), recovery: t("Began a recovery"), inheritance: t("Began an inheritance") };
+const errands = { search: "Searched for", statement: "Read a statement", recovery: "Began a recovery", inheritance: "Began an inheritance" };
 
 /** @param {Console} app @param {{ before?: string }} query */
 export async function record({ network, keys }, { before }) {
@@ -118,12 +112,12 @@ export async function record({ network, keys }, { before }) {
         "span.what",
         h("b", errands[errand], text && [": ", h("bdi", text)]),
         address && h("small", h("bdi", name), ` ${address}`),
-        h("small", t("{time} · registrar {key}", { time: moment(time), key: fingerprint(by) })),
+        h("small", `${moment(time)} · registrar ${fingerprint(by)}`),
       ),
     );
   return [
-    heading(t("Registrars' record")),
-    notes.length ? h("ul.card.rows", notes.map(row)) : note("plain", t("No registrar has searched yet.")),
-    more && h("a.button.quiet", { href: link("record", { before: notes.at(-1)?.number }) }, t("Earlier")),
+    heading("Registrars' record"),
+    notes.length ? h("ul.card.rows", notes.map(row)) : note("plain", "No registrar has searched yet."),
+    more && h("a.button.quiet", { href: link("record", { before: notes.at(-1)?.number }) }, "Earlier"),
   ];
 }

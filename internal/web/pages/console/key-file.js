@@ -2,7 +2,6 @@
 
 import { fromBase64 } from "/lib/bytes.js";
 import { isKey, keyFromSeed } from "/lib/keys.js";
-import { t } from "/lib/words.js";
 
 /**
  * Reads an officer's key file, which may be locked by a passphrase.
@@ -15,9 +14,9 @@ export async function readKeyFile(file, passphrase) {
   /** @type {{ secret?: string, locked?: string, key?: string }} */
   const { secret, locked, key: named } = (await textOf(file).then(JSON.parse).catch(console.debug)) ?? {};
   const seed = locked ? await unlock(file.name, locked, passphrase) : secret;
-  if (!isKey(seed)) throw new Error(t("{file} is not a key file. Choose the one whose name ends in .key.", { file: file.name }));
+  if (!isKey(seed)) throw new Error(`${file.name} is not a key file. Choose the one whose name ends in .key.`);
   const key = await keyFromSeed(seed);
-  if (locked && key.id !== named) throw new Error(t("{file} is damaged: its secret is not that of its key.", { file: file.name }));
+  if (locked && key.id !== named) throw new Error(`${file.name} is damaged: its secret is not that of its key.`);
   return key;
 }
 
@@ -34,7 +33,7 @@ async function textOf(file) {
  * @returns {Promise<string>}
  */
 async function unlock(name, locked, passphrase) {
-  if (!passphrase) throw new Error(t("{file} is locked. Type its passphrase.", { file: name }));
+  if (!passphrase) throw new Error(`${name} is locked. Type its passphrase.`);
   const { Decrypter } = await import("/third_party/age.js");
   const decrypter = new Decrypter();
   decrypter.addPassphrase(passphrase.normalize("NFC"));
@@ -42,6 +41,6 @@ async function unlock(name, locked, passphrase) {
     return String(await decrypter.decrypt(fromBase64(locked), "text"));
   } catch (cause) {
     const isWrong = /no identity matched/.test(String(cause));
-    throw new Error(isWrong ? t("That is not the passphrase of {file}.", { file: name }) : t("{file} is damaged, and cannot be opened.", { file: name }), { cause });
+    throw new Error(isWrong ? `That is not the passphrase of ${name}.` : `${name} is damaged, and cannot be opened.`, { cause });
   }
 }

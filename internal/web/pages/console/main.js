@@ -10,20 +10,20 @@ import { h, live } from "/lib/dom.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { poll } from "/lib/wait.js";
-import { count, localNumber, t } from "/lib/words.js";
+import { count } from "/lib/words.js";
 
 function overview({ network, keys }, _, signal) {
-  const title = [h("div.titlebar", h("h1", t("{island} console", { island: network.here.title })), !network.demo && signOut(network)), sectionLinks({ network, keys }, signal)];
-  const inviting = h("section.card.stack", h("h2", t("Invite a member")), invitations(network, keys.registrar));
+  const title = [h("div.titlebar", h("h1", `${network.here.title} console`), !network.demo && signOut(network)), sectionLinks({ network, keys }, signal)];
+  const inviting = h("section.card.stack", h("h2", "Invite a member"), invitations(network, keys.registrar));
   if (!keys.overseer)
-    return [title, inviting, h("a", { href: "#sign-in" }, t("Add an operator's or a treasurer's key to see the region"))];
+    return [title, inviting, h("a", { href: "#sign-in" }, "Add an operator's or a treasurer's key to see the region")];
 
   const watch = new Watch(network, keys.overseer, signal);
   const drawn = (element, draw) => live(element, watch, signal, () => watch.status && draw(watch));
   const panel = (name, draw) => h("section.card.stack", h("h2", name), drawn(h("div.stack"), draw));
   const scrolling = (label, draw) => drawn(h("div.scroll", { tabindex: 0, role: "group", "aria-label": label }), draw);
-  const map = scrolling(t("Map"), chart);
-  new ResizeObserver(() => (map.scrollLeft = (map.scrollWidth - map.clientWidth) / (document.dir === "rtl" ? -2 : 2))).observe(map);
+  const map = scrolling("Map", chart);
+  new ResizeObserver(() => (map.scrollLeft = (map.scrollWidth - map.clientWidth) / 2)).observe(map);
   return [
     title,
     network.demo && demoPanel(network),
@@ -31,33 +31,33 @@ function overview({ network, keys }, _, signal) {
     drawn(h("dl.tiles"), summary),
     h(
       "div.board",
-      h("section.card.chart", h("h2", t("The islands")), map, legend(), h("a", { href: "#regions" }, t("Every region's health"))),
+      h("section.card.chart", h("h2", "The islands"), map, legend(), h("a", { href: "#regions" }, "Every region's health")),
       h(
         "div.stack",
-        panel(t("This region's nodes"), nodes),
-        panel(t("Payments a second"), ({ samples, current }) =>
+        panel("This region's nodes", nodes),
+        panel("Payments a second", ({ samples, current }) =>
           plot(
             samples.map((sample) => sample.rate),
-            (rate) => (rate < 10 ? localNumber(rate.toFixed(1)) : count(rate)),
+            (rate) => (rate < 10 ? rate.toFixed(1) : count(rate)),
             current,
           ),
         ),
-        panel(t("Payment p99"), ({ samples, current }) =>
+        panel("Payment p99", ({ samples, current }) =>
           plot(
             samples.map((sample) => sample.p99),
-            (p99) => t("{number} ms", { number: count(p99) }),
+            (p99) => `${count(p99)} ms`,
             current,
           ),
         ),
       ),
     ),
-    h("div.thirds", panel(t("Imports"), flood), panel(t("Stuck exports"), stuck), panel(t("Supply audit"), audit)),
-    h("div.board", h("section.card.stack", h("h2", t("Links")), scrolling(t("Table of links"), peers)), inviting),
+    h("div.thirds", panel("Imports", flood), panel("Stuck exports", stuck), panel("Supply audit", audit)),
+    h("div.board", h("section.card.stack", h("h2", "Links"), scrolling("Table of links", peers)), inviting),
   ];
 }
 
 function legend() {
-  const entries = { linked: t("Linked"), apart: t("No link"), halted: t("Halted"), laden: t("Value in flight, to and from") };
+  const entries = { linked: "Linked", apart: "No link", halted: "Halted", laden: "Value in flight, to and from" };
   return h(
     "ul.legend",
     Object.entries(entries).map(([name, text]) => h(`li.${name}`, text)),

@@ -2,7 +2,7 @@
 
 import { svg } from "/lib/dom.js";
 import * as money from "/lib/money.js";
-import { span, t } from "/lib/words.js";
+import { span } from "/lib/words.js";
 
 const width = 860;
 
@@ -10,8 +10,8 @@ export function chart({ network, status, peers }) {
   const { places, height, size } = layOut(peers.length);
   const middle = { x: width / 2, y: height / 2 - 10 };
   const placed = peers.map((peer, i) => ({ ...peer, x: middle.x + places[i].x, y: middle.y + places[i].y }));
-  const heard = (peer) => (peer.last_heard ? t("heard {when}", { when: contact(peer, status.time) }) : t("never heard"));
-  const caption = (peer) => ({ linked: t("linked"), halted: t("halted") })[peer.state] ?? heard(peer);
+  const heard = (peer) => (peer.last_heard ? `heard ${contact(peer, status.time)}` : "never heard");
+  const caption = (peer) => (["linked", "halted"].includes(peer.state) ? peer.state : heard(peer));
   const linked = peers.filter(({ state }) => state === "linked").length;
   return svg(
     "svg.map",
@@ -19,7 +19,7 @@ export function chart({ network, status, peers }) {
       viewBox: `0 0 ${width} ${height}`,
       class: size < 20 && "crowded",
       role: "img",
-      "aria-label": t("{number} of {total} islands are linked. The table of links gives each.", { number: linked, total: peers.length }),
+      "aria-label": `${linked} of ${peers.length} islands are linked. The table of links gives each.`,
     },
     placed.map((peer) => course(middle, peer)),
     placed.map((peer) => island(peer, size, peer.state, peer.title, caption(peer), peer.pending_amount + peer.inbound)),
@@ -28,14 +28,14 @@ export function chart({ network, status, peers }) {
       size * 1.2 + 8,
       "here",
       network.here.title,
-      size > 20 && t("You are here"),
+      size > 20 && "You are here",
     ),
   );
 }
 
 export function contact({ state, last_heard }, now) {
-  if (state === "linked") return t("now");
-  return last_heard ? t("{duration} ago", { duration: span(now - last_heard) }) : t("never");
+  if (state === "linked") return "now";
+  return last_heard ? `${span(now - last_heard)} ago` : "never";
 }
 
 // A few islands sit on one ring. Many take the cells of a staggered grid nearest the middle, so that no labels collide.
@@ -69,7 +69,7 @@ function course(from, to) {
 
 function island({ x, y, name }, size, state, title, caption, inFlight) {
   const crowded = size < 28;
-  const value = crowded ? money.digits(inFlight) : t("{amount} in flight", { amount: money.format(inFlight) });
+  const value = crowded ? money.digits(inFlight) : `${money.format(inFlight)} in flight`;
   const label = (kind, text) => text && svg("tspan", { class: kind, x: 0, dy: "1.25em" }, text);
   return svg(
     `g.island.${state}`,

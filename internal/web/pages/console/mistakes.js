@@ -11,7 +11,7 @@ import * as orders from "/lib/orders.js";
 import { facts, figure, heading, memoText, note } from "/lib/parts.js";
 import { lineAt, matches } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { dotted, inEnglish, moment, t } from "/lib/words.js";
+import { moment } from "/lib/words.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
@@ -33,7 +33,7 @@ async function requestNotes(account, requests, signal) {
   return [...each.values()].map((request) => {
     const left = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee")?.left;
     const href = link("give-back", { seq: request.seq, history: request.history });
-    return left && note("wait", t("{name} asks for {amount} back, paid by mistake.", { name: request.name ?? request.counterparty, amount: money.format(left) }), " ", h("a", { href }, t("See the request")));
+    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, h("a", { href }, "See the request"));
   });
 }
 
@@ -43,14 +43,14 @@ function paymentList(payments) {
   const row = (line) =>
     h(
       "li.row",
-      h("span.what", h("b", memoText(line.memo ?? t("Payment"))), h("small", dotted(moment(line.time), line.counterparty))),
-      h("span.end", h("b.sum", money.digits(-line.amount)), " ", h("a", { href: link("ask-back", claimOn(line)) }, t("Ask back"))),
+      h("span.what", h("b", memoText(line.memo ?? "Payment")), h("small", `${moment(line.time)} · ${line.counterparty}`)),
+      h("span.end", h("b.sum", money.digits(-line.amount)), " ", h("a", { href: link("ask-back", claimOn(line)) }, "Ask back")),
     );
   const list = h("ul.card.rows");
   const draw = (words = "") => show(list, payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
   const search = h("input", { type: "search", oninput: (/** @type {any} */ { target }) => draw(target.value) });
   draw();
-  return payments.length > 0 && [h("h2", t("Recent payments")), h("label.field", h("span", t("Find by address, memo or amount")), search), list];
+  return payments.length > 0 && [h("h2", "Recent payments"), h("label.field", h("span", "Find by address, memo or amount"), search), list];
 }
 
 /**
@@ -67,15 +67,15 @@ async function orderCard({ network, keys }, { account, generation, body, amount,
   async function give() {
     const signer = new Signer(network, keys.treasurer, generation);
     const [problem] = await (needsApproval ? signer.propose([newPart(body)], label) : signer.pay([newPart(body)]));
-    if (problem) throw new Error(t("{reason} Open this page again to see where it stands.", { reason: problem.message }));
-    show(card, note("good", needsApproval ? t("Proposed. It waits under Approvals for another treasurer or a registrar.") : done));
+    if (problem) throw new Error(`${problem.message} Open this page again to see where it stands.`);
+    show(card, note("good", needsApproval ? "Proposed. It waits under Approvals for another treasurer or a registrar." : done));
   }
-  show(card, consentForm(give, { consent: t("I have checked the details"), signal }, ...details, h("button", needsApproval ? t("Propose: {action}", { action: t(label) }) : t(label))));
+  show(card, consentForm(give, { consent: "I have checked the details", signal }, ...details, h("button", needsApproval ? `Propose: ${label}` : label)));
   return card;
 }
 
 /** @param {Line} payment */
-const detailsOf = (payment) => facts([t("Name"), payment.name], [t("Address"), payment.counterparty], [t("Memo"), payment.memo], [t("Time"), moment(payment.time)]);
+const detailsOf = (payment) => facts(["Name", payment.name], ["Address", payment.counterparty], ["Memo", payment.memo], ["Time", moment(payment.time)]);
 
 /** @param {Console} app @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function askBack(app, { party, amount, reference }, signal) {
@@ -83,27 +83,27 @@ export async function askBack(app, { party, amount, reference }, signal) {
   const account = await openTreasury(app.network, app.keys.treasurer);
   const claim = { party, amount: Number(amount), reference };
   const standing = standingIn(await linesSince(account, await here.time(), signal), claim, "payer");
-  const title = heading(t("Ask for it back"), "#treasury");
-  if (!standing) return [title, note("plain", t("Only a payment of the last 90 days can be asked back here."))];
+  const title = heading("Ask for it back", "#treasury");
+  if (!standing) return [title, note("plain", "Only a payment of the last 90 days can be asked back here.")];
   const { payment, isAsked, left } = standing;
-  if (!left) return [title, note("good", t("That payment has been returned."))];
+  if (!left) return [title, note("good", "That payment has been returned.")];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
   const order = { account, generation: here.generation, signal };
   const details = [h("div.centred", figure(claim.amount)), detailsOf(payment)];
   if (sent?.state === "pending") {
     const [, destination, index] = sent.id.split("-").map(Number);
-    const cancel = { ...order, body: orders.cancel(destination, index), amount: 0, label: inEnglish("Ask to cancel"), done: t("Asked. If the request gets there first, the money comes back.") };
-    return [title, await orderCard(app, cancel, ...details, h("p", t("It is still on its way, so its island may yet refuse it. If it arrives first, ask again here.")))];
+    const cancel = { ...order, body: orders.cancel(destination, index), amount: 0, label: "Ask to cancel", done: "Asked. If the request gets there first, the money comes back." };
+    return [title, await orderCard(app, cancel, ...details, h("p", "It is still on its way, so its island may yet refuse it. If it arrives first, ask again here."))];
   }
   const body = orders.pay(app.network.locate(party), leastAmount, requestMemo(claim));
   return [
     title,
-    isAsked && note("wait", t("It has been asked for already.")),
+    isAsked && note("wait", "It has been asked for already."),
     await orderCard(
       app,
-      { ...order, body, amount: leastAmount, label: inEnglish("Send the request"), done: t("Asked. The payee's wallet shows the request.") },
+      { ...order, body, amount: leastAmount, label: "Send the request", done: "Asked. The payee's wallet shows the request." },
       ...details,
-      h("p", t("The payee decides: no officer can take it from their account. The request goes as a payment of {amount}.", { amount: money.format(leastAmount) })),
+      h("p", `The payee decides: no officer can take it from their account. The request goes as a payment of ${money.format(leastAmount)}.`),
     ),
   ];
 }
@@ -116,10 +116,10 @@ export async function giveBack(app, query, signal) {
     const claim = requestIn(request);
     return { claim, standing: claim && standingIn(await linesSince(account, request.time, signal), claim, "payee") };
   });
-  const title = heading(t("A request to return"), "#treasury");
-  if (!standing) return [title, note("bad", t("The treasury's history has no such payment from that account."))];
+  const title = heading("A request to return", "#treasury");
+  if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
   const { payment, left } = standing;
-  if (!left) return [title, note("good", t("That payment has been returned."))];
-  const order = { account, generation, signal, body: orders.refund(payment.seq, left, returnMemo(claim)), amount: left, label: inEnglish("Return it"), done: t("Returned.") };
+  if (!left) return [title, note("good", "That payment has been returned.")];
+  const order = { account, generation, signal, body: orders.refund(payment.seq, left, returnMemo(claim)), amount: left, label: "Return it", done: "Returned." };
   return [title, await orderCard(app, order, h("div.centred", figure(left)), detailsOf(payment))];
 }

@@ -5,7 +5,6 @@ import { keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { copyButton, field, form, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
-import { rich, t } from "/lib/words.js";
 
 function rolesOf({ operators, treasurers, registrars }, key) {
   const [treasurer, registrar] = [treasurers?.includes(key.id), registrars?.includes(key.id)];
@@ -27,7 +26,7 @@ export function signIn({ network }) {
   async function load({ file, passphrase }) {
     const key = await readKeyFile(file, passphrase);
     if (!Object.values(rolesOf(network.here, key)).includes(true))
-      throw new Error(t("The charter gives that key no office on {island}.", { island: network.here.title }));
+      throw new Error(`The charter gives that key no office on ${network.here.title}.`);
     await network.shelf.update("officers", (held = []) => [...held, key]);
     restart();
   }
@@ -36,27 +35,27 @@ export function signIn({ network }) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", t("{island} console", { island: network.here.title })),
-      h("p", t("For operators, treasurers and registrars.")),
+      h("h1", `${network.here.title} console`),
+      h("p", "For operators, treasurers and registrars."),
     ),
     h(
       "section.card",
       form(
         load,
         field(
-          t("Your key file"),
+          "Your key file",
           { type: "file", name: "file", required: true },
-          t("It is sent nowhere. This browser can sign with it until you sign out."),
+          "It is sent nowhere. This browser can sign with it until you sign out.",
         ),
-        field(t("Its passphrase, if it has one"), { type: "password", name: "passphrase" }),
-        h("button", t("Sign in")),
+        field("Its passphrase, if it has one", { type: "password", name: "passphrase" }),
+        h("button", "Sign in"),
       ),
     ),
   );
 }
 
 export const signOut = ({ shelf }) =>
-  form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", t("Sign out")));
+  form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", "Sign out"));
 
 /** Starts the page again if another tab has signed out of any of these keys, and returns whether it has. */
 export async function leaveIfSignedOut({ demo, shelf }, ...keys) {
@@ -68,13 +67,13 @@ export async function leaveIfSignedOut({ demo, shelf }, ...keys) {
 
 export function invitations(network, key) {
   const { here } = network;
-  if (!key) return h("p", t("Only a registrar may invite."), " ", h("a", { href: "#sign-in" }, t("Add a registrar's key")));
+  if (!key) return h("p", "Only a registrar may invite. ", h("a", { href: "#sign-in" }, "Add a registrar's key"));
   const made = h("div.stack.centred", { "aria-live": "polite" });
   // An invitation that is never shown is known to nobody, so one left in doubt can simply be dropped.
   async function invite({ name }) {
     show(made);
     if (await leaveIfSignedOut(network, key)) return;
-    if (!/[^\s\p{C}\p{Default_Ignorable_Code_Point}]/u.test(name)) throw new Error(t("Give the member's name. Nobody was invited."));
+    if (!/[^\s\p{C}\p{Default_Ignorable_Code_Point}]/u.test(name)) throw new Error("Give the member's name. Nobody was invited.");
     const seed = randomHex(32);
     const body = orders.invite((await keyFromSeed(seed)).id, name.trim(), 30);
     await here.ask("/v1/orders", {
@@ -83,16 +82,16 @@ export function invitations(network, key) {
     const url = `${location.origin}/wallet${link("enrol", { invitation: `${here.name}.${seed}` })}`;
     show(
       made,
-      qr(url, t("The invitation's link")),
-      note("plain", rich("Show this to {name} alone. It works once, within 30 days, and is not kept.", { name: h("b", h("bdi", name)) })),
-      copyButton(t("Copy the link"), url),
+      qr(url, "The invitation's link"),
+      note("plain", "Show this to ", h("b", h("bdi", name)), " alone. It works once, within 30 days, and is not kept."),
+      copyButton("Copy the link", url),
     );
   }
   return [
     form(
       invite,
-      field(t("Name"), { name: "name", required: true, maxlength: 140 }, t("Shown to those who pay them.")),
-      h("button", t("Make an invitation")),
+      field("Name", { name: "name", required: true, maxlength: 140 }, "Shown to those who pay them."),
+      h("button", "Make an invitation"),
     ),
     made,
   ];

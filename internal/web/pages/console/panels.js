@@ -6,11 +6,11 @@ import { versions } from "/console/versions.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { badge, facts, note } from "/lib/parts.js";
-import { count, dot, isolate, plural, sentence, span, t } from "/lib/words.js";
+import { count, plural, sentence, span } from "/lib/words.js";
 
 const total = (items, name) => items.reduce((sum, item) => sum + item[name], 0);
 
-const cannotTell = () => note("wait", t("Unknown, until a node in touch with the region answers."));
+const cannotTell = () => note("wait", "Unknown, until a node in touch with the region answers.");
 
 /** A node is up if it answers us or if the best informed node hears it. */
 function members({ status, answering }) {
@@ -22,15 +22,15 @@ function members({ status, answering }) {
 
 export function alarms(watch) {
   if (watch.silent && watch.dismissed)
-    return note("bad", t("This key is no longer an operator's or a treasurer's, so the console can see no alarms."));
-  if (watch.silent) return note("bad", t("No node is answering this console. Any figures below are out of date."));
+    return note("bad", "This key is no longer an operator's or a treasurer's, so the console can see no alarms.");
+  if (watch.silent) return note("bad", "No node is answering this console. Any figures below are out of date.");
   if (!watch.status) return [];
   return [
-    watch.status.waiting_for && note("bad", h("b", t("Payments are waiting."), " "), sentence(watch.status.waiting_for)),
+    watch.status.waiting_for && note("bad", h("b", "Payments are waiting. "), sentence(watch.status.waiting_for)),
     watch.secondHand &&
-      note("plain", t("Only the leader knows which links are up, and it is not answering this console.")),
+      note("plain", "Only the leader knows which links are up, and it is not answering this console."),
     alarmNotes(members(watch)),
-    watch.report?.findings?.map(({ text }) => note("bad", h("b", t("Audit:"), " "), sentence(text))),
+    watch.report?.findings?.map(({ text }) => note("bad", h("b", "Audit: "), sentence(text))),
   ];
 }
 
@@ -39,28 +39,28 @@ export function summary(watch) {
   const raised = new Set(answering.flatMap(({ alarms = [] }) => alarms.map(({ detail }) => detail))).size;
   const tile = (name, value, detail) => h("div.card", h("dt", name), h("dd", h("b", value), h("small", detail)));
   const [up, linked] = [members(watch).filter((node) => node.up), peers.filter(({ state }) => state === "linked")];
-  const payments = watch.silent ? t("Unknown") : status.fenced ? t("Read-only") : status.ready ? t("Working") : t("Waiting");
+  const payments = watch.silent ? "Unknown" : status.fenced ? "Read-only" : status.ready ? "Working" : "Waiting";
   // Each node knows only its own alarms.
-  const heard = t("{number} of {total} nodes answered", { number: answering.length, total: members(watch).length });
-  const quiet = members(watch).every(({ own }) => own) ? t("None") : t("Unknown");
+  const heard = `${answering.length} of ${members(watch).length} nodes answered`;
+  const quiet = members(watch).every(({ own }) => own) ? "None" : "Unknown";
   return [
-    tile(t("Payments"), payments, answering.length ? t("{number} of {total} nodes up", { number: up.length, total: members(watch).length }) : t("no node answers")),
+    tile("Payments", payments, answering.length ? `${up.length} of ${members(watch).length} nodes up` : "no node answers"),
     tile(
-      t("Links"),
-      watch.secondHand || !watch.current ? t("Unknown") : t("{number} of {total}", { number: linked.length, total: peers.length }),
-      t("islands linked now"),
+      "Links",
+      watch.secondHand || !watch.current ? "Unknown" : `${linked.length} of ${peers.length}`,
+      "islands linked now",
     ),
     tile(
-      t("Pending exports"),
+      "Pending exports",
       money.digits(total(peers, "pending_amount")),
-      plural(total(peers, "pending"), "{currency}, in {count} payment", "{currency}, in {count} payments", { currency: money.code() }),
+      `${money.code()}, in ${plural(total(peers, "pending"), "payment")}`,
     ),
     tile(
-      t("Held here"),
+      "Held here",
       money.digits(status.balances ?? 0),
-      plural(status.accounts ?? 0, "{currency}, in {count} account", "{currency}, in {count} accounts", { currency: money.code() }),
+      `${money.code()}, in ${plural(status.accounts ?? 0, "account")}`,
     ),
-    tile(t("Alarms"), raised ? count(raised) : quiet, heard),
+    tile("Alarms", raised ? count(raised) : quiet, heard),
   ];
 }
 
@@ -68,19 +68,19 @@ export function nodes(watch) {
   const { status } = watch;
   function node({ id, up, own, applied = 0 }) {
     const [tone, role] = !up
-      ? ["bad", watch.answering.length ? t("Down") : t("Unheard")]
+      ? ["bad", watch.answering.length ? "Down" : "Unheard"]
       : own && !own.ready
-        ? ["wait", t("Waiting")]
+        ? ["wait", "Waiting"]
         : id === status.leader
-          ? ["leader", t("Leader")]
-          : ["good", t("Up")];
+          ? ["leader", "Leader"]
+          : ["good", "Up"];
     const behind = (status.applied ?? 0) - applied;
     return h(
       `li.${tone}`,
       { title: own?.waiting_for },
-      h("b", count(id)),
+      h("b", String(id)),
       h("small", role),
-      up && applied > 0 && behind > 1000 && h("small", isolate(`−${count(behind)}`)),
+      up && applied > 0 && behind > 1000 && h("small", `−${count(behind)}`),
     );
   }
   const least = (name) => Math.min(...watch.answering.map((own) => own[name] ?? Infinity));
@@ -90,52 +90,52 @@ export function nodes(watch) {
     versions(watch),
     h(
       "p.aside",
-      t("Term {number}", { number: status.term ?? 0 }),
-      free < Infinity && [dot, t("{number} GB free", { number: count(free / 1e9) })],
-      days < Infinity && [dot, plural(Math.round(days), "about {count} day", "about {count} days")],
+      `Term ${status.term ?? 0}`,
+      free < Infinity && ` · ${count(free / 1e9)} GB free`,
+      days < Infinity && `, about ${plural(Math.round(days), "day")}`,
     ),
   ];
 }
 
 export function flood({ backlog, floodStart, status, current, peers }) {
   const ever = facts(
-    [t("Imported, ever"), count(status.imported ?? 0)],
-    [t("Refused"), count(status.refused ?? 0)],
-    [t("Held by a cap"), backlog.held && count(backlog.held)],
+    ["Imported, ever", count(status.imported ?? 0)],
+    ["Refused", count(status.refused ?? 0)],
+    ["Held by a cap", backlog.held && count(backlog.held)],
   );
   if (!backlog.left)
-    return [current ? note("good", t("Every export that we know of has been decided.")) : cannotTell(), ever];
+    return [current ? note("good", "Every export that we know of has been decided.") : cannotTell(), ever];
   const [done, rate] = [backlog.decided - floodStart, status.imports_per_second];
   const waiting = peers.filter((peer) => peer.known > peer.decided);
   const moving = waiting.filter((peer) => !peer.halted && peer.known - peer.decided > (peer.held ?? 0));
   const stopped = waiting.filter((peer) => peer.halted || peer.held);
   function outlook() {
-    if (!moving.length) return stopped.some((peer) => peer.halted) ? t("halted") : t("held by a cap");
-    if (rate) return !stopped.length && t("about {duration} left", { duration: span((1000 * backlog.left) / rate) });
-    return moving.every(({ state }) => state === "apart") ? t("waiting for a link or boat") : t("not here yet");
+    if (!moving.length) return stopped.some((peer) => peer.halted) ? "halted" : "held by a cap";
+    if (rate) return !stopped.length && `about ${span((1000 * backlog.left) / rate)} left`;
+    return moving.every(({ state }) => state === "apart") ? "waiting for a link or boat" : "not here yet";
   }
   return [
-    h("p.reading", h("b", t("{number} to go", { number: count(backlog.left) })), h("small", outlook())),
+    h("p.reading", h("b", `${count(backlog.left)} to go`), h("small", outlook())),
     stopped.map(whyStopped),
-    h("progress", { value: done, max: done + backlog.left, "aria-label": t("Imports decided") }),
+    h("progress", { value: done, max: done + backlog.left, "aria-label": "Imports decided" }),
     h(
       "p.aside",
-      t("{number} of {total} since this console saw it begin", { number: count(done), total: count(done + backlog.left) }),
-      rate >= 1 && [dot, t("{number} a second", { number: count(rate) })],
+      `${count(done)} of ${count(done + backlog.left)} since this console saw it begin`,
+      rate >= 1 && `, at ${count(rate)} a second`,
     ),
     ever,
   ];
 }
 
 function whyStopped({ title, halted, held, cap }) {
-  if (halted) return note("bad", t("Trade with {island} is halted. {reason}", { island: title, reason: sentence(halted) }));
-  if (cap === undefined) return note("wait", plural(held, "The cap on inflow from {island} holds {count} payment. The trustees can raise it.", "The cap on inflow from {island} holds {count} payments. The trustees can raise it.", { island: title }));
-  return note("wait", plural(held, "The cap of {amount} on inflow from {island} holds {count} payment. The trustees can raise it.", "The cap of {amount} on inflow from {island} holds {count} payments. The trustees can raise it.", { amount: money.format(cap), island: title }));
+  if (halted) return note("bad", `Trade with ${title} is halted. ${sentence(halted)}`);
+  const size = cap === undefined ? "" : ` of ${money.format(cap)}`;
+  return note("wait", `The cap${size} on inflow from ${title} holds ${plural(held, "payment")}. The trustees can raise it.`);
 }
 
 export function stuck({ peers, status, current }) {
   const waiting = peers.filter((peer) => peer.pending).sort((a, b) => a.oldest_pending - b.oldest_pending);
-  if (!waiting.length) return current ? note("good", t("Nothing is waiting to leave.")) : cannotTell();
+  if (!waiting.length) return current ? note("good", "Nothing is waiting to leave.") : cannotTell();
   const row = (peer) => [
     peer.title,
     span(status.time - peer.oldest_pending),
@@ -143,55 +143,55 @@ export function stuck({ peers, status, current }) {
     money.digits(peer.pending_amount),
   ];
   return [
-    table([t("To"), t("Oldest"), t("Exports"), money.code()], waiting.slice(0, 6).map(row)),
-    waiting.length > 6 && h("p.aside", t("And {number} younger, in the table of links.", { number: waiting.length - 6 })),
+    table(["To", "Oldest", "Exports", money.code()], waiting.slice(0, 6).map(row)),
+    waiting.length > 6 && h("p.aside", `And ${waiting.length - 6} younger, in the table of links.`),
   ];
 }
 
 export function audit({ report, status, auditIsCurrent }) {
-  if (!report) return h("p.aside", t("Reading the statements…"));
+  if (!report) return h("p.aside", "Reading the statements…");
   const late = report.regions.filter(({ missing, stale }) => missing || stale).length;
   const oldest = Math.min(...report.regions.map(({ made }) => made || Infinity));
   let verdict = note(
     "wait",
-    late ? plural(late, "Not exact yet: waiting for {count} newer statement.", "Not exact yet: waiting for {count} newer statements.") : t("Not exact yet: waiting for newer statements."),
+    `Not exact yet: waiting for ${late ? plural(late, "newer statement") : "newer statements"}.`,
   );
-  if (report.exact) verdict = note("good", t("Every unit issued is accounted for."));
+  if (report.exact) verdict = note("good", "Every unit issued is accounted for.");
   if (!auditIsCurrent) verdict = cannotTell();
-  if (report.findings?.length || (report.exact && report.difference)) verdict = note("bad", t("The books do not agree."));
+  if (report.findings?.length || (report.exact && report.difference)) verdict = note("bad", "The books do not agree.");
   return [
     verdict,
     facts(
-      [t("Issued"), money.digits(report.issued)],
-      [t("In balances"), money.digits(report.balances)],
-      [t("In flight"), money.digits(report.in_flight)],
-      [t("Booked as lost"), report.loss && money.digits(report.loss)],
-      [t("Difference"), money.digits(report.difference)],
-      [t("Oldest statement"), oldest < Infinity && t("{duration} ago", { duration: span(status.time - oldest) })],
+      ["Issued", money.digits(report.issued)],
+      ["In balances", money.digits(report.balances)],
+      ["In flight", money.digits(report.in_flight)],
+      ["Booked as lost", report.loss && money.digits(report.loss)],
+      ["Difference", money.digits(report.difference)],
+      ["Oldest statement", oldest < Infinity && `${span(status.time - oldest)} ago`],
     ),
   ];
 }
 
 export function peers({ peers, status }) {
   const states = {
-    halted: ["bad", t("Halted")],
-    apart: ["wait", t("No link")],
-    unknown: ["plain", t("Unknown")],
-    linked: ["good", t("Linked")],
-    idle: ["plain", t("Nothing to send")],
+    halted: ["bad", "Halted"],
+    apart: ["wait", "No link"],
+    unknown: ["plain", "Unknown"],
+    linked: ["good", "Linked"],
+    idle: ["plain", "Nothing to send"],
   };
   const urgency = ({ state }) => Object.keys(states).indexOf(state);
   const amount = (value) => (value ? money.digits(value) : "–");
   const row = (peer) => [
     peer.title,
-    peer.paused && !peer.halted ? badge("plain", t("Paused")) : badge(...states[peer.state]),
+    peer.paused && !peer.halted ? badge("plain", "Paused") : badge(...states[peer.state]),
     contact(peer, status.time),
     amount(peer.pending_amount),
     peer.pending ? span(status.time - peer.oldest_pending) : "–",
-    peer.stated ? [money.digits(peer.inbound), h("small", " ", t("as of {duration} ago", { duration: span(status.time - peer.stated) }))] : t("Unknown"),
+    peer.stated ? [money.digits(peer.inbound), h("small", ` as of ${span(status.time - peer.stated)} ago`)] : "Unknown",
   ];
   return table(
-    [t("Island"), t("Link"), t("Last contact"), t("Pending out"), t("Oldest"), t("In flight to us")],
+    ["Island", "Link", "Last contact", "Pending out", "Oldest", "In flight to us"],
     peers.sort((a, b) => urgency(a) - urgency(b)).map(row),
   );
 }

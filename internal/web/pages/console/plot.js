@@ -1,6 +1,5 @@
 import { samplesKept } from "/console/watch.js";
 import { h, svg } from "/lib/dom.js";
-import { t } from "/lib/words.js";
 
 const height = 100;
 
@@ -23,7 +22,7 @@ export function plot(values, format, isCurrent) {
     h(
       "p.reading",
       h("b", values.at(-1) === undefined ? "–" : format(values.at(-1))),
-      h("small", peak ? t("peak {value} in 2 min", { value: format(peak) }) : isCurrent && t("no payments lately")),
+      h("small", peak ? `peak ${format(peak)} in 2 min` : isCurrent && "no payments lately"),
     ),
     svg(
       "svg.plot",

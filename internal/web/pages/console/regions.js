@@ -4,7 +4,7 @@ import { rank, urgencies } from "/console/alarms.js";
 import { h, show } from "/lib/dom.js";
 import { badge, heading } from "/lib/parts.js";
 import { poll } from "/lib/wait.js";
-import { count, span, t } from "/lib/words.js";
+import { span } from "/lib/words.js";
 
 /**
  * @typedef {import("/console/alarms.js").Alarm} Alarm
@@ -50,13 +50,13 @@ export function regions({ network, keys }, _, signal) {
   }
   for (const row of rows) poll(signal, askEvery, () => update(row));
 
-  const columns = [t("Island"), t("Answered"), t("Last word"), t("Nodes ready"), t("Health")].map((name) => h("th", { scope: "col" }, name));
+  const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
   return [
-    heading(t("All regions")),
+    heading("All regions"),
     h(
       "section.card.stack",
-      h("div.scroll.whole", { tabindex: 0, role: "group", "aria-label": t("Table of regions") }, h("table", h("thead", h("tr", columns)), body)),
-      h("p.aside", t("A region that is out of reach is shown as it last answered this browser. Its last word may have come by boat.")),
+      h("div.scroll.whole", { tabindex: 0, role: "group", "aria-label": "Table of regions" }, h("table", h("thead", h("tr", columns)), body)),
+      h("p.aside", "A region that is out of reach is shown as it last answered this browser. Its last word may have come by boat."),
     ),
   ];
 }
@@ -110,9 +110,9 @@ function order(/** @type {Row} */ { health, current }) {
 
 /** @param {Row} row */
 function line({ region, health, current, heard }) {
-  const ago = (/** @type {number | undefined} */ time) => (current ? t("Now") : time ? t("{duration} ago", { duration: span(Date.now() - time) }) : t("Never"));
-  const cells = [ago(health?.at), ago(Math.max(heard ?? 0, health?.at ?? 0)), health ? t("{number} of {total}", { number: health.ready, total: region.nodes.length }) : t("Unknown")];
-  const reach = !current && badge("plain", current === undefined ? t("Asking…") : t("Out of reach"));
+  const ago = (/** @type {number | undefined} */ time) => (current ? "Now" : time ? `${span(Date.now() - time)} ago` : "Never");
+  const cells = [ago(health?.at), ago(Math.max(heard ?? 0, health?.at ?? 0)), health ? `${health.ready} of ${region.nodes.length}` : "Unknown"];
+  const reach = !current && badge("plain", current === undefined ? "Asking…" : "Out of reach");
   return h(
     "tr",
     h("th", { scope: "row" }, region.title),
@@ -127,10 +127,10 @@ function line({ region, health, current, heard }) {
  */
 function findings({ alarms, alarmsSeen }, current) {
   const one = (/** @type {Raised} */ { code, urgency = "today", nodes }) =>
-    h("div", badge(urgency === "now" ? "bad" : "wait", urgencies[urgency] ?? urgencies.today), " ", t("{code}, on node {nodes}", { code, nodes: nodes.map(count).join(", ") }));
+    h("div", badge(urgency === "now" ? "bad" : "wait", urgencies[urgency] ?? urgencies.today), ` ${code}, on node ${nodes.join(", ")}`);
   return [
     alarms.map(one),
-    !alarmsSeen && h("div", t("Its own alarms are not shown to this key")),
-    alarmsSeen && !alarms.length && (current ? badge("good", t("No alarm")) : h("div", t("No alarm then"))),
+    !alarmsSeen && h("div", "Its own alarms are not shown to this key"),
+    alarmsSeen && !alarms.length && (current ? badge("good", "No alarm") : h("div", "No alarm then")),
   ];
 }

@@ -7,12 +7,9 @@ import { member, statement } from "/console/desk-member.js";
 import { recover, secondRegistrar } from "/console/desk-recovery.js";
 import { desk, deskBadge, record } from "/console/desk.js";
 import { askBack, giveBack } from "/console/mistakes.js";
-import { reports, treasuryReport } from "/console/reports.js";
-import { roll } from "/console/roll.js";
 import { treasury } from "/console/treasury.js";
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
-import { t } from "/lib/words.js";
 
 /** @typedef {{ network: any, keys: any }} Console */
 /** @typedef {(app: Console, query: any, signal: AbortSignal) => unknown} Screen */
@@ -27,26 +24,19 @@ import { t } from "/lib/words.js";
 
 /** @type {Section[]} */
 const sections = [
-  { title: t("Treasury"), role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
-  { title: t("Approvals"), role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
-  { title: t("Members"), role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
-  { title: t("Registrars' record"), role: "approver", screens: { record } },
-  { title: t("Reports"), role: "overseer", screens: { reports, "treasury-report": treasuryReport } },
-  { title: t("Bring in members"), role: "approver", screens: { roll } },
+  { title: "Treasury", role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
+  { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
+  { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
+  { title: "Registrars' record", role: "approver", screens: { record } },
 ];
 
-const needs = {
-  overseer: t("This needs an operator's or a treasurer's key."),
-  treasurer: t("This needs a treasurer's key."),
-  registrar: t("This needs a registrar's key."),
-  approver: t("This needs a treasurer's or a registrar's key."),
-};
+const keyNames = { overseer: "an operator's or a treasurer's", treasurer: "a treasurer's", registrar: "a registrar's", approver: "a treasurer's or a registrar's" };
 
 /** @param {Section} section @param {Screen} screen @returns {Screen} */
 const guarded =
   ({ title, role }, screen) =>
   (app, query, signal) =>
-    app.keys[role] ? screen(app, query, signal) : [heading(title), note("plain", needs[role], " ", h("a", { href: "#sign-in" }, t("Add one")))];
+    app.keys[role] ? screen(app, query, signal) : [heading(title), note("plain", `This needs ${keyNames[role]} key. `, h("a", { href: "#sign-in" }, "Add one"))];
 
 export const sectionScreens = Object.fromEntries(
   sections.flatMap((section) => Object.entries(section.screens).map(([name, screen]) => [name, guarded(section, screen)])),
@@ -56,5 +46,5 @@ export const sectionScreens = Object.fromEntries(
 export function sectionLinks(app, signal) {
   const open = sections.filter(({ role }) => app.keys[role]);
   const link = (/** @type {Section} */ { title, screens, badge }) => h("a.button.quiet", { href: `#${Object.keys(screens)[0]}` }, title, badge?.(app, signal));
-  return open.length > 0 && h("nav.sections", { "aria-label": t("Sections") }, open.map(link));
+  return open.length > 0 && h("nav.sections", { "aria-label": "Sections" }, open.map(link));
 }

@@ -7,7 +7,6 @@ import { concat, counted, fromHex } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { declined } from "/lib/problem.js";
-import { t } from "/lib/words.js";
 
 /** @typedef {{ id: string, secret: CryptoKey }} Key */
 /** @typedef {{ id: string, draftID: string, body: Uint8Array }} Part An order to be signed, and the id that it has if it is proposed. */
@@ -23,24 +22,8 @@ const atOnce = 8;
 export async function openTreasury({ here }, key) {
   const { addresses } = await here.ask("/v1/accounts", { key });
   const address = addresses.find((/** @type {string} */ address) => address.startsWith(`${here.name}-0-`));
-  if (!address) throw new Error(t("This key is no longer a treasurer's on {island}.", { island: here.title }));
+  if (!address) throw new Error(`This key is no longer a treasurer's on ${here.title}.`);
   return { address, ask: (/** @type {string} */ path) => here.ask(`/v1/accounts/${address}${path}`, { key }) };
-}
-
-/** Has a node judge a file. It asks one at a time, since the file may be large. @param {any} network @param {Key} key @param {string} path @param {Uint8Array} body */
-export async function submitFile({ here }, key, path, body) {
-  const within = 2 * 60 * 1000; // as a node allows
-  await here.ask("/readyz");
-  let silence;
-  for (const door of here.doors) {
-    try {
-      return await here.attempt(path, { key, body, door, within });
-    } catch (problem) {
-      if (declined(problem)) throw problem;
-      silence = problem;
-    }
-  }
-  throw silence;
 }
 
 /** @param {Uint8Array} body @returns {Part} */
@@ -106,7 +89,7 @@ export async function countersign(order, key) {
  * @param {(done: number) => void} [progress]
  */
 export async function sendAll(network, key, items, bytesOf, progress) {
-  if (await leaveIfSignedOut(network, key)) throw new Error(t("This browser has signed out. Nothing was sent."));
+  if (await leaveIfSignedOut(network, key)) throw new Error("This browser has signed out. Nothing was sent.");
   /** @type {any[]} */
   const problems = [];
   let [next, done, inDoubt] = [0, 0, false];

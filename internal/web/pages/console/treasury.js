@@ -7,7 +7,7 @@ import { utf8 } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { amountField, facts, field, figure, form, heading } from "/lib/parts.js";
-import { plural, t } from "/lib/words.js";
+import { plural } from "/lib/words.js";
 
 /** @param {import("/console/sections.js").Console} app @param {unknown} _ @param {AbortSignal} signal */
 export async function treasury(app, _, signal) {
@@ -29,14 +29,14 @@ export async function treasury(app, _, signal) {
 
   show(
     screen,
-    heading(t("Treasury")),
-    h("section.sea", h("p", t("The treasury of {island}", { island: app.network.here.title })), figure(balance), h("p.foot", h("span.code", account.address))),
+    heading("Treasury"),
+    h("section.sea", h("p", `The treasury of ${app.network.here.title}`), figure(balance), h("p.foot", h("span.code", account.address))),
     h(
       "section.card",
       facts(
-        [t("One officer alone may spend"), limit ? t("{amount} a day", { amount: money.format(limit.daily) }) : t("Any amount: the charter sets no limit")],
-        [t("Left of that for now"), limit && money.format(limit.left)],
-        [t("On its way to other islands"), pending > 0 && plural(pending, "{amount}, in {count} payment", "{amount}, in {count} payments", { amount: money.format(onItsWay) })],
+        ["One officer alone may spend", limit ? `${money.format(limit.daily)} a day` : "Any amount: the charter sets no limit"],
+        ["Left of that for now", limit && money.format(limit.left)],
+        ["On its way to other islands", pending > 0 && `${money.format(onItsWay)}, in ${plural(pending, "payment")}`],
       ),
     ),
     requests,
@@ -44,18 +44,18 @@ export async function treasury(app, _, signal) {
       "div.thirds",
       h(
         "section.card.stack",
-        h("h2", t("A payroll")),
+        h("h2", "A payroll"),
         form(
           payFile,
-          field(t("Spreadsheet, saved as CSV"), { type: "file", name: "file", required: true }, t("Rows of address, amount and memo, for any islands. Choose one again to see what became of each row.")),
-          field(t("Period (optional)"), { name: "period", placeholder: "2031-05" }, t("Added to each memo, so that one file can be paid once in each period.")),
-          h("button", t("Preview the payroll")),
+          field("Spreadsheet, saved as CSV", { type: "file", name: "file", required: true }, "Rows of address, amount and memo, for any islands. Choose one again to see what became of each row."),
+          field("Period (optional)", { name: "period", placeholder: "2031-05" }, "Added to each memo, so that one file can be paid once in each period."),
+          h("button", "Preview the payroll"),
         ),
       ),
       h(
         "section.card.stack",
-        h("h2", t("One payment")),
-        form(payOne, field(t("To"), { name: "to", class: "code", required: true }), amountField(), field(t("Memo"), { name: "memo", required: true }), h("button", t("Review the payment"))),
+        h("h2", "One payment"),
+        form(payOne, field("To", { name: "to", required: true }), amountField(), field("Memo", { name: "memo", required: true }), h("button", "Review the payment")),
       ),
     ),
     payments,

@@ -1,7 +1,6 @@
 // @ts-check
 
 import { facts } from "/lib/parts.js";
-import { count, plural, t } from "/lib/words.js";
 
 /** @typedef {{ node: number, version?: string, max_level?: number, level?: number, network_level?: number }} Status */
 
@@ -15,14 +14,14 @@ export function versions({ answering }) {
   /** @type {Map<string, number[]>} */
   const nodesOf = new Map();
   for (const { node, version, max_level: most } of answering) {
-    const program = version ? t("{version}, up to level {level}", { version, level: most }) : t("Level 1, no version");
+    const program = version ? `${version}, up to level ${most}` : "Level 1, no version";
     nodesOf.set(program, [...(nodesOf.get(program) ?? []), node]);
   }
   // A level only rises, and a node may be behind.
-  const highest = (/** @type {"level" | "network_level"} */ name) => count(Math.max(...answering.map((status) => status[name] ?? 1)));
+  const highest = (/** @type {"level" | "network_level"} */ name) => String(Math.max(...answering.map((status) => status[name] ?? 1)));
   return facts(
-    ...[...nodesOf].map(([program, nodes]) => [plural(nodes.length, "Node {nodes}", "Nodes {nodes}", { nodes: nodes.map(count).join(", ") }), program]),
-    [t("Region's level"), highest("level")],
-    [t("Network's level"), highest("network_level")],
+    ...[...nodesOf].map(([program, nodes]) => [`Node${nodes.length > 1 ? "s" : ""} ${nodes.join(", ")}`, program]),
+    ["Region's level", highest("level")],
+    ["Network's level", highest("network_level")],
   );
 }

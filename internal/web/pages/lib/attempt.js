@@ -2,7 +2,6 @@
 
 import { longExpired, pay, signerOf, signOrder } from "/lib/orders.js";
 import { declined, inconclusive } from "/lib/problem.js";
-import { t } from "/lib/words.js";
 
 /**
  * Sends an entry's order or its cancellation, or only asks, according to what the outbox is `doing`. If the id has been
@@ -36,5 +35,5 @@ export function outcome(reply, inDoubt) {
   if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
   if (declined(reply) && !inDoubt) return { state: "declined", why, code: reply.code };
   if (reply.code === "before_restore") return { state: "forgotten" };
-  return { why: reply.code === "not_found" ? t("It has not been decided.") : why };
+  return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

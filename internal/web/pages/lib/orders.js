@@ -2,7 +2,6 @@
 
 import { concat, counted, fromHex, randomHex, toHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
-import { t } from "/lib/words.js";
 
 const never = u64(0);
 
@@ -10,8 +9,8 @@ const never = u64(0);
 export const longExpired = 1;
 
 export function text(string = "") {
-  if (/\p{Cc}/u.test(string)) throw new Error(t("The text has a character that cannot be sent."));
-  if (utf8(string).length > 140) throw new Error(t("The text is too long. Shorten it a little."));
+  if (/\p{Cc}/u.test(string)) throw new Error("The text has a character that cannot be sent.");
+  if (utf8(string).length > 140) throw new Error("The text is too long. Shorten it a little.");
   return counted(utf8(string));
 }
 

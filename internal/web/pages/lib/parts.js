@@ -3,27 +3,25 @@
 import { h, svg } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import * as money from "/lib/money.js";
-import { t, told, typedCode } from "/lib/words.js";
 import { encode } from "/third_party/uqr.js";
 
 export function heading(title, back = "#") {
-  return h("div.heading", h("a.back", { href: back, "aria-label": t("Back") }, icon("back")), h("h1", title));
+  return h("div.heading", h("a.back", { href: back, "aria-label": "Back" }, icon("back")), h("h1", title));
 }
 
 export function field(label, attributes, hint) {
-  const isLeftToRight = attributes.class || attributes.inputmode || attributes.type === "tel"; // codes and numbers
-  const input = h("input", { autocomplete: "off", dir: isLeftToRight && "ltr", ...attributes });
+  const input = h("input", { autocomplete: "off", ...attributes });
   return h("label.field", h("span", label), input, hint && h("small", hint));
 }
 
 export function amountField(value) {
-  return field(t("Amount in {currency}", { currency: money.code() }), {
+  return field(`Amount in ${money.code()}`, {
     name: "amount",
     class: "figure",
     inputmode: "decimal",
-    placeholder: money.typed(0),
+    placeholder: money.digits(0),
     required: true,
-    value: value && money.retyped(value),
+    value,
   });
 }
 
@@ -42,9 +40,7 @@ export function form(submit, ...children) {
     element.ariaBusy = "true";
     complaint.textContent = "";
     try {
-      const fields = Object.fromEntries(new FormData(element));
-      for (const { name, value } of element.querySelectorAll("input:is(.code, .pin, [type=tel])")) fields[name] = typedCode(value);
-      await submit(fields);
+      await submit(Object.fromEntries(new FormData(element)));
     } catch (error) {
       complaint.textContent = error.message;
     }
@@ -60,22 +56,14 @@ export function figure(amount) {
 /** A memo, with a till's reference set back. It cannot reorder the text around it. */
 export function memoText(memo) {
   const [, words, reference] = /^(.*?)(#[0-9a-f]{8})?$/s.exec(memo);
-  return h("bdi.memo", memoWords(words), reference && h("small.reference", reference));
+  return h("bdi", words, reference && h("small.reference", reference));
 }
 
-/** Wallets read each other's memos about a mistaken payment, so the ledger has those in English. */
-export function memoWords(memo) {
-  const [, isRequest, sum, reference] = /^(?:(Paid by mistake\. Please return)|Returned as asked:) ([\d.]+ [A-Z]+)\. Ref ([\da-f-]+)$/.exec(memo) ?? [];
-  if (!sum) return memo;
-  const values = { amount: told(sum), reference };
-  return isRequest ? t("Paid by mistake. Please return {amount}. Ref {reference}", values) : t("Returned as asked: {amount}. Ref {reference}", values);
-}
-
-/** A list of [term, value], leaving out those with no value. A term may have been kept `inEnglish`. */
+/** A list of [term, value], leaving out those with no value. */
 export function facts(...pairs) {
   return h(
     "dl.facts",
-    pairs.map(([term, value]) => value && h("div", h("dt", t(term)), h("dd", /#[0-9a-f]{8}$/.test(value) ? memoText(value) : h("bdi", value)))),
+    pairs.map(([term, value]) => value && h("div", h("dt", term), h("dd", h("bdi", value)))),
   );
 }
 
@@ -107,8 +95,8 @@ export function copyButton(label, text) {
   async function onclick({ currentTarget: button }) {
     const copied = navigator.clipboard.writeText(text);
     button.textContent = await copied.then(
-      () => t("Copied"),
-      () => t("This browser would not copy it"),
+      () => "Copied",
+      () => "This browser would not copy it",
     );
   }
   return h("button.quiet", { type: "button", "aria-live": "polite", onclick }, label);

@@ -5,7 +5,6 @@ import { cursor, largestPage } from "/lib/account.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { field, form } from "/lib/parts.js";
-import { latinNumber, t } from "/lib/words.js";
 
 /**
  * @typedef {object} Line
@@ -59,7 +58,7 @@ export async function readLines(account, bounds, signal) {
 /** @param {any} account @param {{ seq?: string, history?: string }} query @returns {Promise<Line>} */
 export async function lineAt(account, { seq, history }) {
   const { lines } = await account.ask(`/history?${cursor("before", { seq: Number(seq) + 1, history })}&newest_first=true&limit=1`);
-  if (lines[0]?.seq !== Number(seq)) throw new Error(t("The account has no such payment."));
+  if (lines[0]?.seq !== Number(seq)) throw new Error("The account has no such payment.");
   return lines[0];
 }
 
@@ -80,10 +79,10 @@ export function boundsOf({ first, last }) {
   function timeOf(date, hours) {
     if (!date) return undefined;
     const time = new Date(`${date}T00:00`).setHours(hours);
-    if (!(time > 0)) throw new Error(t("That is not a date that the ledger can have."));
+    if (!(time > 0)) throw new Error("That is not a date that the ledger can have.");
     return time;
   }
-  if (first && last && first > last) throw new Error(t("The first day is after the last."));
+  if (first && last && first > last) throw new Error("The first day is after the last.");
   return { from: timeOf(first, 0), until: timeOf(last, 24) };
 }
 
@@ -91,7 +90,7 @@ export function boundsOf({ first, last }) {
 export const dateOf = (time) => new Date(time).toLocaleDateString("sv"); // which is ISO 8601's form
 
 /** @param {string} text */
-export const fold = (text) => text.replace(/\p{Nd}[\p{Nd}٫٬]*/gu, latinNumber).normalize("NFD").replace(/[\p{M}\p{Bidi_Control}]/gu, "").toLowerCase();
+export const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
 
 /** Whether every word is in a line's memo, amount or counterparty, or in its other texts. @param {Line} line @param {string} [words] @param {...any} texts */
 export function matches(line, words = "", ...texts) {
@@ -105,8 +104,8 @@ export const searchForm = ({ q, first, last }, show) =>
     "section.card",
     form(
       (/** @type {Search} */ fields) => boundsOf(fields) && show(fields),
-      field(t("Name, memo or amount (optional)"), { name: "q", type: "search", value: q }),
-      h("div.pair", field(t("First day"), { name: "first", type: "date", value: first }), field(t("Last day"), { name: "last", type: "date", value: last })),
-      h("button", t("Show")),
+      field("Name, memo or amount (optional)", { name: "q", type: "search", value: q }),
+      h("div.pair", field("First day", { name: "first", type: "date", value: first }), field("Last day", { name: "last", type: "date", value: last })),
+      h("button", "Show"),
     ),
   );

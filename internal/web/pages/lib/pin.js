@@ -3,9 +3,8 @@
 // stop one who can run scripts in its browser: against them there is the daily limit, which the ledger keeps.
 
 import { fromHex, randomHex, toHex, utf8 } from "/lib/bytes.js";
-import { h, show } from "/lib/dom.js";
-import { field, form, note } from "/lib/parts.js";
-import { plural, t } from "/lib/words.js";
+import { field } from "/lib/parts.js";
+import { plural } from "/lib/words.js";
 
 // One guess in a thousand at four digits, and yet a member with cold hands is not locked out.
 const mostTries = 10;
@@ -42,7 +41,7 @@ export class Pin {
   }
 
   /** The field whose value `check` wants, if there is a PIN. */
-  field(label = t("PIN")) {
+  field(label = "PIN") {
     return this.isSet && pinField(label, "pin");
   }
 
@@ -50,7 +49,7 @@ export class Pin {
   async check(given) {
     const kept = (this.#kept = await this.#shelf.get(this.#name));
     if (!kept) return;
-    if (given === undefined) throw new Error(t("A PIN has been set since this screen opened. Open it again."));
+    if (given === undefined) throw new Error("A PIN has been set since this screen opened. Open it again.");
     const isRight = !this.isLocked && (await digestOf(given, kept.salt)) === kept.digest;
     if (!isRight || kept.wrong) {
       const count = (/** @type {Kept} */ now) => ({ ...now, wrong: isRight && now.wrong < mostTries ? 0 : now.wrong + 1 });
@@ -59,7 +58,7 @@ export class Pin {
     if (this.isLocked) throw new Error(lockedOut);
     if (isRight) return;
     for (const input of document.getElementsByName("pin")) /** @type {HTMLInputElement} */ (input).value = "";
-    throw new Error(plural(mostTries - (this.#kept?.wrong ?? 0), "That is not the PIN. The device locks after {count} more mistake.", "That is not the PIN. The device locks after {count} more mistakes."));
+    throw new Error(`That is not the PIN. The device locks after ${plural(mostTries - (this.#kept?.wrong ?? 0), "more mistake")}.`);
   }
 
   /**
@@ -74,49 +73,23 @@ export class Pin {
   }
 }
 
-export const lockedOut = t("Too many wrong PINs. This device can no longer pay, and must be set up again under Safety.");
+export const lockedOut = "Too many wrong PINs. This device can no longer pay, and must be set up again under Safety.";
 
 /** It is no password field, or the browser would offer to fill it in for a thief. @param {string} label @param {string} name */
 const pinField = (label, name, hint = "") =>
   field(label, { name, class: "pin", inputmode: "numeric", maxlength: 12, required: true, spellcheck: "false" }, hint);
 
 export const newPinFields = () => [
-  pinField(t("Choose a PIN"), "newPin", t("4 to 12 digits. Each payment from this device will ask for it.")),
-  pinField(t("The same PIN again"), "again"),
+  pinField("Choose a PIN", "newPin", "4 to 12 digits. Each payment from this device will ask for it."),
+  pinField("The same PIN again", "again"),
 ];
-
-const dueName = (/** @type {{ id: string }} */ key) => `pin/due/${key.id}`;
-
-/** Keeps the wallet and the till from opening with a key until it has a PIN. @param {any} shelf @param {{ id: string }} key */
-export const demandPin = (shelf, key) => shelf.put(dueName(key), true);
-
-/**
- * Returns the PIN of a page's key. If one is due, the page shows nothing else until it has been chosen.
- *
- * @param {any} shelf
- * @param {{ key: { id: string }, address: string }} held
- */
-export async function openPin(shelf, { key, address }) {
-  const pin = await Pin.open(shelf, key);
-  if (pin.isSet || !(await shelf.get(dueName(key)))) return pin;
-  await new Promise((chosen) => {
-    /** @param {Record<string, string>} fields */
-    async function save(fields) {
-      if ((await Pin.open(shelf, key)).isSet) throw new Error(t("A PIN has been set since this screen opened. Open it again."));
-      chosen(await pin.set(chosenPin(fields)));
-    }
-    const card = h("section.card", form(save, newPinFields(), h("button", t("Save the PIN"))));
-    show(document.querySelector("main"), h("div.screen", h("h1", t("Choose a PIN")), note("good", t("Your account {address} is open.", { address })), card));
-  });
-  return pin;
-}
 
 /** Reads `newPinFields`. @param {Record<string, string>} fields */
 export function chosenPin({ newPin, again }) {
-  if (!/^\d{4,12}$/.test(newPin)) throw new Error(t("A PIN is 4 to 12 digits."));
+  if (!/^\d{4,12}$/.test(newPin)) throw new Error("A PIN is 4 to 12 digits.");
   if (/^(.)\1*$/.test(newPin) || ["01234567890", "09876543210"].some((run) => run.includes(newPin)))
-    throw new Error(t("A thief would try that PIN first. Choose another."));
-  if (newPin !== again) throw new Error(t("The two PINs differ. Type both again."));
+    throw new Error("A thief would try that PIN first. Choose another.");
+  if (newPin !== again) throw new Error("The two PINs differ. Type both again.");
   return newPin;
 }
 

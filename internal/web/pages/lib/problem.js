@@ -1,4 +1,3 @@
-
 import { sentence } from "/lib/words.js";
 
 /** Whether the region considered a request and said no, for good or for now. */
@@ -17,6 +16,6 @@ export class Problem extends Error {
 
   constructor({ answer, code, detail, receipt, retry_after: retryAfter }) {
     super(sentence(detail));
-    Object.assign(this, { answer, code, detail, receipt, retryAfter });
+    Object.assign(this, { answer, code, receipt, retryAfter });
   }
 }

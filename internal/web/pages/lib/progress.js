@@ -8,7 +8,7 @@ import * as money from "/lib/money.js";
 import { facts, figure, form, heading, memoText, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { clock, dot, moment, rich, t, told } from "/lib/words.js";
+import { clock, moment, sentence } from "/lib/words.js";
 
 const askEvery = 2000;
 // A receipt stays good unless the region is restored, which takes far longer than this.
@@ -80,19 +80,19 @@ class Inquiry extends EventTarget {
 }
 
 export function alreadyPaid({ name, paid }) {
-  if (paid === "paid") return verdict("good", t("Already paid"), h("p", t("{account} has paid this code.", { account: name })));
+  if (paid === "paid") return verdict("good", "Already paid", h("p", `${name} has paid this code.`));
   return verdict(
     "wait",
-    t("Already sent"),
-    h("p", t("{account} has sent the money for this code. It does not count as paid until it arrives.", { account: name })),
-    h("p", h("b", t("Do not pay it again."))),
+    "Already sent",
+    h("p", `${name} has sent the money for this code. It does not count as paid until it arrives.`),
+    h("p", h("b", "Do not pay it again.")),
   );
 }
 
 export function orderScreen(app, { id }, signal) {
   const { outbox } = app;
   if (!outbox.get(id))
-    throw new Error(t("This device has no record of that order. The account's history does, if it was made."));
+    throw new Error("This device has no record of that order. The account's history does, if it was made.");
   // Only the form sets these. They outlast a reload, but no link, and no step back, can have an abandoned order sent.
   if (history.state?.given && sessionStorage.getItem("sending") === id) outbox.send(id, signal);
   signal.addEventListener("abort", () => sessionStorage.removeItem("sending"));
@@ -104,7 +104,7 @@ export function orderScreen(app, { id }, signal) {
     if (entry.state === "done" && !inquiry.current) return remembered(entry);
     if (!entry.seen && !document.hidden) outbox.markSeen(id).catch(console.warn);
     if (failed(entry) && inquiry.removedFrom)
-      return verdict("bad", t("Not accepted"), h("p", whyRemoved(inquiry.removedFrom)), h("p", t("This try did nothing.")));
+      return verdict("bad", "Not accepted", h("p", whyRemoved(inquiry.removedFrom)), h("p", "This try did nothing."));
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
@@ -115,124 +115,124 @@ export function orderScreen(app, { id }, signal) {
     const { state, why, notAfter, code } = outbox.get(id);
     if (code === "not_entitled" && inquiry.removedFrom !== false) return undefined;
     if (failed({ state }))
-      return about.retry && !inquiry.paidBy && button(t("Try again"), () => replace(...about.retry));
+      return about.retry && !inquiry.paidBy && button("Try again", () => replace(...about.retry));
     const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";
-    return stuck && button(t("Call it off"), () => outbox.callOff(id));
+    return stuck && button("Call it off", () => outbox.callOff(id));
   }
   const sources = [outbox, inquiry];
   return [
-    heading(t(about.title)),
+    heading(about.title),
     h("section.card.stack", live(h("div", { role: "status" }), sources, signal, outcome), facts(...about.facts)),
     live(h("div.stack"), sources, signal, choices),
-    button(t("Close"), () => replace("")),
+    button("Close", () => replace("")),
   ];
 }
 
 const amountOf = ({ about }) => about.amount && figure(about.amount);
-const nothingHappened = ({ about }) => h("p", about.amount ? t("Nothing was paid.") : t("Nothing changed."));
+const nothingHappened = ({ about }) => h("p", about.amount ? "Nothing was paid." : "Nothing changed.");
 
 function reasonOf({ state, receipt, why }) {
-  if (state === "lost") return t("It went through, but the island's ledger was then restored from a backup that lacks it.");
-  if (receipt?.foreign) return t("An earlier try at this was refused, perhaps on another of your devices.");
-  if (receipt?.refusal === "expired") return t("It was called off, or did not get there in time. It can never go through now.");
-  if (receipt?.refusal === "over_daily_limit") return t("That is more than your daily limit has left. The wallet shows the limit under Safety.");
-  return why ?? t("The ledger's reason is: {reason}.", { reason: told(receipt.refusal.replaceAll("_", " ")) });
+  if (state === "lost") return "It went through, but the island's ledger was then restored from a backup that lacks it.";
+  if (receipt?.foreign) return "An earlier try at this was refused, perhaps on another of your devices.";
+  if (receipt?.refusal === "expired") return "It was called off, or did not get there in time. It can never go through now.";
+  if (receipt?.refusal === "over_daily_limit") return "That is more than your daily limit has left. The wallet shows the limit under Safety.";
+  return why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
 }
 
 const remembered = (entry) =>
   verdict(
     "wait",
-    t("Not confirmed just now"),
+    "Not confirmed just now",
     amountOf(entry),
-    h("p", t("This device has a receipt from {time}, and is asking the island whether it stands.", { time: moment(entry.receipt.time) })),
-    h("p", h("b", t("Do not do it again."))),
+    h("p", `This device has a receipt from ${moment(entry.receipt.time)}, and is asking the island whether it stands.`),
+    h("p", h("b", "Do not do it again.")),
   );
 
 const notPaidHere = (entry) =>
   verdict(
     "wait",
-    t("This try did not pay"),
+    "This try did not pay",
     h("p", reasonOf(entry)),
-    h("p", t("It is not confirmed that no other tab or device of yours has paid this code.")),
-    h("p", h("b", t("Look at the till before you pay any other way."))),
+    h("p", "It is not confirmed that no other tab or device of yours has paid this code."),
+    h("p", h("b", "Look at the till before you pay any other way.")),
   );
 
 const endings = {
   done: (entry) =>
     verdict(
       "good",
-      entry.about.done && t(entry.about.done),
+      entry.about.done,
       amountOf(entry),
       h("p.aside", moment(entry.receipt.time)),
-      entry.receipt.foreign && h("p", t("Another of your devices had already paid this code. It was not paid again.")),
+      entry.receipt.foreign && h("p", "Another of your devices had already paid this code. It was not paid again."),
     ),
   refused: (entry) =>
     entry.receipt.refusal === "expired"
-      ? verdict("plain", t("Not made"), h("p", reasonOf(entry)), nothingHappened(entry))
-      : verdict("bad", t("Refused"), h("p", reasonOf(entry)), nothingHappened(entry)),
-  declined: (entry) => verdict("bad", t("Not accepted"), h("p", reasonOf(entry)), nothingHappened(entry)),
+      ? verdict("plain", "Not made", h("p", reasonOf(entry)), nothingHappened(entry))
+      : verdict("bad", "Refused", h("p", reasonOf(entry)), nothingHappened(entry)),
+  declined: (entry) => verdict("bad", "Not accepted", h("p", reasonOf(entry)), nothingHappened(entry)),
   lost: (entry) =>
     verdict(
       "plain",
-      t("Undone by a restore"),
+      "Undone by a restore",
       amountOf(entry),
       h("p", reasonOf(entry)),
-      h("p", h("b", t("Ask whether it was made good before you do it again."))),
+      h("p", h("b", "Ask whether it was made good before you do it again.")),
     ),
   forgotten: (entry) =>
     verdict(
       "plain",
-      t("Cannot be confirmed"),
+      "Cannot be confirmed",
       amountOf(entry),
-      h("p", t("The island's ledger was restored from a backup. This may have gone through before, and cannot now.")),
-      h("p", h("b", t("Ask whether it arrived before you do it again."))),
+      h("p", "The island's ledger was restored from a backup. This may have gone through before, and cannot now."),
+      h("p", h("b", "Ask whether it arrived before you do it again.")),
     ),
 };
 
 function unconfirmed(entry, doing) {
-  if (!entry.why && doing === "sending") return verdict("wait", t("Sending…"), amountOf(entry));
+  if (!entry.why && doing === "sending") return verdict("wait", "Sending…", amountOf(entry));
   const next = {
     sending: entry.notAfter
-      ? t("While this screen is open it keeps trying, until {time}. It can never happen twice.", { time: clock(entry.notAfter) })
-      : t("It is saved on this device, which keeps trying. It can never happen twice."),
+      ? `While this screen is open it keeps trying, until ${clock(entry.notAfter)}. It can never happen twice.`
+      : "It is saved on this device, which keeps trying. It can never happen twice.",
     asking: entry.about.until
-      ? t("This device finds out when it next reaches the island.")
-      : t("This device has stopped sending it, and keeps asking what became of it."),
-    cancelling: t("This device is calling it off, and will say whether that was in time."),
+      ? "This device finds out when it next reaches the island."
+      : "This device has stopped sending it, and keeps asking what became of it.",
+    cancelling: "This device is calling it off, and will say whether that was in time.",
   }[doing];
   return verdict(
     "wait",
-    t("Not confirmed yet"),
+    "Not confirmed yet",
     amountOf(entry),
-    h("p", entry.why, " ", t("It may already have gone through.")),
-    h("p", h("b", t("Do not do it again."), " "), next),
+    h("p", entry.why, " It may already have gone through."),
+    h("p", h("b", "Do not do it again. "), next),
   );
 }
 
 /** Reminds the member of orders that have no answer yet, and of answers that came while they were not looking. */
 export function reminders({ outbox }, signal) {
-  const notMade = (order) => ["plain", rich("{order} was not made.", { order })];
+  const notMade = ["plain", " was not made."];
   const news = {
-    unknown: (order) => ["wait", rich("{order} is not confirmed yet. Do not do it again.", { order })],
-    forgotten: (order) => ["wait", rich("{order} cannot be confirmed.", { order })],
-    done: (order) => ["plain", rich("{order} has been accepted.", { order })],
+    unknown: ["wait", " is not confirmed yet. Do not do it again."],
+    forgotten: ["wait", " cannot be confirmed."],
+    done: ["plain", " has been accepted."],
     refused: notMade,
     declined: notMade,
-    lost: (order) => ["wait", rich("{order} was undone by a restore.", { order })],
+    lost: ["wait", " was undone by a restore."],
   };
   const isMemory = ({ id, state }) => state === "done" && !outbox.hasHeard(id);
   function newsOf(entry) {
     if (isMemory(entry)) return news.unknown;
-    if (entry.about.sale && failed(entry)) return (order) => ["plain", rich("{order} was not made by that try. Open it to see whether another paid.", { order })];
+    if (entry.about.sale && failed(entry)) return ["plain", " was not made by that try. Open it to see whether another paid."];
     return news[entry.state];
   }
   function reminder(entry) {
     const { id, about } = entry;
-    const title = about.amount ? t("{order} of {amount}", { order: t(about.title), amount: money.format(about.amount) }) : t(about.title);
-    const [tone, words] = newsOf(entry)(h("a", { href: link("order", { id }) }, title));
+    const [tone, words] = newsOf(entry);
+    const amount = about.amount && ` of ${money.format(about.amount)}`;
     const { To: name, Address: address, Memo: memo } = Object.fromEntries(about.facts);
-    const payee = about.payee && h("small.whose", rich("To {payee}", { payee: h("bdi", name ?? address) }), memo && [dot, memoText(memo)]);
-    return note(tone, words, payee);
+    const payee = about.payee && h("small.whose", "To ", h("bdi", name ?? address), memo && [" · ", memoText(memo)]);
+    return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words, payee);
   }
   const unseen = () => outbox.entries.filter(({ seen }) => !seen);
   poll(signal, askEvery, () => Promise.all(unseen().filter(isMemory).map(({ id }) => outbox.recheck(id))));

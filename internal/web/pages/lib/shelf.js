@@ -1,7 +1,5 @@
 // What a device keeps, in IndexedDB: the one store that holds a key without revealing it, and that syncs to disk.
 
-import { t } from "/lib/words.js";
-
 const finished = (request) =>
   new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
@@ -43,7 +41,7 @@ export class Shelf {
         else store.put(value, name);
       };
       transaction.oncomplete = () => resolve(value);
-      transaction.onabort = () => reject(new Error(t("This device could not save anything. Is its storage full?")));
+      transaction.onabort = () => reject(new Error("This device could not save anything. Is its storage full?"));
     });
   }
 

@@ -6,7 +6,6 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { go, link, replace } from "/lib/router.js";
-import { dot, inEnglish, t } from "/lib/words.js";
 
 export async function devices(wallet, _, signal) {
   const { network, home, names } = wallet;
@@ -22,40 +21,40 @@ export async function devices(wallet, _, signal) {
         { href: link("name-device", { key }) },
         names.device(key) && h("b", h("bdi", names.device(key))),
         h(names.device(key) ? "small.code" : "b.code", fingerprint(key)),
-        h("small", mine && [t("This device"), dot], read_only ? t("Can only look") : t("Can pay")),
+        h("small", mine && "This device · ", read_only ? "Can only look" : "Can pay"),
       ),
-      !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": t("Remove {key}", { key: fingerprint(key) }) }, t("Remove")),
+      !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
     );
   }
   function review({ key }) {
     const pasted = key.replace(/[\s\p{Cf}]/gu, "").toLowerCase();
-    if (!isKey(pasted)) throw new Error(t("A device's key is 64 letters and digits."));
+    if (!isKey(pasted)) throw new Error("A device's key is 64 letters and digits.");
     go("add-device", { key: pasted });
   }
   return [
-    heading(t("Devices")),
+    heading("Devices"),
     h("ul.card.rows", keys.map(row)),
-    h("p.aside", t("Choose a device to name it.")),
+    h("p.aside", "Choose a device to name it."),
     home.spends &&
       keys.filter(({ read_only }) => !read_only).length === 1 &&
-      note("plain", t("With a second device that can pay, you keep your account if this one is lost.")),
+      note("plain", "With a second device that can pay, you keep your account if this one is lost."),
     !home.spends && moreRights(wallet),
     home.spends && h(
       "section.card.stack",
-      h("h2", t("Add a device")),
+      h("h2", "Add a device"),
       h(
         "p",
-        t("On the new device, open {link} and choose “I have a wallet on another device”. Then choose Scan on this one, and point it at that code.", { link: `${location.host}/wallet` }),
+        `On the new device, open ${location.host}/wallet and choose “I have a wallet on another device”. Then choose Scan on this one, and point it at that code.`,
       ),
       form(
         review,
-        field(t("Or paste its key"), { name: "key", class: "code", required: true }),
-        h("button.quiet", t("Review")),
+        field("Or paste its key", { name: "key", class: "code", required: true }),
+        h("button.quiet", "Review"),
       ),
     ),
     await earlierKeys(network, "wallet", signal),
-    h("a", { href: "#lost-key" }, t("What to do if a phone or its key is lost")),
-    h("a", { href: "#inherit" }, t("I have inherited an account")),
+    h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
+    h("a", { href: "#inherit" }, "I have inherited an account"),
   ];
 }
 
@@ -63,113 +62,113 @@ export async function devices(wallet, _, signal) {
 const moreRights = ({ network, key }) =>
   h(
     "section.card.stack",
-    h("h2", t("To pay from this device")),
-    h("p", t("It needs a new key, which a device that can pay must add. It keeps this one too.")),
-    form(() => startAgain(network, "wallet", key, "join"), h("button.quiet", t("Show a new key"))),
+    h("h2", "To pay from this device"),
+    h("p", "It needs a new key, which a device that can pay must add. It keeps this one too."),
+    form(() => startAgain(network, "wallet", key, "join"), h("button.quiet", "Show a new key")),
   );
 
 /** A second wallet must be able to take a lost one's place. A till on a counter need not. */
 export function addDevice(wallet, { key, for: page }, signal) {
-  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
   const details = [
-    [inEnglish("Check code"), fingerprint(key)],
-    [inEnglish("Your address"), wallet.home.address],
+    ["Check code", fingerprint(key)],
+    ["Your address", wallet.home.address],
   ];
-  const about = { title: inEnglish("New device"), done: inEnglish("Device added"), facts: details };
+  const about = { title: "New device", done: "Device added", facts: details };
   const rights = [
-    ["pay", t("Pay, and do all that this one can")],
-    ["look", t("Only look, and be paid as a till")],
+    ["pay", "Pay, and do all that this one can"],
+    ["look", "Only look, and be paid as a till"],
   ];
   async function compose({ rights, name }) {
     await wallet.names.write("devices", [key, name]);
     return [wallet.home, orders.addKey(key, rights !== "pay"), about];
   }
   return [
-    heading(t("Add a device"), "#devices"),
+    heading("Add a device", "#devices"),
     note(
       "bad",
-      t("Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend your money. Nobody needs this in order to pay you."),
+      "Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend your money. Nobody needs this in order to pay you.",
     ),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t("That device is mine, and is in front of me"), signal },
+        { compose, consent: "That device is mine, and is in front of me", signal },
         facts(...about.facts),
         nameField(wallet, key),
-        choice(t("It may"), "rights", rights, page === "till" ? "look" : "pay"),
-        h("button", t("Add this device")),
+        choice("It may", "rights", rights, page === "till" ? "look" : "pay"),
+        h("button", "Add this device"),
       ),
     ),
   ];
 }
 
 export function removeDevice(wallet, { key }, signal) {
-  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
   const about = {
-    title: inEnglish("Removing a device"),
-    done: inEnglish("Device removed"),
+    title: "Removing a device",
+    done: "Device removed",
     lasting: true,
     removes: key,
-    facts: [[inEnglish("Name"), wallet.names.device(key)], [inEnglish("Check code"), fingerprint(key)]],
+    facts: [["Name", wallet.names.device(key)], ["Check code", fingerprint(key)]],
   };
   return [
-    heading(t("Remove a device"), "#devices"),
+    heading("Remove a device", "#devices"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose: () => [wallet.home, orders.revokeKey(key), about], consent: t("I want that device removed"), signal },
+        { compose: () => [wallet.home, orders.revokeKey(key), about], consent: "I want that device removed", signal },
         facts(...about.facts),
         h(
           "p",
-          t("It stops working here at once, and for your travel purses when the next link or boat tells their islands."),
+          "It stops working here at once, and for your travel purses when the next link or boat tells their islands.",
         ),
-        h("button", t("Remove it")),
+        h("button", "Remove it"),
       ),
     ),
   ];
 }
 
 const nameField = ({ names }, key) =>
-  field(t("Name (optional)"), { name: "name", value: names.device(key), maxlength: 40, placeholder: t("Kitchen tablet") }, t("Only this device will know it."));
+  field("Name (optional)", { name: "name", value: names.device(key), maxlength: 40, placeholder: "Kitchen tablet" }, "Only this device will know it.");
 
 export function nameDevice(wallet, { key }) {
-  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
+  if (!isKey(key)) throw new Error("That link has no device's key in it.");
   const save = ({ name }) => wallet.names.write("devices", [key, name]).then(() => replace("devices"));
   return [
-    heading(t("Name a device"), "#devices"),
-    h("section.card", form(save, facts([t("Check code"), fingerprint(key)]), nameField(wallet, key), h("button", t("Save the name")))),
+    heading("Name a device", "#devices"),
+    h("section.card", form(save, facts(["Check code", fingerprint(key)]), nameField(wallet, key), h("button", "Save the name"))),
   ];
 }
 
-export const lostKey = () => [heading(t("If a key is lost"), "#devices"), recoverySteps()];
+export const lostKey = () => [heading("If a key is lost", "#devices"), recoverySteps()];
 
 export const inherit = ({ network, key }) => [
-  heading(t("Inherit an account"), "#devices"),
+  heading("Inherit an account", "#devices"),
   h(
     "section.card.stack",
-    h("p", t("Two registrars give the account to a new key on this device. Your own key is kept, and Devices then offers a way back to it.")),
-    form(() => startAgain(network, "wallet", key, "recover"), h("button", t("Show the registrars a new key"))),
+    h("p", "Two registrars give the account to a new key on this device. Your own key is kept, and Devices then offers a way back to it."),
+    form(() => startAgain(network, "wallet", key, "recover"), h("button", "Show the registrars a new key")),
   ),
 ];
 
 export function recoverySteps() {
   return h(
     "section.card.stack",
-    h("p", t("Your money is in the cooperative's ledger, not in the phone.")),
+    h("p", "Your money is in the cooperative's ledger, not in the phone."),
     h(
       "ol.steps",
-      h("li", h("b", t("Do you have another device?")), " ", t("Open Devices there and remove the lost one.")),
+      h("li", h("b", "If you have another device,"), " open Devices there and remove the lost one."),
       h(
         "li",
-        h("b", t("If not, tell a registrar at once.")),
-        " ", t("They can freeze the account so that nobody spends from it."),
+        h("b", "If not, tell a registrar at once."),
+        " They can freeze the account so that nobody spends from it.",
       ),
       h(
         "li",
-        h("b", t("Take a new phone to the office.")),
-        " ", t("Choose “I have lost my phone or my key”. Two registrars who know you give the account to that phone's key."),
+        h("b", "Take a new phone to the office,"),
+        " and choose “I have lost my phone or my key”. Two registrars who know you give the account to that phone's key.",
       ),
     ),
   );

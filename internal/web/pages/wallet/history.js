@@ -2,33 +2,33 @@ import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { isKey } from "/lib/keys.js";
 import * as money from "/lib/money.js";
-import { badge, form, memoText, memoWords } from "/lib/parts.js";
+import { badge, form, memoText } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { capital, clock, dayWithin, dotted, moment, rich, t, told } from "/lib/words.js";
+import { capital, clock, dayWithin, moment } from "/lib/words.js";
 
 // For each kind of line: its icon, and its title.
 const kinds = {
-  issued: ["in", t("Issued")],
-  paid: ["out", t("Paid")],
-  received: ["in", t("Received")],
-  exported: ["boat", t("Sent")],
-  imported: ["boat", t("Received")],
-  moved_in: ["boat", t("Moved here")],
-  returned: ["returned", t("Returned")],
-  refund_sent: ["returned", t("Refund given")],
-  refund_received: ["returned", t("Refund")],
-  corrected: ["info", t("Corrected by the trustees")],
-  key_added: ["key", t("Device added")],
-  key_revoked: ["key", t("Device removed")],
-  limit_set: ["key", t("Daily limit")],
-  inspected: ["info", t("Statement read by a registrar")],
-  recovered: ["key", t("Recovered by the registrars")],
-  frozen: ["alert", t("Account frozen")],
-  thawed: ["check", t("Account thawed")],
-  closed: ["alert", t("Account closed")],
+  issued: ["in", "Issued"],
+  paid: ["out", "Paid"],
+  received: ["in", "Received"],
+  exported: ["boat", "Sent"],
+  imported: ["boat", "Received"],
+  moved_in: ["boat", "Moved here"],
+  returned: ["returned", "Returned"],
+  refund_sent: ["returned", "Refund given"],
+  refund_received: ["returned", "Refund"],
+  corrected: ["info", "Corrected by the trustees"],
+  key_added: ["key", "Device added"],
+  key_revoked: ["key", "Device removed"],
+  limit_set: ["key", "Daily limit"],
+  inspected: ["info", "Statement read by a registrar"],
+  recovered: ["key", "Recovered by the registrars"],
+  frozen: ["alert", "Account frozen"],
+  thawed: ["check", "Account thawed"],
+  closed: ["alert", "Account closed"],
 };
 
-const underWay = { pending: t("Waiting to hear"), held: t("Held by a cap"), cancelling: t("Asked to cancel") };
+const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling: "Asked to cancel" };
 
 /** For a purse, what has left it. For home, what has left any of the member's accounts. */
 export function pendingExports({ names }, holdings, account, signal) {
@@ -41,12 +41,7 @@ export function pendingExports({ names }, holdings, account, signal) {
         h("span.disc.wait", icon("boat")),
         h(
           "span.what",
-          h(
-            "b",
-            from.address === account.address
-              ? t("To {island}", { island: capital(sent.region) })
-              : t("To {island}, from your purse on {source}", { island: capital(sent.region), source: capital(from.region) }),
-          ),
+          h("b", `To ${capital(sent.region)}`, from.address !== account.address && `, from your purse on ${capital(from.region)}`),
           h("small", underWay[sent.held ? "held" : sent.state]),
           sent.memo && memoText(sent.memo),
           sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
@@ -59,9 +54,9 @@ export function pendingExports({ names }, holdings, account, signal) {
     const shown = holdings.sums.underWay.filter(({ from }) => !home || from.address === account.address);
     return (
       shown.length > 0 && [
-        h("h2", t("On its way")),
+        h("h2", "On its way"),
         h("ul.card.rows", shown.map(row)),
-        all > pending.length && h("p.aside", t("And {number} more.", { number: all - pending.length })),
+        all > pending.length && h("p.aside", `And ${all - pending.length} more.`),
       ]
     );
   });
@@ -73,11 +68,11 @@ export function history(wallet, holdings, account, signal) {
     const lines = isSaved ? account.recent.lines : account.lines;
     const onItsWay = new Set(holdings.sums.underWay.map(({ id }) => id));
     return [
-      (lines.length > 0 || account.contact === "live") && h("h2", t("History")),
-      isSaved && lines.length > 0 && h("p.aside", t("As this device last saw it. Newer lines may be missing.")),
+      (lines.length > 0 || account.contact === "live") && h("h2", "History"),
+      isSaved && lines.length > 0 && h("p.aside", "As this device last saw it. Newer lines may be missing."),
       byDay(wallet, account, lines, (line) => !isSaved && exportBadge(account, line, onItsWay)),
-      account.contact === "live" && !lines.length && !account.isBehind && h("p.aside", t("Nothing yet. Choose Receive to show your address.")),
-      account.hasOlder && form(() => account.loadOlder(), h("button.quiet", t("Show earlier"))),
+      account.contact === "live" && !lines.length && h("p.aside", "Nothing yet. Choose Receive to show your address."),
+      account.hasOlder && form(() => account.loadOlder(), h("button.quiet", "Show earlier")),
     ];
   });
 }
@@ -99,21 +94,14 @@ export const titleOf = ({ kind }) => kinds[kind]?.[1] ?? kind;
 export const nameOn = ({ names }, line) => names.contact(line.counterparty) ?? line.name ?? names.learnt(line.counterparty);
 
 export function describeMemo({ names }, { kind, amount, memo = "" }) {
-  if (kind === "limit_set") return describeLimit(memo);
-  if (["corrected", "frozen", "thawed"].includes(kind)) return told(memo);
-  return !amount && isKey(memo) ? names.describeDevice(memo) : memoWords(memo);
-}
-
-function describeLimit(memo) {
-  const withSums = memo.replace(new RegExp(`([\\d.]+) ${money.code()}`, "g"), (_, sum) => money.format(Number(sum.replace(".", ""))));
-  return told(withSums.replace(/\S+\dZ$/, (time) => moment(Date.parse(time))));
+  if (kind === "limit_set") return memo.replace(/\S+Z$/, (time) => moment(Date.parse(time)));
+  return !amount && isKey(memo) ? names.describeDevice(memo) : memo;
 }
 
 function lineRow(wallet, account, line, badgeOfExport) {
   const { address } = account;
   const memo = describeMemo(wallet, line);
   const name = line.amount !== 0 && !line.counterparty?.includes("-0-") && nameOn(wallet, line);
-  const bold = h("b", h("bdi", name));
   const sent = ["exported", "returned"].includes(line.kind);
   const href = sent ? link("export", { address, id: line.export }) : link("line", { address, seq: line.seq, history: line.history });
   return h(
@@ -126,8 +114,8 @@ function lineRow(wallet, account, line, badgeOfExport) {
         "span.what",
         h("b", titleOf(line), " ", line.kind === "exported" && badgeOfExport?.(line)),
         memo && memoText(memo),
-        name && h("span", line.amount < 0 ? rich("to {name}", { name: bold }) : rich("from {name}", { name: bold })),
-        h("small", dotted(clock(line.time), line.amount && counterparty(line))),
+        name && h("span", line.amount < 0 ? "to " : "from ", h("b", h("bdi", name))),
+        h("small", [clock(line.time), line.amount && counterparty(line)].filter(Boolean).join(" · ")),
       ),
       line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),
     ),
@@ -138,15 +126,15 @@ function lineRow(wallet, account, line, badgeOfExport) {
 function counterparty({ counterparty = "", export: crossed }) {
   const [region, number] = counterparty.split("-");
   if (number !== "0") return counterparty;
-  return crossed ? capital(region) : t("{island}'s treasury", { island: capital(region) });
+  return crossed ? capital(region) : `${capital(region)}'s treasury`;
 }
 
 // "Arrived" is inferred from an export being neither pending nor returned, so both lists must be whole and of one instant.
 function exportBadge({ summary, lines }, line, onItsWay) {
   if (lines.some((other) => other.kind === "returned" && other.export === line.export))
-    return badge("plain", t("returned"));
-  if (onItsWay.has(line.export)) return badge("wait", t("on its way"));
+    return badge("plain", "returned");
+  if (onItsWay.has(line.export)) return badge("wait", "on its way");
   const sure =
     summary.seq >= line.seq && summary.seq <= lines.at(-1).seq && summary.pending.length === summary.pending_count;
-  return sure && badge("good", t("arrived"));
+  return sure && badge("good", "arrived");
 }

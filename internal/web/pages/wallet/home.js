@@ -3,7 +3,7 @@ import { icon } from "/lib/icons.js";
 import { figure, heading, note } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { link } from "/lib/router.js";
-import { sentence, t, takesNoPayments } from "/lib/words.js";
+import { sentence, takesNoPayments } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
 import { raiseNote, setFirstLimit } from "/wallet/limit.js";
@@ -21,13 +21,13 @@ export function home(wallet, _, signal) {
   wallet.names.learnFrom(wallet.outbox).catch(console.warn);
   setFirstLimit(wallet.network, account).catch(console.debug);
   return [
-    h("h1.unseen", t("Wallet")),
+    h("h1.unseen", "Wallet"),
     balance(wallet, holdings, account, signal),
     warnings(wallet, account, signal),
     wallet.safeguards.warning(signal),
     reminders(wallet, signal),
     requestNotes(wallet, signal),
-    live(h("nav.actions", { "aria-label": t("Wallet") }), account, signal, () => !account.removed && homeActions(account)),
+    live(h("nav.actions", { "aria-label": "Wallet" }), account, signal, () => !account.removed && homeActions(account)),
     purseList(wallet, holdings, signal),
     pendingExports(wallet, holdings, account, signal),
     history(wallet, holdings, account, signal),
@@ -35,14 +35,14 @@ export function home(wallet, _, signal) {
 }
 
 const homeActions = ({ spends, summary }) => [
-  spends && action("#new-payment", "out", t("Pay")),
-  spends && action("#scan", "till", t("Scan")),
-  summary?.state !== "closed" && action("#receive", "in", t("Receive")),
-  spends && summary?.state !== "closed" && action("#load-purse", "boat", t("Travel")),
-  action("#contacts", "person", t("Contacts")),
-  action("#search", "search", t("Search")),
-  action("#devices", "device", t("Devices")),
-  action("#safety", "key", t("Safety")),
+  spends && action("#new-payment", "out", "Pay"),
+  spends && action("#scan", "till", "Scan"),
+  summary?.state !== "closed" && action("#receive", "in", "Receive"),
+  spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
+  action("#contacts", "person", "Contacts"),
+  action("#search", "search", "Search"),
+  action("#devices", "device", "Devices"),
+  action("#safety", "key", "Safety"),
 ];
 
 export function purse(wallet, { region: name }, signal) {
@@ -58,7 +58,7 @@ export function purse(wallet, { region: name }, signal) {
   }
   const recall = () => describeRecall(wallet, watch);
   return [
-    heading(t("Purse on {island}", { island: region.title })),
+    heading(`Purse on ${region.title}`),
     live(h("div.stack"), holdings, signal, () => recall() && note("wait", sentence(recall()))),
     live(h("div.stack"), holdings, signal, draw),
   ];
@@ -70,7 +70,7 @@ function unreadPurse(wallet, watch) {
   return [
     note("wait", whyUnread(wallet, watch)[1]),
     home.removed && watch.contact === "unreachable" && removedFrom(wallet, home),
-    mayRecall && h("a.button.quiet", { href: link("send-home", { region: watch.region.name }) }, t("Send it home")),
+    mayRecall && h("a.button.quiet", { href: link("send-home", { region: watch.region.name }) }, "Send it home"),
   ];
 }
 
@@ -82,11 +82,11 @@ function readPurse(wallet, holdings, account, signal) {
     warnings(wallet, account, signal),
     h(
       "nav.actions",
-      { "aria-label": t("Purse") },
-      action(link("new-payment", { from: name }), "out", t("Pay")),
-      action(link("load-purse", { region: name }), "boat", t("Add more")),
-      action(link("send-home", { region: name }), "returned", t("Send home")),
-      action(link("search", { address: account.address }), "search", t("Search")),
+      { "aria-label": "Purse" },
+      action(link("new-payment", { from: name }), "out", "Pay"),
+      action(link("load-purse", { region: name }), "boat", "Add more"),
+      action(link("send-home", { region: name }), "returned", "Send home"),
+      action(link("search", { address: account.address }), "search", "Search"),
     ),
     pendingExports(wallet, holdings, account, signal),
     history(wallet, holdings, account, signal),
@@ -94,12 +94,12 @@ function readPurse(wallet, holdings, account, signal) {
 }
 
 function balance({ outbox, home }, holdings, account, signal) {
-  return live(h("section.sea", { "aria-label": t("Balance") }), holdings, signal, () => {
+  return live(h("section.sea", { "aria-label": "Balance" }), holdings, signal, () => {
     const { sums } = holdings;
     const { balance, since } = account === home ? sums.home : sums.purses.get(account.region.name);
     const read = account.balance(outbox);
     return [
-      h("p", h("bdi", account === home ? (account.summary?.name ?? t("Your account")) : t("Travel purse"))),
+      h("p", h("bdi", account === home ? (account.summary?.name ?? "Your account") : "Travel purse")),
       balance === undefined ? h("p.figure", "…") : figure(balance),
       h(
         "p.foot",
@@ -115,10 +115,10 @@ function warnings(wallet, account, signal) {
     const { contact, summary, region } = account;
     if (account.removed) return removedFrom(wallet, account);
     return [
-      contact === "unreachable" && note("wait", t("{island} cannot be reached from here just now.", { island: region.title })),
+      contact === "unreachable" && note("wait", `${region.title} cannot be reached from here just now.`),
       summary?.fenced && note("bad", takesNoPayments(region)),
-      summary?.state === "frozen" && note("bad", t("This account is frozen, and cannot pay. A registrar can say why.")),
-      summary?.state === "closed" && note("bad", t("This account is closed.")),
+      summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
+      summary?.state === "closed" && note("bad", "This account is closed."),
       !account.spends && onlyLooks(),
       account === wallet.home && [pinWarning(wallet), raiseNote(summary?.limit)],
     ];

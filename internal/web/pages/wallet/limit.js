@@ -8,26 +8,26 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, field, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { inEnglish, moment, t } from "/lib/words.js";
+import { moment } from "/lib/words.js";
 
 /** @typedef {{ daily: number, left: number, raise?: { daily: number, from: number } }} Limit */
 
 const suggested = "1000";
 
 /** @param {number} daily */
-const describe = (daily) => (daily ? money.format(daily) : t("None"));
+const describe = (daily) => (daily ? money.format(daily) : "None");
 
 /** @param {number} [daily] */
 export const limitField = (daily) =>
   field(
-    t("Daily limit in {currency}", { currency: money.code() }),
-    { name: "daily", inputmode: "decimal", required: true, value: money.typed(daily ?? money.parse(suggested)) },
-    t("The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day."),
+    `Daily limit in ${money.code()}`,
+    { name: "daily", inputmode: "decimal", required: true, value: money.plain(daily ?? money.parse(suggested)) },
+    "The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day.",
   );
 
 /** @param {Limit} [limit] */
 export const limitFacts = (limit) => [
-  facts([t("Daily limit"), describe(limit?.daily ?? 0)], [t("Left for now"), limit && money.format(limit.left)]),
+  facts(["Daily limit", describe(limit?.daily ?? 0)], ["Left for now", limit && money.format(limit.left)]),
   raiseNote(limit),
 ];
 
@@ -37,9 +37,8 @@ export function raiseNote(limit) {
   const { daily, from } = limit.raise;
   return note(
     "wait",
-    daily ? t("The daily limit rises to {amount} on {time}.", { amount: money.format(daily), time: moment(from) }) : t("The daily limit ends on {time}.", { time: moment(from) }),
-    " ",
-    h("a", { href: "#limit" }, t("Stop that")),
+    `The daily limit ${daily ? `rises to ${money.format(daily)}` : "ends"} on ${moment(from)}. `,
+    h("a", { href: "#limit" }, "Stop that"),
   );
 }
 
@@ -54,22 +53,22 @@ export async function changeLimit(wallet, { none }, signal) {
   function compose(fields) {
     const daily = none ? 0 : money.parse(fields.daily);
     const waits = limit && (!daily || daily > limit.daily);
-    const details = [[inEnglish("Daily limit"), describe(daily)], [inEnglish("Takes effect"), waits ? t("24 hours after this order") : t("Now")]];
-    return [home, orders.setLimit(daily), { title: inEnglish("Daily limit"), done: waits ? inEnglish("Asked for") : inEnglish("Limit set"), facts: details }];
+    const details = [["Daily limit", describe(daily)], ["From", waits ? "24 hours after this order" : "Now"]];
+    return [home, orders.setLimit(daily), { title: "Daily limit", done: waits ? "Asked for" : "Limit set", facts: details }];
   }
   return [
-    heading(none ? t("No daily limit") : t("Daily limit"), "#safety"),
+    heading(none ? "No daily limit" : "Daily limit", "#safety"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t("I mean to change my limit"), signal },
-        none ? note("bad", t("With no limit, a thief who learns your PIN can take all your money.")) : limitField(limit?.daily),
-        h("p.aside", t("A lower limit holds at once, and stops any raise. A registrar can raise it without the wait.")),
-        h("button", none ? t("End the limit") : t("Set the limit")),
+        { compose, consent: "I mean to change my limit", signal },
+        none ? note("bad", "With no limit, a thief who learns your PIN can take all your money.") : limitField(limit?.daily),
+        h("p.aside", "A lower limit holds at once, and stops any raise. A registrar can raise it without the wait."),
+        h("button", none ? "End the limit" : "Set the limit"),
       ),
     ),
-    limit && !none && h("a.button.quiet", { href: link("limit", { none: "yes" }) }, t("Have no limit")),
+    limit && !none && h("a.button.quiet", { href: link("limit", { none: "yes" }) }, "Have no limit"),
   ];
 }
 
@@ -89,16 +88,16 @@ function chooseForLater({ network, home, pin }, signal) {
     replace("safety");
   }
   return [
-    heading(t("Daily limit"), "#safety"),
+    heading("Daily limit", "#safety"),
     h(
       "section.card",
       consentForm(
         choose,
-        { consent: t("I mean to have this limit"), signal },
-        note("wait", t("{home} has not turned limits on yet. The wallet keeps your choice, and sets it when you next open it after that.", { home: home.region.title })),
+        { consent: "I mean to have this limit", signal },
+        note("wait", `${home.region.title} has not turned limits on yet. The wallet keeps your choice, and sets it when you next open it after that.`),
         limitField(),
         pin.field(),
-        h("button", t("Keep this choice")),
+        h("button", "Keep this choice"),
       ),
     ),
   ];
@@ -110,7 +109,7 @@ export const chooseFirstLimit = (network, address, daily) => network.shelf.put(`
 /** Says so if the account still lacks that limit. @param {any} network @param {any} home */
 export async function notYetInForce(network, { address, summary, region }) {
   const chosen = summary && !summary.limit && (await network.shelf.get(`limit/${address}`));
-  return chosen && note("wait", t("You chose {amount}, which is not in force yet. The wallet sets it when you next open it after {island} has turned limits on.", { amount: money.format(chosen.daily), island: region.title }));
+  return chosen && note("wait", `You chose ${money.format(chosen.daily)}, which is not in force yet. The wallet sets it when you next open it after ${region.title} has turned limits on.`);
 }
 
 /**

@@ -1,12 +1,12 @@
 import { holder } from "/lib/device.js";
 import { cancelScreen, exportScreen } from "/lib/export.js";
-import { openPin } from "/lib/pin.js";
+import { Pin } from "/lib/pin.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { orderWithCode, payEitherWay } from "/wallet/code.js";
 import { contact, contacts } from "/wallet/contacts.js";
 import { addDevice, devices, inherit, lostKey, nameDevice, removeDevice } from "/wallet/devices.js";
-import { alreadyEnrolled, claim, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
+import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
 import { askBack, giveBack } from "/wallet/mistakes.js";
@@ -26,11 +26,11 @@ start(async (network) => {
   if (!held?.address) {
     return route(
       { network, page: "wallet" },
-      { "": welcome, claim, enrol, join, recover, pay: visitor, "add-device": visitor },
+      { "": welcome, enrol, join, recover, pay: visitor, "add-device": visitor },
     );
   }
   const wallet = await Wallet.open(network, held);
-  [wallet.pin, wallet.names] = await Promise.all([openPin(network.shelf, held), Names.open(network.shelf, held.address)]);
+  [wallet.pin, wallet.names] = await Promise.all([Pin.open(network.shelf, held.key), Names.open(network.shelf, held.address)]);
   keepRemoved(wallet);
   wallet.safeguards = new Safeguards(wallet);
   return route(wallet, {

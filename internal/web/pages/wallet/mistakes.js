@@ -10,7 +10,7 @@ import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note } from "/lib/parts.js";
 import { lineAt } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
-import { inEnglish, moment, t } from "/lib/words.js";
+import { moment } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
@@ -24,8 +24,8 @@ const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty 
 /** The link from a payment's details. @param {any} account @param {Line} line */
 export function mistakeLink(account, line) {
   const { address, spends } = account;
-  if (spends && requestIn(line)) return h("a.button", { href: link("give-back", { address, seq: line.seq, history: line.history }) }, t("See the request"));
-  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, ...claimOn(line) }) }, t("Paid by mistake? Ask for it back"));
+  if (spends && requestIn(line)) return h("a.button", { href: link("give-back", { address, seq: line.seq, history: line.history }) }, "See the request");
+  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
 }
 
 /** The first screen's word of each request. It asks the region for nothing, unless the feed has left lines out. @param {any} wallet @param {AbortSignal} signal */
@@ -36,9 +36,9 @@ export function requestNotes(wallet, signal) {
   const noteOf = (request) =>
     note(
       "wait",
-      t("{name} asks you to return {amount}, paid by mistake.", { name: nameOn(wallet, request) ?? request.counterparty, amount: money.format(claimIn(request).amount) }),
-      " ",
-      h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, t("See the request")),
+      h("bdi", nameOn(wallet, request) ?? request.counterparty),
+      ` asks you to return ${money.format(claimIn(request).amount)}, paid by mistake. `,
+      h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, "See the request"),
     );
   let isLooking = false;
   let hasReadGap = false;
@@ -90,27 +90,27 @@ export async function askBack(wallet, { address, party, amount, reference }, sig
   const account = await (wallet.owns(address) ? wallet.account(address) : wallet.home);
   const claim = { party, amount: Number(amount), reference };
   const standing = standingIn(await linesSince(account, await account.region.time(), signal), claim, "payer");
-  const title = heading(t("Ask for it back"));
-  if (!standing) return [title, note("plain", t("Only a payment that you made in the last 90 days can be asked back here."))];
+  const title = heading("Ask for it back");
+  if (!standing) return [title, note("plain", "Only a payment that you made in the last 90 days can be asked back here.")];
   const { payment, isAsked, left } = standing;
-  if (!left) return [title, note("good", t("That payment has been returned."))];
+  if (!left) return [title, note("good", "That payment has been returned.")];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
-  if (sent?.state === "pending") return [title, note("wait", t("That payment is still on its way."), " ", h("a", { href: link("cancel", { address, id: sent.id }) }, t("Ask to cancel it")))];
-  const details = [[inEnglish("Paid to"), nameOn(wallet, payment)], [inEnglish("Address"), party], [inEnglish("Memo"), payment.memo], [inEnglish("Time"), moment(payment.time)]];
-  const about = { title: inEnglish("Request to return"), done: inEnglish("Asked"), amount: leastAmount, facts: [...details, [inEnglish("Asked back"), money.format(claim.amount)]] };
+  if (sent?.state === "pending") return [title, note("wait", "That payment is still on its way. ", h("a", { href: link("cancel", { address, id: sent.id }) }, "Ask to cancel it"))];
+  const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)]];
+  const about = { title: "Request to return", done: "Asked", amount: leastAmount, facts: [...details, ["Asked back", money.format(claim.amount)]] };
   const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
   return [
     title,
-    isAsked && note("wait", t("You have asked already, and it has not been returned as asked. Any refund is in your history.")),
+    isAsked && note("wait", "You have asked already, and it has not been returned as asked. Any refund is in your history."),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t("I paid this by mistake"), signal },
+        { compose, consent: "I paid this by mistake", signal },
         h("div.centred", figure(claim.amount)),
         facts(...details),
-        h("p", t("The payee decides: nobody else can take it from their account. Your request goes to them as a payment of {amount}.", { amount: money.format(leastAmount) })),
-        h("button", isAsked ? t("Ask again") : t("Send the request")),
+        h("p", `The payee decides: nobody else can take it from their account. Your request goes to them as a payment of ${money.format(leastAmount)}.`),
+        h("button", isAsked ? "Ask again" : "Send the request"),
       ),
     ),
   ];
@@ -123,12 +123,12 @@ export async function giveBack(wallet, query, signal) {
     const request = await lineAt(account, query);
     return { request, standing: requestIn(request) && standingIn(await linesSince(account, request.time, signal), claimIn(request), "payee") };
   });
-  const title = heading(t("A request to return"));
-  if (!standing) return [title, note("bad", t("Your history has no such payment from that account. Do not send them anything."))];
+  const title = heading("A request to return");
+  if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
   const { payment, left } = standing;
-  if (!left) return [title, note("good", t("You have returned that payment."))];
-  const details = [[inEnglish("From"), nameOn(wallet, payment)], [inEnglish("Address"), payment.counterparty], [inEnglish("Paid you"), t("{amount}, {time}", { amount: money.format(payment.amount), time: moment(payment.time) })], [inEnglish("Memo"), payment.memo]];
-  const compose = () => [account, orders.refund(payment.seq, left, returnMemo(claimIn(request))), { title: inEnglish("Return"), done: inEnglish("Returned"), amount: left, facts: details, pin }];
+  if (!left) return [title, note("good", "You have returned that payment.")];
+  const details = [["From", nameOn(wallet, payment)], ["Address", payment.counterparty], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
+  const compose = () => [account, orders.refund(payment.seq, left, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount: left, facts: details, pin }];
   async function keep() {
     await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
     replace("");
@@ -139,13 +139,13 @@ export async function giveBack(wallet, query, signal) {
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: t("I mean to give this money back"), signal },
+        { compose, consent: "I mean to give this money back", signal },
         h("div.centred", figure(left)),
         facts(...details),
-        h("p", t("They say that they paid this by mistake. It can go back only to the account that it came from. If it was due to you, keep it.")),
-        h("button", t("Return it")),
+        h("p", "They say that they paid this by mistake. It can go back only to the account that it came from. If it was due to you, keep it."),
+        h("button", "Return it"),
       ),
     ),
-    form(keep, h("button.quiet", t("Keep it"))),
+    form(keep, h("button.quiet", "Keep it")),
   ];
 }

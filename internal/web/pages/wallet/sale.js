@@ -8,7 +8,7 @@ import * as money from "/lib/money.js";
 import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
-import { moment, t } from "/lib/words.js";
+import { moment } from "/lib/words.js";
 
 /** Names a sale, however its link spells the address and the amount. */
 export const saleDigest = ({ region, number }, amount, memo, reference) =>
@@ -99,9 +99,9 @@ export function earlierPayment({ outbox, network }, to, returned, signal) {
     const restoredSince = latest.generation !== network.locate(latest.address).region.generation;
     const news =
       latest.state === "done" && !latest.receipt.export && !restoredSince
-        ? t("Your earlier payment of {amount} to this address went through.", { amount })
-        : t("Your earlier payment of {amount} to this address may have gone through, whatever the till says.", { amount });
-    return note("wait", h("b", news), " ", t("It was made {time}. Do not pay for the same thing twice.", { time: moment(latest.made) }));
+        ? `Your earlier payment of ${amount} to this address went through.`
+        : `Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
+    return note("wait", h("b", news), " ", `It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
   });
 }
 
