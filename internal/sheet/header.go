@@ -64,46 +64,20 @@ func (t Table) layout(records []Row) (first int, places []int, err error) {
 	for first < named && t.isTitle(records[first]) {
 		first++
 	}
-	places = t.placesByOrder(records[first:])
-	for _, title := range records[:first] {
-		if err := t.checkAmountIsClear(title, records[first:], places); err != nil {
-			return 0, nil, err
-		}
-	}
-	return first, places, nil
+	return first, t.placesByOrder(records[first:]), nil
 }
 
-var likeAmount = regexp.MustCompile(`^(\p{Lu}{3}|\p{Sc})?\pZ?\p{Nd}[\p{Nd}\pZ.,'’\x{60c}\x{66b}\x{66c}．，]*(\p{Lu}{3}|\p{Sc})?$`)
-
-// checkAmountIsClear fails if a header in unknown words stands over two columns of numbers, such as hours and a total.
-func (t Table) checkAmountIsClear(title Row, rows []Row, places []int) error {
-	amount := slices.IndexFunc(t.Columns[:len(t.Columns)-1], func(c Column) bool { return c.IsAmount })
-	if amount < 0 {
-		return nil
-	}
-	next := places[amount+1]
-	left, right := title.cell(places[amount]), title.cell(next)
-	if left == "" || right == "" || t.headed(left) == amount || t.headed(right) == amount+1 {
-		return nil
-	}
-	numbers := 0
-	for _, row := range rows {
-		if likeAmount.MatchString(row.cell(next)) {
-			numbers++
-		}
-	}
-	if 2*numbers <= len(rows) {
-		return nil
-	}
-	return fmt.Errorf("line %d: in the header, both %q and %q may be the %s. Name the columns: a row is %s", title.Line, left, right, t.Columns[amount].Name, t.describe())
+func wordsOf(heading string) []string {
+	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 }
+
+func (c Column) isCalled(word string) bool { return c.Name == word || slices.Contains(c.Words, word) }
 
 // headed returns the column that a heading names, or -1. Its last known word decides, as in "member's key".
 func (t Table) headed(heading string) int {
-	words := strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 	column := -1
-	for _, word := range words {
-		if at := slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == word || slices.Contains(c.Words, word) }); at >= 0 {
+	for _, word := range wordsOf(heading) {
+		if at := slices.IndexFunc(t.Columns, func(c Column) bool { return c.isCalled(word) }); at >= 0 {
 			if column = at; t.Columns[at].Outranks {
 				break
 			}

@@ -53,13 +53,19 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	if err := checkComments(string(text)); err != nil {
 		return nil, nil, err
 	}
-	records, err := splitRecords(string(text), t.separatorOf(string(text)), '#', math.MaxInt)
+	separator := t.separatorOf(string(text))
+	records, err := splitRecords(string(text), separator, '#', math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
 	first, places, err := t.layout(records)
 	if err != nil {
 		return nil, nil, err
+	}
+	if places[0] > 0 {
+		if err := t.checkNoCommentIsARow(string(text), separator); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, record := range records[first:] {
 		cells, err := t.pick(record, places)
@@ -71,8 +77,13 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	if len(rows) == 0 {
 		return nil, nil, fmt.Errorf("there are no rows of %s", t.describe())
 	}
+	if err := t.checkAmountIsClear(records[:first], records[first:], places); err != nil {
+		return nil, nil, err
+	}
 	return records[:first], rows, nil
 }
+
+func (t Table) isName(cell string) bool { return wholeName.MatchString(cell) || t.Names(cell) }
 
 const separators = ",;\t|"
 
@@ -85,7 +96,7 @@ func (t Table) separatorOf(text string) rune {
 		records, _ := splitRecords(text, separator, '#', sample) // The error comes again if this one is chosen.
 		score := 0
 		for _, record := range records {
-			if slices.ContainsFunc(record.Cells, func(cell string) bool { return wholeName.MatchString(cell) || t.Names(cell) }) {
+			if slices.ContainsFunc(record.Cells, t.isName) {
 				score++
 			}
 		}
@@ -104,6 +115,17 @@ func checkComments(text string) error {
 	for i, line := range strings.Split(text, "\n") {
 		if strings.HasPrefix(line, "#") && !comment.MatchString(line) {
 			return fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", i+1, line)
+		}
+	}
+	return nil
+}
+
+// checkNoCommentIsARow is for a file whose rows begin with free text, which may be "# 42 Ann Berg".
+func (t Table) checkNoCommentIsARow(text string, separator rune) error {
+	namesSomebody := func(cell string) bool { return t.isName(strings.Trim(cell, `" `)) }
+	for i, line := range strings.Split(text, "\n") {
+		if strings.HasPrefix(line, "#") && slices.ContainsFunc(strings.Split(line, string(separator))[1:], namesSomebody) {
+			return fmt.Errorf("line %d: %.20q may be a row or a comment. Delete the # if it is a row, and otherwise the line", i+1, line)
 		}
 	}
 	return nil
@@ -159,23 +181,4 @@ func (t Table) pick(record Row, places []int) (cells []string, err error) {
 		}
 	}
 	return cells, nil
-}
-
-var (
-	// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50: any digit, but for
-	// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
-	restOfAmount = regexp.MustCompile(`^(\p{Nd}{1,3}(\P{Nd}|$)|\p{Nd}{4}([^-]|-\P{Nd}|-?$))`)
-	// endOfAmount matches decimals, or a currency's code, which nothing more can follow.
-	endOfAmount = regexp.MustCompile(`([.,\x{66b}]\p{Nd}{1,2}|\pL)$`)
-)
-
-// checkAmountIsWhole fails if a comma within an amount may have made its rest
-// the next cell, and left a smaller amount that looks sound.
-func (r Row) checkAmountIsWhole(at int) error {
-	amount, note := r.cell(at), r.cell(at+1)
-	if restOfAmount.MatchString(note) && r.afterComma[at+1] && !endOfAmount.MatchString(amount) {
-		return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is a note, put it in quotes or give the amount its decimals",
-			amount+","+note, note)
-	}
-	return nil
 }

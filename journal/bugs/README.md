@@ -225,6 +225,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
+- [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)

@@ -7,6 +7,7 @@
 ## How it showed
 
 On the demo, a payroll headed `Account,Hours,Total` paid 37.50 to a worker whose total was 562.50. The total became the memo.
+A model acting as a tester showed the same with `Address,Gross,Net` and `Wallet;Hours;Amount`.
 
 ## What caused it
 
@@ -14,8 +15,11 @@ No heading was a known word for the amount. So the header was taken for a title,
 
 ## How it was fixed
 
-Such a header is refused if most cells of the third column are numbers, unless one of the two headings is known. Refusing every unknown header would have refused all other languages.
+A file is refused, naming both columns, if any row has a figure where its memo or name would be. Under an unclear header every number counts. Otherwise only one with decimals does, since a whole number is often an invoice's.
+The plain heading `memo` settles it. Refusing every unknown header would have refused all other languages.
+
+A first fix asked that most rows have a number, and that neither heading be known. It still paid the gross under `Wallet;Gross pay;Net`, and the hours in a file with no header.
 
 ## What it cost
 
-A file with a foreign header, and bare numbers for memos, must have its columns renamed. A file with no header is still read by order.
+A file whose memos are such figures needs a header that says so. With no header, `ADDRESS;40;600` still pays 40, as the manual's order of columns says.

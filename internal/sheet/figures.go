@@ -1,0 +1,77 @@
+package sheet
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// anyFigure matches what may be an amount, or as well an invoice's number.
+	anyFigure = regexp.MustCompile(`^(\p{Lu}{3}|\p{Sc})?\pZ?\p{Nd}[\p{Nd}\pZ.,'’]*(\p{Lu}{3}|\p{Sc}|/?-)?$`)
+	// decimalFigure matches what is written as money or hours are.
+	decimalFigure = regexp.MustCompile(`^[-+]?(\pL{1,3}\.?|\p{Sc})?\pZ?\p{Nd}+([\pZ.,'’]\p{Nd}{3})*[.,]\p{Nd}{1,2}\pZ?(\pL{1,3}|\p{Sc})?$`)
+)
+
+// checkAmountIsClear fails if the amounts may be in another column than the one that would be paid, as a total is beside hours.
+// Any of the titles may be the header, in words that are not known.
+func (t Table) checkAmountIsClear(titles, records []Row, places []int) error {
+	amount := slices.IndexFunc(t.Columns, func(c Column) bool { return c.IsAmount })
+	if amount < 0 || places[amount] < 0 {
+		return nil
+	}
+	for other := amount + 1; other < len(t.Columns); other++ {
+		paid, rival := places[amount], places[other]
+		var header Row
+		for _, title := range titles {
+			if title.cell(paid) != "" || title.cell(rival) != "" {
+				header = title
+			}
+		}
+		words := wordsOf(header.cell(rival))
+		if len(words) == 1 && t.Columns[other].isCalled(words[0]) {
+			continue
+		}
+		isUnclear := header.Cells != nil && (t.headed(header.cell(rival)) != other || slices.ContainsFunc(words, t.Columns[amount].isCalled))
+		for _, record := range records {
+			cell := record.cell(rival)
+			if isUnclear && anyFigure.MatchString(cell) || decimalFigure.MatchString(cell) && !record.isQuotedNote(rival, paid) {
+				return fmt.Errorf("line %d: both %s and %s may be the %s. Keep one and head it %[4]q, or if the second is the %[5]s, head that %[5]q",
+					record.Line, nameColumn(header, record, paid), nameColumn(header, record, rival), t.Columns[amount].Name, t.Columns[other].Name)
+			}
+		}
+	}
+	return nil
+}
+
+func nameColumn(header, record Row, at int) string {
+	if heading := header.cell(at); heading != "" {
+		return fmt.Sprintf("%.40q", heading)
+	}
+	return fmt.Sprintf("column %d (%.40s)", at+1, record.cell(at))
+}
+
+// isQuotedNote reports whether a cell has quotes that it does not need, beside an amount that has none.
+func (r Row) isQuotedNote(at, amount int) bool {
+	return r.cell(amount) != "" && r.afterComma[amount] && !r.afterComma[at] && !strings.Contains(r.Cells[at], ",")
+}
+
+var (
+	// restOfAmount matches what may have followed the comma in 1,250.00 or 12,50: any digit, but for
+	// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
+	restOfAmount = regexp.MustCompile(`^(\p{Nd}{1,3}(\P{Nd}|$)|\p{Nd}{4}([^-]|-\P{Nd}|-?$))`)
+	// endOfAmount matches decimals, or a currency's code, which nothing more can follow.
+	endOfAmount = regexp.MustCompile(`([.,\x{66b}]\p{Nd}{1,2}|\pL)$`)
+)
+
+// checkAmountIsWhole fails if a comma within an amount may have made its rest
+// the next cell, and left a smaller amount that looks sound.
+func (r Row) checkAmountIsWhole(at int) error {
+	amount, note := r.cell(at), r.cell(at+1)
+	if restOfAmount.MatchString(note) && r.afterComma[at+1] && !endOfAmount.MatchString(amount) {
+		return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is a note, put it in quotes or give the amount its decimals",
+			amount+","+note, note)
+	}
+	return nil
+}
