@@ -2,7 +2,7 @@
 
 - Kind: weak check
 - State: fixed
-- Test: `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`
+- Test: `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`, `sim.TestCopyingARunningStoreFailsEveryTime`
 
 ## How it showed
 
@@ -16,6 +16,7 @@ With a pause of 50 ms between the two, four replays of six failed at the same si
 ## How it was fixed
 
 The judge opens the one volume that it checks. Every other copy is of a log, of a clone, or of a node that is down.
+An attempt to copy a running store now fails the seed every time.
 
 ## What it cost
 

@@ -137,6 +137,13 @@ func (i image) without(dir string) image {
 
 // photograph copies a file system that nobody is writing. A running store deletes tables at any moment, so clone its disk first.
 func (w *world) photograph(fs vfs.FS) image {
+	for _, r := range w.regions {
+		for _, m := range r.members {
+			if m.boot != nil && fs == vfs.FS(m.disk.store) {
+				w.fail("the simulation copies the running store of %v", m)
+			}
+		}
+	}
 	files := image{}
 	for dirs := []string{logDir, runDir, markDir, homeDir, storeDir}; len(dirs) > 0; dirs = dirs[1:] {
 		dir := dirs[0]
