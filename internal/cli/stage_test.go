@@ -71,11 +71,12 @@ func onStage(command func(*stage, *testscript.TestScript, []string)) func(*tests
 	}
 }
 
-// ports NAME sets $NAME1 to $NAME5 to free addresses for five nodes.
+// ports NAME sets $NAME1 to $NAME5 to free addresses for five nodes, and $NAME_PORT to the first of their block.
 func (*stage) ports(ts *testscript.TestScript, args []string) {
 	first, claim, err := localnet.ClaimPorts()
 	ts.Check(err)
 	ts.Defer(func() { claim.Close() })
+	ts.Setenv(args[0]+"_PORT", strconv.Itoa(first))
 	for i := range charter.RegionSize {
 		ts.Setenv(fmt.Sprint(args[0], i+1), fmt.Sprint("127.0.0.1:", first+3*i))
 	}
