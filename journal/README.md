@@ -40,6 +40,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A backup that follows the log](backup-follower.md) | A sixth machine that cannot read its copy, and that nothing waits for |
 | [Safe defaults for backups](backup-defaults.md) | An alarm after 26 hours, and no backup on the office's own disk |
 | [`recover` works from its inputs](recover-from-its-inputs.md) | What an earlier run left is compared, and then redone or refused |
+| [What "copied" means](what-copied-means.md) | The follower notes its end, and watches every file that a restore would read |
 | [Recovery by one command](one-command-recovery.md) | One signing before members pay, and confirmations that travel between offices |
 | [Three buildings](sites.md) | A payment costs two round trips between them, and a restart caused needless elections |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |

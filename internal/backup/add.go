@@ -57,7 +57,7 @@ func (d Dir) Add(from Source, follows func(next, last store.SnapshotInfo) error)
 	if err != nil {
 		return Added{}, err
 	}
-	return Added{&Backup{next.SnapshotInfo, d, number}, increment.bytes}, nil
+	return Added{&Backup{SnapshotInfo: next.SnapshotInfo, dir: d, number: number}, increment.bytes}, nil
 }
 
 // add makes a backup of the files that fetch gives to receive, and returns its number.

@@ -96,6 +96,8 @@ type Backup struct {
 	store.SnapshotInfo
 	dir    Dir
 	number int
+	// endNoted means that it is the base of a follower that notes how far its log reaches.
+	endNoted bool
 }
 
 // Newest returns the last backup that was finished, or ErrEmpty. It never falls back on
@@ -147,6 +149,8 @@ func (d Dir) open(number int) (_ *Backup, err error) {
 	if rows.failure != nil {
 		return nil, rows.failure
 	}
+	var summary Summary
+	b.endNoted = d.readNote(summaryName(number), &summary) == nil && summary.Checksum != nil
 	for _, label := range b.Volumes {
 		if d.exists(d.lackPath(label)) && !d.holds(d.volumePath(label)) {
 			goWithout(&b.SnapshotInfo, label)

@@ -18,7 +18,10 @@ import (
 type BaseJob struct {
 	dir   Dir
 	asked Request
+	// rotten files are fetched again, though the directory has them.
+	rotten []volume.Hash
 
+	number  int
 	sums    *checksums
 	verdict verdict
 	err     error
@@ -28,12 +31,15 @@ var errNoBase = errors.New("the node sent no base")
 
 // Run does the job, which must then be given to FinishBase.
 func (j *BaseJob) Run(from Node) {
-	_, _, j.err = j.dir.add(j.asked.KeyID, func(held store.Held, last *Summary) (_ Summary, err error) {
+	j.number, _, j.err = j.dir.add(j.asked.KeyID, func(held store.Held, last *Summary) (_ Summary, err error) {
 		if j.sums, err = j.dir.readChecksums(); err == nil {
 			err = j.sums.scrub(j.dir, held)
 		}
 		if err != nil {
 			return Summary{}, err
+		}
+		for _, hash := range j.rotten {
+			delete(held, hash)
 		}
 		j.asked.Held = slices.SortedFunc(maps.Keys(held), func(a, b volume.Hash) int { return bytes.Compare(a[:], b[:]) })
 		j.asked.Last = last
@@ -48,6 +54,7 @@ func (j *BaseJob) Run(from Node) {
 		if j.verdict.Outcome != caughtUp || j.verdict.Base == nil {
 			return Summary{}, errNoBase
 		}
+		j.verdict.Base.Checksum = new(j.sums.Files[partialState])
 		return *j.verdict.Base, j.dir.put(j.dir.path(checksumsName), note(j.sums))
 	})
 }

@@ -10,6 +10,7 @@
 //	summary-00000007.json    in the clear: where that state stands, and the hashes of its files
 //	key-id.json              in the clear: a hash of the keys' public halves
 //	log/INDEX.log            in a follower's copy only: the committed entries after that index
+//	reached.json             in one too, in the clear: the last entry that may have been called copied
 //
 // Each .age is an ordinary file of https://age-encryption.org, continued in NAME.1 and so on if it is long. Each is
 // synced before it gets its name. A state gets its name last of all. So whatever has a name is whole or empty, a backup that

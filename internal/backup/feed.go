@@ -22,6 +22,8 @@ type Request struct {
 	// Site is the follower's building, if it names one.
 	Site string `json:"site,omitempty"`
 
+	// Damaged, in a request for the log that names no Head, means that the copy is being mended.
+	Damaged bool `json:"damaged,omitempty"`
 	// DataKey, in a request for the log, is that of the segment being written.
 	DataKey uint64 `json:"data_key,omitempty"`
 	// Lacking, in one, means that its base is without some volumes.
@@ -86,7 +88,8 @@ func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err 
 	v = verdict{Outcome: caughtUp, KeyID: f.keyID, Lineage: log.ClusterID()}
 	if asked.KeyID != v.KeyID || asked.Head.ClusterID != v.Lineage {
 		v.Outcome = otherCopy
-	} else if asked.Head.Index > 0 {
+	}
+	if asked.Head.ClusterID == v.Lineage && asked.Head.Index > 0 { // A rollback may have changed the recipients too.
 		err = log.Check(asked.Head)
 	}
 	return v, err

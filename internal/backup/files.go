@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 const (
@@ -144,6 +145,8 @@ type pieceReader struct {
 	path  string
 	begun int
 	file  vfs.File
+	// uncached reads the drive itself, since a sound copy in memory would hide rot there.
+	uncached bool
 }
 
 func (r *pieceReader) Read(into []byte) (int, error) {
@@ -155,7 +158,9 @@ func (r *pieceReader) Read(into []byte) (int, error) {
 			} else if err != nil {
 				return 0, err
 			}
-			r.file, r.begun = file, r.begun+1
+			if r.file, r.begun = file, r.begun+1; r.uncached {
+				store.Evict(file, 0, 0) // A length of zero is all of it.
+			}
 		}
 		n, err := r.file.Read(into)
 		if err != io.EOF {

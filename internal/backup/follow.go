@@ -24,7 +24,7 @@ const (
 func (f *Follower) Run(ctx context.Context, nodes []Node, log *slog.Logger) {
 	polls := rota{nodes: nodes, log: log, what: "the log", maxPause: maxLogPause}
 	bases := rota{nodes: nodes, log: log, what: "a base", maxPause: maxBasePause}
-	ran, running, following := make(chan *BaseJob), false, ""
+	ran, running, damaged, following := make(chan *BaseJob), false, false, ""
 	for ctx.Err() == nil {
 		began := time.Now()
 		pace, err := f.Poll(polls.node())
@@ -42,6 +42,14 @@ func (f *Follower) Run(ctx context.Context, nodes []Node, log *slog.Logger) {
 			following = path
 			log.Info("following", "copy", path, "lineage", head.ClusterID, "entry", head.Index)
 		}
+		if fault, doubts := errors.AsType[fileFault](err); doubts {
+			log.Warn("reading the copy again", "because", fault)
+		}
+		damage := f.Damage()
+		if damage != nil && !damaged {
+			log.Error("THE COPY IS DAMAGED: nothing counts as copied until a new base has come. Check the drive", "error", damage)
+		}
+		damaged = damage != nil
 		if !running && time.Now().After(bases.notBefore) {
 			if job := f.DueBase(); job != nil {
 				running = true

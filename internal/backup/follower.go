@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // A Node is one of the region's, as a follower reaches it.
@@ -40,7 +40,7 @@ const (
 
 // A Follower keeps a copy of a region that it cannot read: two bases, and the log since the older.
 // It has no goroutine, clock or randomness. Any call may fail and be made again, and the power may fail at any step:
-// it tells a node only of what is durable.
+// it tells a node only of what is durable, and of what a restore would have.
 type Follower struct {
 	root   Dir
 	limits Limits
@@ -52,24 +52,12 @@ type Follower struct {
 
 	copy    *copying // nil until a node has said which history is the region's
 	baseJob *BaseJob
+	// earlier are the other histories of the copy's lineage that the region has yet to be asked about.
+	earlier []History
+	// suspect is the path of the last file that failed a check.
+	suspect string
 	// polledLeader is what the last verdict on the log said.
 	polledLeader bool
-}
-
-// copying is how far a follower has got with one history.
-type copying struct {
-	History
-	head     consensus.Cursor
-	asOf     charter.Time
-	segment  segment
-	headPath string // of the segment that holds the head, if this run wrote it
-	logBytes int64  // since the newest base
-	// trimmed counts the answers in a row from nodes whose logs do not reach back to the head.
-	trimmed int
-	// damaged means that the log has a Gap, so that only a new base can make the copy whole.
-	damaged bool
-	// refilled means that the region now has the volumes that the base lacks.
-	refilled bool
 }
 
 // OpenFollower takes a directory that is new, empty or a follower's, and locks it.
@@ -135,21 +123,19 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 			return Soon, err
 		}
 	}
-	if err := f.root.checkMounted(); err != nil {
-		f.leave()
+	if err := f.checkCopy(); err != nil {
 		return Soon, err
 	}
-	if err := f.checkInPlace(); err != nil {
-		return Soon, err
-	}
-	if f.copy != nil && f.copy.awaitsBase() {
+	switch c := f.copy; {
+	case len(f.earlier) > 0:
+		return AtOnce, f.compareEarlier(from)
+	case c != nil && !c.isSound():
+		_, err := from.Log(Request{Damaged: c.damage != nil}) // It names no head, which withdraws the last claim.
+		return AfterBase, err
+	case c != nil && c.awaitsBase():
 		return AfterBase, nil
 	}
-	answer, err := from.Log(f.request())
-	if err != nil {
-		return Soon, err
-	}
-	next, v, err := parseLogAnswer(bytes.NewReader(answer))
+	next, v, err := askLog(from, f.request())
 	if err != nil {
 		return Soon, err
 	}
@@ -159,7 +145,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 	}
 	if next != nil {
 		if err := f.copy.append(*next, f.limits); err != nil {
-			return Soon, err
+			return Soon, f.leaveAtFault(err)
 		}
 	}
 	f.copy.asOf, f.copy.trimmed, f.copy.refilled = cmp.Or(v.AsOf, f.copy.asOf), 0, v.Whole
@@ -169,25 +155,56 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 	return Soon, nil
 }
 
-// checkInPlace keeps a follower from claiming a copy that has been deleted or moved, since
-// writes to an open segment would still succeed. It then begins again from whatever is left.
-func (f *Follower) checkInPlace() error {
-	c := f.copy
-	if c == nil {
+// checkCopy keeps a follower from claiming a copy that has been damaged, deleted or moved.
+func (f *Follower) checkCopy() error {
+	if err := f.root.checkMounted(); err != nil {
+		f.leave()
+		return err
+	} else if f.copy == nil {
 		return nil
 	}
-	states, err := c.states()
-	if err == nil && c.Base != nil && len(states) == 0 {
-		err = ErrEmpty
-	}
-	if err == nil && c.headPath != "" {
-		_, err = c.FS.Stat(c.headPath)
-	}
-	if err != nil {
+	return f.leaveAtFault(f.copy.check())
+}
+
+// leaveAtFault has the follower begin again from whatever is left, if an error puts a file in doubt.
+func (f *Follower) leaveAtFault(err error) error {
+	if fault, doubts := errors.AsType[fileFault](err); doubts {
 		f.leave()
-		return fmt.Errorf("%s is no longer as it was left: %w", c.Path, err)
+		f.suspect = fault.path
+	}
+	return err
+}
+
+// Damage says why the copy cannot be restored whole until a new base has come, or is nil.
+func (f *Follower) Damage() error {
+	if f.copy == nil {
+		return nil
+	}
+	return f.copy.damage
+}
+
+// compareEarlier asks whether the region still has the last entry of a history that is no longer followed.
+func (f *Follower) compareEarlier(from Node) error {
+	h := f.earlier[0]
+	_, v, err := askLog(from, Request{Head: h.end()})
+	if err != nil {
+		return err
+	}
+	if f.earlier = f.earlier[1:]; v.Outcome == contradicted {
+		return f.contradict(h, h.end())
 	}
 	return nil
+}
+
+func (f *Follower) contradict(h History, entry consensus.Cursor) error {
+	if !slices.Contains(f.contradictions, entry) {
+		f.contradictions = append(f.contradictions, entry) // It is reported even if the disk is full.
+	}
+	if err := h.putNote(contradictionName, entry); err != nil {
+		return err
+	}
+	f.leave()
+	return fmt.Errorf("%s, as far as entry %d: %w", h.Path, entry.Index, ErrOtherHistory)
 }
 
 func (f *Follower) request() Request {
@@ -198,7 +215,12 @@ func (f *Follower) request() Request {
 	return Request{KeyID: c.keyID, Head: c.head, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
 }
 
-func parseLogAnswer(answer io.Reader) (next *run, v verdict, err error) {
+func askLog(from Node, asked Request) (next *run, v verdict, err error) {
+	whole, err := from.Log(asked)
+	if err != nil {
+		return nil, v, err
+	}
+	answer := bytes.NewReader(whole)
 	kind, content, err := readFrame(answer)
 	if err == nil && kind == runFrame {
 		next = new(run)
@@ -213,26 +235,6 @@ func parseLogAnswer(answer io.Reader) (next *run, v verdict, err error) {
 	return next, v, err
 }
 
-func (c *copying) append(next run, limits Limits) error {
-	if next.after != c.head || len(next.wrappedKey) == 0 && next.keyID != c.segment.keyID {
-		return errBadFrame
-	}
-	if err := c.segment.append(c.Dir, next); err != nil {
-		return err
-	}
-	c.headPath = c.segment.path
-	c.head, c.logBytes = next.last, c.logBytes+int64(len(next.ciphertext))
-	if c.segment.bytes >= limits.SegmentBytes {
-		c.segment.close()
-	}
-	return nil
-}
-
-// awaitsBase lets every node have its turn first, since one that was lately repaired has a shorter log than the others.
-func (c *copying) awaitsBase() bool {
-	return c.Base == nil || c.damaged || c.trimmed >= charter.RegionSize
-}
-
 // heed acts on a verdict that brought nothing.
 func (f *Follower) heed(v verdict) error {
 	switch c := f.copy; {
@@ -243,14 +245,7 @@ func (f *Follower) heed(v verdict) error {
 		c.trimmed++
 		return consensus.ErrTrimmed
 	case v.Outcome == contradicted:
-		if !slices.Contains(f.contradictions, c.head) {
-			f.contradictions = append(f.contradictions, c.head) // It is reported even if the disk is full.
-		}
-		if err := c.putNote(contradictionName, c.head); err != nil {
-			return err
-		}
-		f.leave()
-		return fmt.Errorf("%s, as far as entry %d: %w", c.Path, c.head.Index, ErrOtherHistory)
+		return f.contradict(c.History, c.head)
 	case v.Outcome == lastCopy:
 		if err := c.putNote(closedName, "it has all that is left of a volume"); err != nil {
 			return err
@@ -263,7 +258,7 @@ func (f *Follower) heed(v verdict) error {
 
 func (f *Follower) leave() {
 	if f.copy != nil {
-		f.copy.segment.close()
+		f.copy.close()
 	}
 	f.copy = nil
 }
@@ -290,10 +285,13 @@ func (f *Follower) choose(v verdict) error {
 	}
 	chosen.keyID = v.KeyID
 	c := &copying{History: chosen, head: consensus.Cursor{ClusterID: v.Lineage}}
-	if err := c.resume(); err != nil {
+	if err := c.resume(f.suspect); err != nil {
 		return err
 	}
 	f.copy = c
+	f.earlier = slices.DeleteFunc(histories, func(h History) bool {
+		return h.number == chosen.number || h.Contradicted != nil || h.end().ClusterID != v.Lineage
+	})
 	return nil
 }
 
@@ -317,38 +315,14 @@ func (f *Follower) settledHistories() ([]History, error) {
 	return f.root.Histories()
 }
 
-// resume finds the head, by reading all of the log that a restore would.
-func (c *copying) resume() error {
-	if err := c.makeDirs(logDir, volumesDir, idsDir); err != nil || c.Base == nil {
-		return err
-	}
-	_, needed, err := c.segments(c.Base.Cursor.Index)
-	for _, after := range needed {
-		err = errors.Join(err, durable.Sync(c.FS, c.segmentPath(after))) // A run that was killed may not have.
-	}
-	if err != nil {
-		return err
-	}
-	c.asOf = c.Base.Time
-	c.head, err = c.walk(c.Base.Cursor, func(next run) error {
-		c.logBytes += int64(len(next.ciphertext))
-		return nil
-	})
-	if _, damaged := errors.AsType[Gap](err); damaged {
-		c.damaged = true
-		return nil
-	}
-	return err
-}
-
 // DueBase returns the job of fetching a base, if one is due and none is on its way.
 func (f *Follower) DueBase() *BaseJob {
 	c := f.copy
 	if c == nil || f.baseJob != nil {
 		return nil
 	}
-	if c.awaitsBase() || c.refilled || c.logBytes >= f.limits.LogBytes || c.logBytes > 0 && c.asOf-c.Base.Time >= f.limits.BaseAge {
-		f.baseJob = &BaseJob{dir: c.Dir, asked: f.request()}
+	if c.awaitsBase() || c.refilled || c.renews || c.logBytes >= f.limits.LogBytes || c.logBytes > 0 && c.asOf-c.Base.Time >= f.limits.BaseAge {
+		f.baseJob = &BaseJob{dir: c.Dir, asked: f.request(), rotten: c.rotten}
 	}
 	return f.baseJob
 }
@@ -362,13 +336,13 @@ func (f *Follower) FinishBase(job *BaseJob) error {
 		return nil
 	case outcome != "" && outcome != caughtUp:
 		return f.heed(job.verdict)
+	case errors.Is(job.err, ErrNeedsKey), errors.Is(job.err, ErrOtherKey), errors.Is(job.err, fs.ErrNotExist):
+		return f.leaveAtFault(fileFault{c.Path, job.err})
 	case job.err != nil:
 		return job.err
 	}
-	c.Base, c.logBytes, c.trimmed, c.damaged, c.refilled = job.verdict.Base, 0, 0, false, false
-	if c.Base.Cursor.Index > c.head.Index {
-		c.segment.close()
-		c.head, c.asOf, c.headPath = c.Base.Cursor, c.Base.Time, ""
+	if err := c.rebase(job.number, job.verdict.Base); err != nil {
+		return f.leaveAtFault(err)
 	}
 	if older := job.asked.Last; older != nil {
 		c.pruneLog(older.Cursor.Index)

@@ -24,9 +24,11 @@ type History struct {
 	Base *Summary
 	// Contradicted is the copy's last entry, if the region has denied it.
 	Contradicted *consensus.Cursor
+	// Reached is the last entry that the follower may have called copied, or zero if there is no note of that.
+	Reached consensus.Cursor
 
-	number int
-	keyID  string
+	number, baseNumber int
+	keyID              string
 	// closed means that nothing more may be added.
 	closed bool
 }
@@ -75,19 +77,35 @@ func (h *History) readNotes() error {
 			return err
 		}
 	}
+	reached, _, err := h.readReached()
+	if err != nil {
+		return err
+	}
 	keyless := h.Dir
 	keyless.Key = Key{}
-	_, base, err := keyless.last()
+	number, base, err := keyless.last()
 	if err != nil && !errors.Is(err, ErrNeedsKey) {
 		return err
 	}
+	h.Reached, h.baseNumber = reached, number
 	h.Base, h.closed = base, err != nil || why != "" || h.Contradicted != nil || base != nil && h.keyID == ""
 	return nil
 }
 
 // takes reports whether a history may go on with what a node offers.
 func (h History) takes(v verdict) bool {
-	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.Base == nil || h.Base.Cursor.ClusterID == v.Lineage)
+	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.end().Index == 0 || h.end().ClusterID == v.Lineage)
+}
+
+// end returns the last entry that the notes tell of, or zero.
+func (h History) end() (end consensus.Cursor) {
+	if h.Base != nil {
+		end = h.Base.Cursor
+	}
+	if h.Reached.Index > end.Index {
+		return h.Reached
+	}
+	return end
 }
 
 // putNote has a partial name of its own, since a base may be on its way.

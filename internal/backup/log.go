@@ -53,28 +53,37 @@ func runsIn(segment []byte) iter.Seq[run] {
 	}
 }
 
-// A Gap is damage to a log, with later entries beyond it. A torn end is none.
+// A Gap is the loss of entries that a log once had. A torn end, which was never called copied, is none.
 type Gap struct {
 	Dir string
-	// The log is sound as far as entry After, and once reached entry Reached.
+	// The log is sound as far as entry After, and once reached entry Reached. That is zero if it is not known.
 	After, Reached uint64
 }
 
 func (g Gap) Error() string {
+	if g.Reached == 0 {
+		return fmt.Sprintf("the log in %s may be incomplete after entry %d, since the note of its end is damaged or missing", g.Dir, g.After)
+	}
 	return fmt.Sprintf("the log in %s is damaged or incomplete after entry %d, and once reached entry %d", g.Dir, g.After, g.Reached)
 }
 
-// walk visits the chain of runs that continues from a cursor, each with its wrapped key, and returns where that ends.
-// Its error is a Gap if the log has anything beyond.
-func (d Dir) walk(at consensus.Cursor, visit func(run) error) (consensus.Cursor, error) {
+// walk visits the chain of runs that continues from a cursor, each with its wrapped key and its segment, and returns
+// where that ends. Its error is a Gap if the log ever had more, or if its end was noted and the note is gone.
+func (d Dir) walk(at consensus.Cursor, endNoted bool, visit func(next run, path string, segment []byte) error) (consensus.Cursor, error) {
+	end, endKnown, err := d.readReached() // It is read first, since a running follower writes it last.
+	if err != nil {
+		return at, err
+	}
 	_, needed, err := d.segments(at.Index)
 	if err != nil {
 		return at, err
 	}
-	var reached uint64
+	reached, needsEnd := end.Index, endNoted
 	for _, after := range needed {
 		segment, err := d.read(d.segmentPath(after))
-		if err != nil {
+		if isBadSector(err) {
+			needsEnd = true // What came before the sector still counts.
+		} else if err != nil {
 			return at, err
 		}
 		reached = max(reached, after)
@@ -88,7 +97,7 @@ func (d Dir) walk(at consensus.Cursor, visit func(run) error) (consensus.Cursor,
 			if next.wrappedKey == nil || !next.continues(at) {
 				continue
 			}
-			if err := visit(next); err != nil {
+			if err := visit(next, d.segmentPath(after), segment); err != nil {
 				return at, fmt.Errorf("%s, after entry %d: %w", d.segmentPath(after), at.Index, err)
 			}
 			at = next.last
@@ -96,6 +105,8 @@ func (d Dir) walk(at consensus.Cursor, visit func(run) error) (consensus.Cursor,
 	}
 	if reached > at.Index {
 		return at, Gap{d.path(logDir), at.Index, reached}
+	} else if needsEnd && !endKnown {
+		return at, Gap{d.path(logDir), at.Index, 0}
 	}
 	return at, nil
 }
@@ -106,7 +117,9 @@ func (r run) continues(at consensus.Cursor) bool {
 }
 
 // HasLog reports whether the backup is a follower's base, which Replay may take further.
-func (b *Backup) HasLog() bool { return b.dir.exists(b.dir.path(logDir)) }
+func (b *Backup) HasLog() bool {
+	return b.endNoted || b.dir.exists(b.dir.path(logDir)) || b.dir.exists(b.dir.path(reachedName))
+}
 
 // Replay decrypts the log that follows the backup, and gives it to apply as the entries of one
 // consensus.Excerpt after another. If it returns a Gap, it has given all that comes before that.
@@ -116,7 +129,7 @@ func (b *Backup) Replay(apply func(entries []byte) error) error {
 		return err
 	}
 	var key dataKey
-	_, err = b.dir.walk(start, func(next run) (err error) {
+	_, err = b.dir.walk(start, b.endNoted, func(next run, _ string, _ []byte) (err error) {
 		if next.keyID != key.id || key.AEAD == nil {
 			if key, err = b.dir.Key.unwrap(next.wrappedKey); err != nil {
 				return err
@@ -149,7 +162,7 @@ func (b *Backup) End() (consensus.Cursor, error) {
 	if err != nil {
 		return start, err
 	}
-	end, err := b.dir.walk(start, func(run) error { return nil })
+	end, err := b.dir.walk(start, b.endNoted, func(run, string, []byte) error { return nil })
 	if end == start {
 		end, _ = EndOf(b.SnapshotInfo)
 	}
@@ -167,13 +180,11 @@ func (d Dir) pruneLog(olderBase uint64) {
 // A segment is the one that a follower is writing. The zero value is none.
 type segment struct {
 	file  vfs.File
-	path  string
-	bytes int64
 	keyID uint64 // of its last run
 }
 
-// append returns once a run is durable. After an error the segment is closed.
-func (s *segment) append(d Dir, next run) (err error) {
+// append returns once a run's frame is durable. After an error the segment is closed.
+func (s *segment) append(d Dir, next run, frame []byte) (err error) {
 	defer func() {
 		if err != nil {
 			s.close()
@@ -185,13 +196,12 @@ func (s *segment) append(d Dir, next run) (err error) {
 		if err != nil {
 			return err
 		}
-		s.file, s.path = file, path
+		s.file = file
 	}
-	content := next.encode()
-	if err := writeFrame(s.file, runFrame, content); err != nil {
+	if _, err := s.file.Write(frame); err != nil {
 		return err
 	}
-	s.bytes, s.keyID = s.bytes+int64(len(content)), next.keyID
+	s.keyID = next.keyID
 	if begins {
 		return durable.Sync(d.FS, path)
 	}

@@ -60,7 +60,7 @@ func (sums *checksums) scrub(d Dir, held store.Held) error {
 }
 
 func (d Dir) checksum(path string) (uint32, error) {
-	file, sum := &pieceReader{dir: d, path: path}, crc32.New(castagnoli)
+	file, sum := &pieceReader{dir: d, path: path, uncached: true}, crc32.New(castagnoli)
 	defer file.Close()
 	_, err := io.Copy(sum, file)
 	return sum.Sum32(), err

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -25,6 +26,9 @@ type Summary struct {
 	// Cursor and Time say where and when a follower's base was taken.
 	Cursor consensus.Cursor `json:",omitzero"`
 	Time   charter.Time     `json:",omitzero"`
+	// Checksum is the CRC-32C of the encrypted state, in a follower's base. A release that
+	// does not set it does not note how far the log reached, either.
+	Checksum *uint32 `json:",omitempty"`
 }
 
 // ErrNeedsKey means that a directory lacks its notes in the clear, so only its key can tell what it holds.
@@ -111,5 +115,9 @@ func (d Dir) claim(keyID string) error {
 }
 
 func isAbsentOrBad(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errBadNote)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errBadNote) || isBadSector(err)
+}
+
+func isBadSector(err error) bool {
+	return errors.Is(err, syscall.EIO)
 }

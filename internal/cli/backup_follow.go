@@ -59,19 +59,20 @@ const driveNote = "copy-is-on-a-drive"
 // watchDrive keeps a copy that has once been on a drive off the machine's own disk. Under a bare mount point
 // the follower would begin another, and vouch for payments that the drive lacks.
 func (c followBackupCommand) watchDrive(s *session) (mounted func() error, err error) {
-	switch note := s.path(driveNote); {
-	case !s.onOwnDisk(c.Into):
-		err = durable.WriteFile(note, []byte(c.Into+"\n"), 0o600)
-	case !durable.Exists(note):
-		return nil, nil
-	case c.Own.AllowOwnDisk:
-		return nil, durable.Remove(durable.Local, note)
+	note := s.path(driveNote)
+	noted := durable.Exists(note)
+	if noted && c.Own.AllowOwnDisk && s.onOwnDisk(c.Into) {
+		noted, err = false, durable.Remove(durable.Local, note)
 	}
-	return func() error {
-		if s.onOwnDisk(c.Into) {
-			return errors.New("the copy was on a drive, which is not there: mount it, or else start the follower once with --allow-own-disk")
+	return func() (err error) {
+		switch onDrive := !s.onOwnDisk(c.Into); {
+		case noted && !onDrive:
+			err = errors.New("the copy was on a drive, which is not there: mount it, or else start the follower once with --allow-own-disk")
+		case onDrive && !noted: // It may be mounted while the follower runs.
+			err = durable.WriteFile(note, []byte(c.Into+"\n"), 0o600)
+			noted = err == nil
 		}
-		return nil
+		return err
 	}, err
 }
 

@@ -23,7 +23,7 @@ func (f backupKeyFlag) dir(s *session, path string) (dir backup.Dir, err error) 
 		return dir, err
 	}
 	histories, err := dir.Histories()
-	histories = slices.DeleteFunc(histories, func(h backup.History) bool { return !h.HasState() })
+	histories = slices.DeleteFunc(histories, func(h backup.History) bool { return !h.HasState() && h.Reached.Index == 0 })
 	switch {
 	case err != nil || len(histories) == 0:
 		return dir, err

@@ -61,7 +61,10 @@ func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 	}
 	grant, _ := n.follower()
 	switch follower := n.followerStatus(); {
-	case follower == nil || follower.LagMillis <= maxFollowerLag.Milliseconds():
+	case follower == nil:
+	case n.following.latest().Damaged:
+		raise("follower_copy_damaged", "the backup follower has found its copy damaged, and a fire could lose payments until it has fetched a new base")
+	case follower.LagMillis <= maxFollowerLag.Milliseconds():
 	case n.isOperator(grant.Operator):
 		raise("backup_follower_behind", "the backup follower is more than a minute behind, so a fire would lose payments: see its log")
 	default:

@@ -34,6 +34,11 @@ type followerProgress struct {
 	Index     uint64              `json:"index"`
 	AsOf      charter.Time        `json:"as_of"`
 	Site      string              `json:"site,omitempty"`
+	// Withdrawn means that it claims nothing just now, and Damaged that this is because its copy is.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+	Damaged   bool `json:"damaged,omitempty"`
+	// Contradicted is for a node that hears this before it hears of the contradiction.
+	Contradicted bool `json:"contradicted,omitempty"`
 }
 
 // following is a node's side of its region's backup follower.
@@ -52,10 +57,18 @@ type following struct {
 func (f *following) advance(to followerProgress) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
+	if to.Withdrawn {
+		f.progress.Index, f.progress.Withdrawn, f.progress.Damaged = 0, true, to.Damaged
+	} else if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
 		f.progress, f.heard = to, time.Now()
 		f.advanced.Raise()
 	}
+}
+
+func (f *following) latest() followerProgress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.progress
 }
 
 // follower returns the grant of the region's follower, with its feed, or nil if it has none.
@@ -117,8 +130,12 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 	if err != nil {
 		return err
 	}
-	if feed.Continues(asked, log) {
-		n.noteCopied(followerProgress{asked.Head.ClusterID, asked.Head.Index, min(asked.AsOf, n.Now()), asked.Site})
+	if !feed.Continues(asked, log) {
+		n.noteCopied(followerProgress{Withdrawn: true, Damaged: asked.Damaged})
+	} else {
+		n.noteCopied(followerProgress{
+			ClusterID: asked.Head.ClusterID, Index: asked.Head.Index, AsOf: min(asked.AsOf, n.Now()), Site: asked.Site, Contradicted: n.isContradicted(),
+		})
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
 		log = n.runner.CommittedLog(waiting, asked.Head.Index)
@@ -159,7 +176,7 @@ func (n *Node) tellOfFollower(ctx context.Context) {
 		return
 	}
 	n.tellPeers(ctx, backupNews{Follower: &progress})
-	if age, made := n.backupAge(); (!made || age > backupRenewal) && sinceTime(progress.AsOf, n.Now()) < maxFollowerLag {
+	if age, made := n.backupAge(); (!made || age > backupRenewal) && !progress.Withdrawn && sinceTime(progress.AsOf, n.Now()) < maxFollowerLag {
 		_ = n.NoteBackup(ctx) // It is tried again.
 	}
 }
@@ -188,6 +205,7 @@ func (n *Node) followerStatus() *client.FollowerStatus {
 }
 
 // AwaitCopied reports whether the follower soon holds all that any node had acknowledged before the call.
+// Nothing is copied in a region that has contradicted it, since the trustees may yet restore the other history.
 func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 	if err := n.CatchUp(ctx); err != nil {
 		return client.Copied{}, err
@@ -199,7 +217,10 @@ func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 		advanced := n.following.advanced.Next()
 		follower := n.followerStatus()
 		answer := client.Copied{Lineage: own.ClusterID.String(), Following: follower != nil}
-		answer.Copied = answer.Following && follower.Index >= own.Applied
+		if n.isContradicted() {
+			return answer, nil
+		}
+		answer.Copied = answer.Following && follower.Index >= own.Applied && !n.following.latest().Contradicted
 		if answer.Copied || !answer.Following || follower.LagMillis > followerSilence.Milliseconds() || !broadcast.Await(ctx, n.life, advanced) {
 			return answer, nil
 		}

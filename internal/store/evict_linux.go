@@ -5,9 +5,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// evict asks the page cache to forget the folios that hold a stretch of a file. A sound copy
+// Evict asks the page cache to forget the folios that hold a stretch of a file. A sound copy
 // there would hide corruption on the device until the next power cut, when every node finds its own.
-func evict(file vfs.File, offset int64, length int) {
+func Evict(file vfs.File, offset int64, length int) {
 	if file.Fd() == vfs.InvalidFd {
 		return
 	}

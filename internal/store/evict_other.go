@@ -4,5 +4,5 @@ package store
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// evict does nothing here.
-func evict(vfs.File, int64, int) {}
+// Evict does nothing here.
+func Evict(vfs.File, int64, int) {}

@@ -57,7 +57,7 @@ func (f *FailedReads) staysUnreadable(p extent) bool {
 	defer file.Close()
 	into := make([]byte, p.length)
 	for range rereads {
-		evict(file, p.offset, p.length)
+		Evict(file, p.offset, p.length)
 		if _, err := file.ReadAt(into, p.offset); err == nil || err == io.EOF {
 			return false
 		}

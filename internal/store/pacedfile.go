@@ -48,7 +48,7 @@ func (f pacedFile) fetch(offset int64) error {
 	}
 	length := min(scrubBurstBytes, info.Size()-offset)
 	if folio := offset / folioBytes; !f.evicted[folio] {
-		evict(f.File, offset, int(length))
+		Evict(f.File, offset, int(length))
 		f.evicted[folio] = true
 	}
 	_ = f.Prefetch(offset, length) // It is only a hint.

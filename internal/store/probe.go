@@ -44,7 +44,7 @@ func readBack(file vfs.File) error {
 		return err
 	}
 	for range probeReads {
-		evict(file, 0, len(sector))
+		Evict(file, 0, len(sector))
 		if _, err := file.ReadAt(sector, 0); err != nil {
 			return err
 		}

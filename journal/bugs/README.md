@@ -27,6 +27,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
+- [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
 - [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
@@ -45,6 +46,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
+- [A lost end of the follower's log passed for a torn one](a-lost-end-of-the-followers-log-passed-for-a-torn-one.md)
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
@@ -126,6 +128,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
+- [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 - [On a recent Linux, the scrub still read the page cache](the-scrub-missed-large-folios.md)
