@@ -178,9 +178,7 @@ func TestARelayedExportDoesNotPassACancelThatAnotherNodeSealed(t *testing.T) {
 	check(t, err)
 	control, err = cargo.Parse(frame)
 	check(t, err)
-	relay := middle.leader()
-	put(relay.spool, control)
-	put(relay.spool, exports)
+	middle.leader().putTogether(t, control, exports)
 
 	window(true, middle, east)
 	nodetest.Eventually(t, "the relay to try the cancel twice", func(context.Context) bool { return turnedAway.Load() >= 2 })
@@ -218,8 +216,7 @@ func TestARelayHandsItsNewLeaderACancelBeforeItsExport(t *testing.T) {
 	leader := middle.leader().node.ID()
 	followers := []charter.NodeID{leader%5 + 1, (leader+1)%5 + 1}
 	for _, id := range followers {
-		put(middle.couriers[id].spool, control)
-		put(middle.couriers[id].spool, exports)
+		middle.couriers[id].putTogether(t, control, exports)
 	}
 	nodetest.Eventually(t, "parcels to be handed on", func(context.Context) bool { return handed.Load() >= 2 })
 	for id, relay := range middle.couriers {

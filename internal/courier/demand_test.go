@@ -150,7 +150,7 @@ func TestAStatementThatNothingAwaitsComesOnlyWithinItsShare(t *testing.T) {
 	home := archipelago(t, 1, 40, Config{BitsPerSecond: 128_000})[0]
 	home.export(2, 1, noMemo)
 	c, now := home.leader(), time.Now()
-	check(t, c.node.CatchUp(nodetest.Patience(t)))
+	nodetest.CatchUp(t, home.Nodes[c.node.ID()])
 	afforded := 0
 	for region := range charter.RegionID(38) {
 		if c.affords(now, offer{region: region + 3, number: 1}, 2, false) {

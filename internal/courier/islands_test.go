@@ -3,10 +3,12 @@ package courier
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -30,16 +32,20 @@ type island struct {
 	config   Config
 	couriers map[charter.NodeID]*Courier
 	dirs     map[charter.NodeID]string
+	logDir   string
 }
 
 // archipelago founds the first few regions of a network of so many.
 func archipelago(t testing.TB, running, regions int, config Config) (islands []*island) {
 	network := nodetest.Network(t, regions)
 	for id := range charter.RegionID(running) {
-		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}}
+		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}, t.TempDir()}
 		i.Populate(1, purse)
 		i.setPaused(true)
 		t.Cleanup(func() {
+			if t.Failed() {
+				i.explain()
+			}
 			for _, c := range i.couriers {
 				c.Close()
 			}
@@ -64,6 +70,7 @@ func (i *island) openCourier(node charter.NodeID) {
 		i.dirs[node] = i.Configs[node].RunDir
 	}
 	config.Dir = i.dirs[node]
+	config.Log = slog.New(slog.NewTextHandler(logFile(filepath.Join(i.logDir, fmt.Sprintf("region%d-couriers.log", i.ID))), nil)).With("self", node)
 	if os.Getenv("ISLANDLINE_LOG_LEVEL") == "debug" {
 		config.Log = slog.New(slog.NewTextHandler(i.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("region", i.ID, "self", node)
 	}

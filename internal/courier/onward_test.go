@@ -42,8 +42,7 @@ func TestALeaderThatIsShortOfDiskStillRelaysWhatItsSiblingsHold(t *testing.T) {
 	var handed atomic.Int64
 	middle.reopenCouriers(func(n Node) Node { return shortNode{n, &handed} })
 	follower, leader := middle.couriers[1].spool, middle.couriers[2].spool
-	put(follower, control)
-	put(follower, exports)
+	middle.couriers[1].putTogether(t, control, exports)
 
 	nodetest.Eventually(t, "a second offer", func(context.Context) bool { return handed.Load() >= 3 || follower.Bytes() == 0 })
 	if kept, taken := follower.Spans(), leader.Spans(); len(kept) != 2 || !slices.Equal(taken, []cargo.Span{control.Parcel.Span}) {

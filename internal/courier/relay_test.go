@@ -238,3 +238,12 @@ func (c *Courier) keepForRelay(piece cargo.Piece) cargo.Delivery {
 
 // put stores a parcel in a spool unverified.
 func put(in *spool.Spool, piece cargo.Piece) bool { return in.Store(in.Quota(), piece) }
+
+// putTogether stores parcels as one unload does, so that a follower lets go of none before the last is there.
+func (c *Courier) putTogether(t *testing.T, pieces ...cargo.Piece) {
+	check(t, c.intake.unloads.Acquire(t.Context(), 1))
+	defer c.intake.unloads.Release(1)
+	for _, piece := range pieces {
+		put(c.spool, piece)
+	}
+}

@@ -71,7 +71,7 @@ func TestACancelOvertakesItsExportOnALiveLink(t *testing.T) {
 			announce()
 			select {
 			case <-cancelled:
-				_ = node.CatchUp(t.Context())
+				_ = patient(node).CatchUp(t.Context())
 			case <-t.Context().Done():
 			}
 		}}

@@ -78,7 +78,7 @@ func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 	for _, end := range []uint64{certificate.Ceiling(0), 1 << 62} {
 		forged := &certificate.Statement{Network: east.Network.Charter.Network, Region: east.ID, Number: end >> 30, Pairs: []certificate.Pair{{Peer: west.ID}}}
 		forged.Pairs[0].ExportsReceived.Add(certificate.Interval{End: end})
-		_ = middle.leader().node.Notice(nodetest.Patience(t), forged.Seal(certificatetest.Sign(east.Network, east.ID, forged)))
+		_ = patient(middle.leader().node).Notice(nodetest.Patience(t), forged.Seal(certificatetest.Sign(east.Network, east.ID, forged)))
 		check(t, middle.leader().refreshBoard())
 	}
 
