@@ -47,3 +47,8 @@ Over 900 of 1,000 held exports passed cancels that were on the same drive as the
 | A rule of the ledger: admit nothing while known control is missing | An outcome that was cut off with its window would hold payments for a whole split, whatever cap the trustees set |
 | The leader pauses all releases | It needs no level, but one source that trickled its control would hold up every other |
 | The leader leaves out that source, while its control keeps coming | **Chosen.** Control that stands still for 30 s has not arrived first |
+
+## Turns in short calls
+
+Keeping the fair queue from call to call is not enough. It charges a parcel when it is sent, and up to 768 KiB may be in flight at a cut. A source could then be charged in every window for a parcel that never arrived.
+Going back to the rota as it was before the first parcel with no receipt undoes those charges. It also puts the frame that was cut off first, with no rule of its own.

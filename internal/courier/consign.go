@@ -23,13 +23,16 @@ type consignments struct {
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
 	setbacks      map[certificate.Stream]setback
 	partlyTaken   map[certificate.Stream]setback // when to offer again what the peer took only in part
-	turns         [len(spool.ControlFirst)]int   // by kind
 	flows         map[charter.RegionID]*flow     // by source
 	forwarded     map[spool.Lot]*forwarding
 	sentBytes     int // of parcels
-	share         linkShare
-	sources       fairQueue
-	toReseal      []charter.RegionID
+	// passed is, for each of this region's streams of exports, where to go on looking
+	// for some that may overtake. So no cancelled export is read at every turn.
+	passed map[certificate.Stream]uint64
+	rota   rota
+	// unreceiptedTurns has the rota as it was before each parcel in flight, oldest first.
+	unreceiptedTurns []rota
+	toReseal         []charter.RegionID
 }
 
 type destination struct {
@@ -66,7 +69,7 @@ func newConsignments(now time.Time) consignments {
 		partlyTaken: make(map[certificate.Stream]setback),
 		flows:       make(map[charter.RegionID]*flow),
 		forwarded:   make(map[spool.Lot]*forwarding),
-		share:       linkShare{passed: make(map[certificate.Stream]uint64)},
+		passed:      make(map[certificate.Stream]uint64),
 	}
 }
 
@@ -113,7 +116,7 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 		return false, err
 	}
 	home, held := s.node.Region(), s.heldFor()
-	for _, source := range s.sources.inOrder(slices.Insert(slices.Sorted(maps.Keys(held)), 0, home)) {
+	for _, source := range s.rota.sources.inOrder(slices.Insert(slices.Sorted(maps.Keys(held)), 0, home)) {
 		before, weight := s.sentBytes, len(held)
 		if source == home {
 			weight = 1
@@ -122,7 +125,7 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 			busy, err = s.consignHeld(now, source, held[source])
 		}
 		if busy || err != nil {
-			s.sources.charge(source, weight*(s.sentBytes-before))
+			s.rota.sources.charge(source, weight*(s.sentBytes-before))
 			return busy, err
 		}
 	}
@@ -132,14 +135,14 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 // consignOwn sends control first, unless exports are owed their share, and the streams
 // of a kind by turns, so that a small one never waits for a large.
 func (s *session) consignOwn(now time.Time, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
-	for _, kind := range s.share.kinds() {
+	for _, kind := range s.rota.kinds() {
 		streams := slices.DeleteFunc(slices.SortedFunc(maps.Keys(own), cargo.CompareStreams), func(stream certificate.Stream) bool {
 			return stream.Kind != kind || s.rests(now, stream) || s.awaitsControl(now, stream, own)
 		})
 		for i := range streams {
-			busy, err := s.consignFrom(streams[(s.turns[kind]+i)%len(streams)], own)
+			busy, err := s.consignFrom(streams[(s.rota.ownTurns[kind]+i)%len(streams)], own)
 			if busy || err != nil {
-				s.turns[kind] += i + 1
+				s.rota.ownTurns[kind] += i + 1
 				return busy, err
 			}
 		}
@@ -169,16 +172,18 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 		return false, nil // It was begun in an earlier call, and may hold one that has been cancelled since.
 	}
 	if overtakes {
-		s.share.passed[stream] = parcel.Records.End // What is lacking would bridge a short run, and send it again.
+		s.passed[stream] = parcel.Records.End // What is lacking would bridge a short run, and send it again.
 	} else if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
 		return hurried, err
 	}
-	s.share.note(parcel)
 	s.sent.Add(parcel.Span)
-	return true, s.sendParcel(parcel, s.sent[parcel.Stream], func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
+	err = s.sendParcel(parcel, s.sent[parcel.Stream], func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
+	s.rota.noteOwn(parcel)
+	return true, err
 }
 
 // sendParcel is given what has been sent of the parcel's stream, which must stay small.
+// The parcel's turn is entered in the rota only afterwards.
 func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then func(cargo.Delivery)) error {
 	if sent.Len() > spool.MaxScattered {
 		return errors.New("the call has too much to remember, and starts afresh")
@@ -187,7 +192,9 @@ func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then fu
 	s.usedAt = time.Now()
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
+	s.unreceiptedTurns = append(s.unreceiptedTurns, s.rota.clone())
 	return s.sendFrame(parcel.frame, func(result cargo.Delivery) {
+		s.unreceiptedTurns = s.unreceiptedTurns[1:]
 		s.peer.forget(parcel.Span)
 		then(result)
 	})

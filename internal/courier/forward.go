@@ -19,7 +19,6 @@ const firstHeldWindow = 8
 // one that is skipped lets only one.
 type flow struct {
 	inFlight, window int
-	turn             int // among its destinations
 }
 
 func (f *flow) receipted(result cargo.Delivery) {
@@ -86,7 +85,7 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		return false, nil
 	}
 	for i := range destinations {
-		span, frame := s.nextHeld(now, source, destinations[(f.turn+i)%len(destinations)])
+		span, frame := s.nextHeld(now, source, destinations[(s.rota.heldTurns[source]+i)%len(destinations)])
 		if frame == nil {
 			continue
 		}
@@ -95,11 +94,12 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		if s.node.Charter().Number != s.amendedTo {
 			return false, nil
 		}
-		f.turn += i + 1
 		f.inFlight++
 		sent := &s.forwardingOf(span).sent
 		sent.Add(span.Records)
-		return true, s.sendParcel(sealed{span.Span, frame}, sent, func(result cargo.Delivery) { s.heldReceipted(span, result) })
+		err := s.sendParcel(sealed{span.Span, frame}, sent, func(result cargo.Delivery) { s.heldReceipted(span, result) })
+		s.rota.heldTurns[source] += i + 1
+		return true, err
 	}
 	return false, nil
 }

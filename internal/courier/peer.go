@@ -44,6 +44,7 @@ type peer struct {
 	keeper      sync.Mutex
 	patience    time.Duration
 	unreceipted []sealed
+	rota        rota
 	last        lastCall
 	toldEpoch   uint32 // of the last whole statement that it was sent
 	hungUp      bool   // the last call ended for want of anything to send

@@ -2,11 +2,16 @@ package courier
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -35,6 +40,60 @@ func TestAParcelLongerThanAnyCallArrivesInParts(t *testing.T) {
 	// The newest record may follow in a parcel of its own, once for each call.
 	if taken := away.taken(); taken.Parcels-taken.Duplicates != 1 || taken.Skipped() > 0 {
 		t.Errorf("want one whole parcel, and got %+v", taken)
+	}
+}
+
+// A sourcesNode reports the source of each slice that it is given, and takes none in.
+type sourcesNode struct {
+	Node
+	onImport func(charter.RegionID)
+}
+
+func (n sourcesNode) Import(_ context.Context, slice []byte) (ledger.Counts, error) {
+	header, _ := certificate.Peek(slice)
+	n.onImport(header.Checkpoint.Stream.Source)
+	return ledger.Counts{}, nil
+}
+
+func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.T) {
+	t.Parallel()
+	const parcels, records = 4, 1000 // Each is over 20 KB.
+	islands := archipelago(t, 2, 4, Config{})
+	relay, east, network := islands[0], islands[1], islands[0].Network
+	var mu sync.Mutex
+	var sources []charter.RegionID
+	note := func(source charter.RegionID) {
+		mu.Lock()
+		defer mu.Unlock()
+		sources = append(sources, source)
+	}
+	// Node 1 has the terminal whoever leads, so no election starts the turns afresh.
+	first := func(charter.NodeID) charter.NodeID { return 1 }
+	interpose(relay, east, func() int64 { return 12_000 })
+	relay.reopenCouriers(func(n Node) Node { return misledNode{n, first} })
+	east.reopenCouriers(func(n Node) Node { return misledNode{sourcesNode{patient(n), note}, first} })
+	for _, from := range []charter.RegionID{3, 4} {
+		source := certificatetest.NewSource(network, from, east.ID, certificate.Exports)
+		for parcel := range uint64(parcels) {
+			for range records {
+				source.Export(certificate.Export{Payer: 1, Payee: 1, Amount: 1, Memo: randomMemo()})
+			}
+			frame, err := cargo.Seal(network.Charter, 1, network.Regions[from].Nodes[1], source.Slice(parcel*records, (parcel+1)*records))
+			check(t, err)
+			piece, err := cargo.Parse(frame)
+			check(t, err)
+			put(relay.couriers[1].spool, piece)
+		}
+	}
+
+	window(true, relay, east)
+	nodetest.Eventually(t, "an empty hold", func(context.Context) bool { return relay.couriers[1].spool.Bytes() == 0 })
+	mu.Lock()
+	defer mu.Unlock()
+	for round := range slices.Chunk(sources, 2) { // Turns go by bytes, so either may be first in a round.
+		if len(sources) != 2*parcels || round[0] == round[1] {
+			t.Fatalf("the parcels came from %v", sources)
+		}
 	}
 }
 

@@ -68,6 +68,8 @@ func (c *Courier) newSession(p *peer, line *line) *session {
 // run sends whatever there is to send, and returns on failure, or errNoNeed. It calls opened
 // once it has been answered.
 func (s *session) run(afterBreak bool, opened func()) error {
+	s.rota = s.peer.rota.clone()
+	defer func() { s.peer.rota = s.rotaToResume() }()
 	s.running.Go(s.readReplies)
 	err := s.introduce(afterBreak)
 	opened()

@@ -15,35 +15,26 @@ import (
 // exports into crumbs, and each parcel has a checkpoint and a seal to carry.
 const leastTurn = 16 << 10
 
-// linkShare is how the link is being shared between the two kinds of stream.
-type linkShare struct {
-	// owed is how many bytes of exports may go before the next parcel of control.
-	owed int
-	// passed is, for each of this region's streams of exports, where to go on looking
-	// for some that may overtake. So no cancelled export is read at every turn.
-	passed map[certificate.Stream]uint64
-}
-
 // kinds returns the kinds of stream in the order in which they are now served.
-func (s *linkShare) kinds() [2]certificate.Kind {
-	if s.owed > 0 {
+func (r *rota) kinds() [2]certificate.Kind {
+	if r.owed > 0 {
 		return [...]certificate.Kind{certificate.Exports, certificate.Controls}
 	}
 	return spool.ControlFirst
 }
 
-func (s *linkShare) note(parcel sealed) {
+func (r *rota) noteOwn(parcel sealed) {
 	if parcel.Stream.Kind == certificate.Controls {
-		s.owed = len(parcel.frame)
+		r.owed = len(parcel.frame)
 	} else {
-		s.owed = max(s.owed-max(len(parcel.frame), leastTurn), 0)
+		r.owed = max(r.owed-max(len(parcel.frame), leastTurn), 0)
 	}
 }
 
 // overtakes reports whether a parcel of a stream would now leave ahead of control
 // records that are ready to go the same way.
 func (s *session) overtakes(stream certificate.Stream, own map[certificate.Stream]certificate.Interval) bool {
-	if s.share.owed == 0 || stream.Kind != certificate.Exports {
+	if s.rota.owed == 0 || stream.Kind != certificate.Exports {
 		return false
 	}
 	control := stream
@@ -55,12 +46,12 @@ func (s *session) overtakes(stream certificate.Stream, own map[certificate.Strea
 // firstUncancelled returns the next run of the lacking exports that may overtake.
 func (s *session) firstUncancelled(view ledger.View, lacking []cargo.Span) certificate.Interval {
 	for _, span := range lacking {
-		span.Records.First = max(span.Records.First, s.share.passed[span.Stream])
+		span.Records.First = max(span.Records.First, s.passed[span.Stream])
 		if span.Records.Empty() {
 			continue
 		}
 		run := view.Uncancelled(span.Stream.Destination, span.Records)
-		s.share.passed[span.Stream] = run.First
+		s.passed[span.Stream] = run.First
 		if !run.Empty() {
 			return run
 		}

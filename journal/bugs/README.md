@@ -476,6 +476,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [Short windows starved one of a relay's sources](short-windows-starved-a-relays-source.md)
 - [Shutdown returned while its address was in use](shutdown-returned-with-its-address-in-use.md)
 - [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
