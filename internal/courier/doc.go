@@ -43,7 +43,8 @@
 //  3. Resuming. After a cut, the next answer says how much of the interrupted frame arrived, and
 //     only the rest is sent. So a cut wastes at most 4 KB, or one frame if a leader changes.
 //  4. Ending. Every amendment ends all calls, so that keys are checked again. So does the start or
-//     end of a fence or a hold, so that no stream stays in backoff.
+//     end of a fence or a hold, so that no stream stays in backoff. Once a pause has been answered,
+//     no frame is begun, and none that arrives is taken.
 //
 // Control and exports. No parcel is begun while a request to cancel one of its exports is unsent.
 // After each parcel of control, exports may send as many bytes, passing over cancelled ones. So a

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
@@ -238,6 +239,38 @@ func TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing(t *testing.T) {
 	home.export(away.ID, 1, noMemo)
 	nodetest.Eventually(t, "the link to close", func(ctx context.Context) bool { return !linked(ctx) })
 	if away.taken().Credited > 0 {
+		t.Fatal("an export crossed a paused link")
+	}
+}
+
+// A slowToPause node hears of a pause only when it is told to catch up, as one that is behind would.
+type slowToPause struct {
+	Node
+	heard *atomic.Pointer[ledger.Pauses]
+}
+
+func (n slowToPause) CatchUp(ctx context.Context) error {
+	defer func() { n.heard.Store(new(n.Node.Pauses())) }()
+	return n.Node.CatchUp(ctx)
+}
+
+func (n slowToPause) Pauses() ledger.Pauses { return *cmp.Or(n.heard.Load(), new(ledger.Pauses)) }
+
+func TestNothingPaidAfterAPauseComesInOnALinkThatIsStillClosing(t *testing.T) {
+	home, away := pair(t)
+	away.setPaused(false)
+	var heard atomic.Pointer[ledger.Pauses]
+	away.reopenCouriers(func(n Node) Node { return slowToPause{n, &heard} })
+	home.setPaused(false)
+	home.export(away.ID, 1, noMemo)
+	home.awaitSettled()
+
+	away.setPaused(true)
+	home.export(away.ID, 1, noMemo)
+	nodetest.Eventually(t, "the link to close, or the export to cross", func(context.Context) bool {
+		return len(home.leader().connected()) == 0 || away.balance() > purse+1
+	})
+	if away.balance() > purse+1 {
 		t.Fatal("an export crossed a paused link")
 	}
 }

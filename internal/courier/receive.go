@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,9 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		if kind == kindHello && (answering.Load() || from.hellos.Wait(line.meter.ctx) != nil) {
 			break
 		}
+		if kind != kindHello && arrival.way == byLink && c.mayBePaused(arrival.ctx, from.region) {
+			break
+		}
 		from.heard(c.node.Now())
 		next := make(chan reply, 1)
 		replies <- next
@@ -56,6 +60,11 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 	line.hangUp()
 	close(replies)
 	_ = arrival.finish() // The caller learns of a failure by the receipt it lacks.
+}
+
+// mayBePaused catches up first, since another node may have told an operator that the link is paused.
+func (c *Courier) mayBePaused(ctx context.Context, peer charter.RegionID) bool {
+	return c.node.CatchUp(ctx) != nil || c.node.Pauses().Covers(peer)
 }
 
 func (a *arrival) takeFrame(frame []byte, done func(cargo.Delivery)) {

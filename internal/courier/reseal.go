@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -70,9 +69,6 @@ func (s *session) consignResealed() (busy bool, err error) {
 	if err != nil {
 		s.config.Log.Debug("no sibling sealed overdue cargo", "destination", destination, "why", err)
 		return true, nil
-	}
-	if s.node.Pauses().Covers(s.peer.region) {
-		return false, errors.New("an operator paused the link")
 	}
 	var receipts cargo.Delivery
 	for _, piece := range pieces {

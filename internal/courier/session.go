@@ -188,6 +188,10 @@ func (s *session) send(kind, replyKind byte, body []byte, then func([]byte) erro
 }
 
 func (s *session) sendFrame(frame []byte, then func(cargo.Delivery)) error {
+	// A link outlives a pause by a moment, and must carry nothing that came after it.
+	if s.node.Pauses().Covers(s.peer.region) {
+		return errors.New("an operator paused the link")
+	}
 	kind := byte(kindFrame)
 	if s.begun.begins(frame) {
 		kind, frame, s.begun = kindRest, frame[s.begun.length:], beginning{}

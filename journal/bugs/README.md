@@ -316,6 +316,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
+- [Payments still came in after `links pause` had returned](payments-came-in-after-a-pause.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
