@@ -52,3 +52,6 @@ Over 900 of 1,000 held exports passed cancels that were on the same drive as the
 
 Keeping the fair queue from call to call is not enough. It charges a parcel when it is sent, and up to 768 KiB may be in flight at a cut. A source could then be charged in every window for a parcel that never arrived.
 Going back to the rota as it was before the first parcel with no receipt undoes those charges. It also puts the frame that was cut off first, with no rule of its own.
+
+That was our first version, and a test with calls of 12 KB showed its flaw: a cut also loses receipts. The source whose parcel had arrived then got its turn again.
+The rota now goes back to the first parcel that the next call's answer does not list.

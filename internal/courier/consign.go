@@ -28,11 +28,10 @@ type consignments struct {
 	sentBytes     int // of parcels
 	// passed is, for each of this region's streams of exports, where to go on looking
 	// for some that may overtake. So no cancelled export is read at every turn.
-	passed map[certificate.Stream]uint64
-	rota   rota
-	// unreceiptedTurns has the rota as it was before each parcel in flight, oldest first.
-	unreceiptedTurns []rota
-	toReseal         []charter.RegionID
+	passed    map[certificate.Stream]uint64
+	rota      rota
+	openTurns []turn // oldest first
+	toReseal  []charter.RegionID
 }
 
 type destination struct {
@@ -192,9 +191,9 @@ func (s *session) sendParcel(parcel sealed, sent *certificate.Intervals, then fu
 	s.usedAt = time.Now()
 	s.peer.forget(parcel.Span)
 	s.peer.unreceipted = append(s.peer.unreceipted, parcel)
-	s.unreceiptedTurns = append(s.unreceiptedTurns, s.rota.clone())
+	s.openTurns = append(s.openTurns, turn{parcel.Span, s.rota.clone()})
 	return s.sendFrame(parcel.frame, func(result cargo.Delivery) {
-		s.unreceiptedTurns = s.unreceiptedTurns[1:]
+		s.openTurns = s.openTurns[1:]
 		s.peer.forget(parcel.Span)
 		then(result)
 	})

@@ -67,6 +67,7 @@ func (s *session) introduce(afterBreak bool) error {
 	case known && reply.standing == welcome:
 		s.welcomed = true
 		s.resumeFrom(reply.begun)
+		s.resumeRota(reply)
 		s.peer.leader.Store(uint64(s.line.node.ID))
 		err := s.heed(reply, offers, first.asks)
 		s.sent.Add(early...)

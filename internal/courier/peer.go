@@ -45,6 +45,7 @@ type peer struct {
 	patience    time.Duration
 	unreceipted []sealed
 	rota        rota
+	openTurns   []turn // of the last call
 	last        lastCall
 	toldEpoch   uint32 // of the last whole statement that it was sent
 	hungUp      bool   // the last call ended for want of anything to send

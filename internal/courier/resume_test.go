@@ -43,16 +43,16 @@ func TestAParcelLongerThanAnyCallArrivesInParts(t *testing.T) {
 	}
 }
 
-// A sourcesNode reports the source of each slice that it is given, and takes none in.
-type sourcesNode struct {
+// An importingNode reports each slice that it is given.
+type importingNode struct {
 	Node
-	onImport func(charter.RegionID)
+	onImport func(cargo.Span)
 }
 
-func (n sourcesNode) Import(_ context.Context, slice []byte) (ledger.Counts, error) {
+func (n importingNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
 	header, _ := certificate.Peek(slice)
-	n.onImport(header.Checkpoint.Stream.Source)
-	return ledger.Counts{}, nil
+	n.onImport(cargo.Span{Stream: header.Checkpoint.Stream, Records: header.Records})
+	return n.Node.Import(ctx, slice)
 }
 
 func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.T) {
@@ -62,16 +62,16 @@ func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.
 	relay, east, network := islands[0], islands[1], islands[0].Network
 	var mu sync.Mutex
 	var sources []charter.RegionID
-	note := func(source charter.RegionID) {
+	note := func(parcel cargo.Span) {
 		mu.Lock()
 		defer mu.Unlock()
-		sources = append(sources, source)
+		sources = append(sources, parcel.Stream.Source)
 	}
 	// Node 1 has the terminal whoever leads, so no election starts the turns afresh.
 	first := func(charter.NodeID) charter.NodeID { return 1 }
 	interpose(relay, east, func() int64 { return 12_000 })
 	relay.reopenCouriers(func(n Node) Node { return misledNode{n, first} })
-	east.reopenCouriers(func(n Node) Node { return misledNode{sourcesNode{patient(n), note}, first} })
+	east.reopenCouriers(func(n Node) Node { return misledNode{importingNode{patient(n), note}, first} })
 	for _, from := range []charter.RegionID{3, 4} {
 		source := certificatetest.NewSource(network, from, east.ID, certificate.Exports)
 		for parcel := range uint64(parcels) {

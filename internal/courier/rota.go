@@ -3,12 +3,13 @@ package courier
 import (
 	"maps"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier/spool"
 )
 
 // A rota says whose turn it is on a link. It outlasts each call, and the next takes it up at the
-// first parcel that got no receipt. So short calls share the link as one long call would, and
+// first parcel that did not arrive. So short calls share the link as one long call would, and
 // the parcel that was cut off is the first to go on.
 type rota struct {
 	sources   fairQueue
@@ -27,10 +28,30 @@ func (r rota) clone() rota {
 	return r
 }
 
-// rotaToResume returns the rota for the next call.
-func (s *session) rotaToResume() rota {
-	if len(s.unreceiptedTurns) > 0 {
-		return s.unreceiptedTurns[0]
+// A turn is a parcel that has had no receipt, and the rota as it was before that was sent.
+type turn struct {
+	parcel cargo.Span
+	before rota
+}
+
+// resumeRota goes by a call's first answer, since a cut also loses the receipts of parcels that did arrive.
+func (s *session) resumeRota(first answer) {
+	arrived := cargo.Spans{}
+	arrived.Add(first.have...)
+	for _, held := range first.held {
+		arrived.Add(held.Span)
 	}
-	return s.rota
+	for _, cutOff := range s.peer.openTurns {
+		if !arrived.Covers(cutOff.parcel) {
+			s.rota = cutOff.before.clone()
+			return
+		}
+	}
+}
+
+// keepRota is due when a call ends.
+func (s *session) keepRota() {
+	if s.welcomed {
+		s.peer.rota, s.peer.openTurns = s.rota, s.openTurns
+	}
 }

@@ -69,7 +69,7 @@ func (c *Courier) newSession(p *peer, line *line) *session {
 // once it has been answered.
 func (s *session) run(afterBreak bool, opened func()) error {
 	s.rota = s.peer.rota.clone()
-	defer func() { s.peer.rota = s.rotaToResume() }()
+	defer s.keepRota()
 	s.running.Go(s.readReplies)
 	err := s.introduce(afterBreak)
 	opened()

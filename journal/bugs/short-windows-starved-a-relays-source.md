@@ -15,7 +15,7 @@ The turns among destinations, and between control and exports, were forgotten in
 
 ## How it was fixed
 
-All those turns are one rota, which the next call takes up [at the first parcel that got no receipt](../relay-rules.md#turns-in-short-calls).
+All those turns are one rota, which the next call takes up [at the first parcel that did not arrive](../relay-rules.md#turns-in-short-calls).
 
 ## What it cost
 
