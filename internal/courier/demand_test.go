@@ -3,6 +3,7 @@ package courier
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,9 +86,32 @@ func TestAHubIsHandedTheCargoOfARegionThatHasNeverBeenCalled(t *testing.T) {
 		far.awaitBalance(purse + round + 1)
 	}
 	thin.awaitSettled()
-	if _, err := Open(thin.Any(), Config{RelayThrough: "atlantis"}); err == nil {
-		t.Error("a hub that is not in the charter was accepted")
+	for _, name := range []string{"atlantis", thin.Network.Charter.Region(thin.ID).Name} {
+		if CheckRelayThrough(name, thin.Network.Charter, thin.ID) == nil {
+			t.Errorf("%s was accepted as a hub", name)
+		}
 	}
+}
+
+// An emptied node's ledger knows only the founders, until it has been copied.
+func TestACourierOpensBeforeItsLedgerKnowsTheHub(t *testing.T) {
+	t.Parallel()
+	home := archipelago(t, 1, 2, Config{})[0]
+	founding := *home.Network.Charter
+	founding.Regions = founding.Regions[:1]
+	var current atomic.Pointer[charter.Charter]
+	current.Store(&founding)
+	home.couriers[1].Close()
+	c, err := Open(recharteredNode{home.Nodes[1], &current}, Config{Dir: t.TempDir(), RelayThrough: home.Network.Charter.Region(2).Name})
+	check(t, err)
+	home.couriers[1] = c
+
+	current.Store(home.Network.Charter)
+	nodetest.Eventually(t, "the hub to be taken up", func(context.Context) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.routes.hub == 2
+	})
 }
 
 func TestAHubThatLeavesCargoOverdueIsPassedBy(t *testing.T) {

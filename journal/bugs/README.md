@@ -431,6 +431,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
+- [An emptied node never started if `relay_through` named a region that had joined later](an-emptied-node-refused-its-own-hub.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
 - [An interrupted import could not be repeated once the node had started](an-interrupted-import-could-not-be-repeated.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
