@@ -23,8 +23,14 @@ func (c enrolCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	fresh := home.KeyFile{Secret: charter.NewSecret()}
+	if s.PassphraseFile != "" {
+		if fresh, err = s.lock(fresh, s.PassphraseFile); err != nil {
+			return err
+		}
+	}
 	// The key is kept first and the id is fixed, so trying again is safe.
-	err = home.KeyFile{Secret: charter.NewSecret()}.Create(s.keyPath(c.Name))
+	err = fresh.Create(s.keyPath(c.Name))
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -33,6 +39,8 @@ func (c enrolCommand) Run(s *session) error {
 		return err
 	} else if key.Account != "" {
 		return usagef("the key %s already has the account %s", key.name, key.Account).hinting("give another name after the invitation")
+	} else if s.PassphraseFile != "" && key.Locked == nil {
+		return usagef("the key %s exists, and has no passphrase", key.name).hinting(`lock it first with "islandline key passphrase"`)
 	}
 	receipt, err := s.send(invited, derivedID(invited, order.EnrolID(secret.Key())), order.Enrol{Key: key.Public()})
 	if err != nil {
