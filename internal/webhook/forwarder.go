@@ -61,8 +61,9 @@ func (f *Forwarder) Run(ctx context.Context) (err error) {
 }
 
 // follow returns within about a minute, since a feed keeps to itself that it cannot reach the region.
+// The feed only says when to read: it goes on by number through a rollback, which does not rename the history.
 func (f *Forwarder) follow(ctx context.Context) error {
-	after, err := f.resume(ctx)
+	after, err := f.catchUp(ctx)
 	if err != nil {
 		return err
 	}
@@ -73,60 +74,86 @@ func (f *Forwarder) follow(ctx context.Context) error {
 	feeding, cancel := context.WithTimeout(ctx, longestPause)
 	defer cancel()
 	for line, err := range f.Ledger.FeedFrom(feeding, f.Account, after) {
-		if err != nil {
-			return err
+		if err == nil && line.Seq > after.Seq {
+			after, err = f.catchUp(ctx)
 		}
-		next, err := f.sent.add(eventOf(f.Address, line))
-		if err != nil {
-			return err
-		}
-		if err := f.finish(ctx, next); err != nil {
+		if err != nil || line.Seq > after.Seq {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-// resume takes back each line that the history no longer has, and returns the place of the newest that it has.
-func (f *Forwarder) resume(ctx context.Context) (client.Cursor, error) {
+// catchUp makes what the shop has heard agree with the history, and returns the place of its last line.
+func (f *Forwarder) catchUp(ctx context.Context) (place client.Cursor, err error) {
+	for more := true; more; {
+		var page client.HistoryPage
+		if place, page, err = f.resume(ctx); err != nil {
+			return place, err
+		}
+		for _, line := range page.Lines {
+			next, err := f.sent.add(eventOf(f.Address, line))
+			if err != nil {
+				return place, err
+			}
+			if err := f.finish(ctx, next); err != nil {
+				return place, err
+			}
+			place = line.Cursor()
+		}
+		more = page.More
+	}
+	return place, nil
+}
+
+// resume takes back each line that the history no longer has. It returns the place of the newest
+// that it has, and the lines that followed that in the same read, which are thus of the same history.
+func (f *Forwarder) resume(ctx context.Context) (place client.Cursor, page client.HistoryPage, _ error) {
 	for {
 		last, found, err := f.sent.last()
-		if err != nil || !found {
-			return client.Cursor{}, err
-		}
-		if last.Event.Data.Account != f.Address {
-			return client.Cursor{}, fmt.Errorf("%s belongs to the account %s", f.Dir, last.Event.Data.Account)
-		}
-		line, err := f.lineAt(ctx, last.Event.Data.Seq)
 		if err != nil {
-			return client.Cursor{}, err
+			return place, page, err
 		}
-		if line.Digest(f.Address) == last.Event.Data.ID {
-			return line.Cursor(), f.finish(ctx, last)
+		if found && last.Event.Data.Account != f.Address {
+			return place, page, fmt.Errorf("%s belongs to the account %s", f.Dir, last.Event.Data.Account)
 		}
-		last.Event.Type = LineForgotten
-		if err := f.deliver(ctx, last); err != nil {
-			return client.Cursor{}, err
+		if page, err = f.pageFrom(ctx, max(last.Event.Data.Seq, 1)); err != nil || !found {
+			return place, page, err
 		}
-		if err := f.sent.remove(last); err != nil {
-			return client.Cursor{}, err
+		if last.Event.Type != LineForgotten && len(page.Lines) > 0 && page.Lines[0].Digest(f.Address) == last.Event.Data.ID {
+			place, page.Lines = page.Lines[0].Cursor(), page.Lines[1:]
+			return place, page, f.finish(ctx, last)
+		}
+		if err := f.takeBack(ctx, last); err != nil {
+			return place, page, err
 		}
 	}
 }
 
-// lineAt returns the line that has a number in the present history, or the zero Line.
-func (f *Forwarder) lineAt(ctx context.Context, seq uint64) (client.Line, error) {
+// takeBack is carried through once it has begun, even if the line returns meanwhile, since the shop may have heard.
+func (f *Forwarder) takeBack(ctx context.Context, e entry) error {
+	e.Event.Type, e.Delivered = LineForgotten, false
+	if err := f.sent.put(e); err != nil {
+		return err
+	}
+	if err := f.deliver(ctx, e); err != nil {
+		return err
+	}
+	return f.sent.remove(e)
+}
+
+// pageLines cross a slow link in a second or two.
+const pageLines = 100
+
+// pageFrom reads the present history from the line that has a number.
+func (f *Forwarder) pageFrom(ctx context.Context, seq uint64) (client.HistoryPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestPause)
 	defer cancel()
 	account, err := f.Ledger.Account(ctx, f.Account)
 	if err != nil {
-		return client.Line{}, err
+		return client.HistoryPage{}, err
 	}
-	page, err := f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: 1})
-	if err != nil || len(page.Lines) == 0 {
-		return client.Line{}, err
-	}
-	return page.Lines[0], nil
+	return f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: pageLines})
 }
 
 func (f *Forwarder) finish(ctx context.Context, e entry) error {

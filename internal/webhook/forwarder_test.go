@@ -29,6 +29,8 @@ type ledger struct {
 	lines   []client.Line
 	// restore, if set, happens at the end of the next feed.
 	restore func()
+	// rollback, if set, happens as the next feed begins.
+	rollback func()
 }
 
 var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
@@ -56,11 +58,15 @@ func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, er
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
 	lines, err := l.after(client.Cursor{Seq: q.After, History: q.History})
-	return client.HistoryPage{Lines: lines}, err
+	return client.HistoryPage{Lines: lines[:min(len(lines), q.Limit)], More: len(lines) > q.Limit}, err
 }
 
 func (l *ledger) FeedFrom(_ context.Context, _ charter.AccountID, place client.Cursor) iter.Seq2[client.Line, error] {
 	return func(yield func(client.Line, error) bool) {
+		if l.rollback != nil {
+			l.rollback()
+			l.rollback = nil
+		}
 		lines, err := l.after(place)
 		for _, line := range lines {
 			if !yield(line, nil) {
@@ -90,7 +96,7 @@ type shop struct {
 }
 
 func newShop(t *testing.T) *shop {
-	s := &shop{T: t, dir: t.TempDir(), address: "bram", statuses: make(chan int, 9), heard: make(chan string, 99), ids: make(chan string, 99)}
+	s := &shop{T: t, dir: t.TempDir(), address: "bram", statuses: make(chan int, 9), heard: make(chan string, 999), ids: make(chan string, 999)}
 	secretFile := filepath.Join(t.TempDir(), "secret")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		secret, _ := os.ReadFile(secretFile)
@@ -201,6 +207,40 @@ func TestALineThatANewerBackupBringsBackIsNoRepeat(t *testing.T) {
 		}
 		seen[id] = true
 	}
+}
+
+func TestARollbackUnderAFeedSkipsNoLine(t *testing.T) {
+	s := newShop(t)
+	s.receive("kept", "lost", "lost too")
+	s.rollback = func() {
+		s.lines = s.lines[:1]
+		s.receive("a", "b", "c")
+	}
+	s.hears(errRevoked, "payment.received kept", "payment.received lost", "payment.received lost too",
+		"line.forgotten lost too", "line.forgotten lost", "payment.received a", "payment.received b", "payment.received c")
+}
+
+func TestALineThatReturnsWhileItIsTakenBackEndsAsStanding(t *testing.T) {
+	s := newShop(t)
+	s.receive("fish")
+	newer, first := s.lines, s.hears(errRevoked, "payment.received fish")
+	s.history, s.lines = "g1", nil
+	s.statuses <- http.StatusGone
+	s.hears(webhook.ErrGone, "line.forgotten fish")
+	s.history, s.lines = "g2", newer
+	if again := s.hears(errRevoked, "line.forgotten fish", "payment.received fish"); again[1] == first[0] {
+		t.Errorf("it came back under the id %s, which the shop has dealt with", first[0])
+	}
+}
+
+func TestABacklogOfSeveralPagesIsSentOnceAndInOrder(t *testing.T) {
+	s := newShop(t)
+	var want []string
+	for i := range 250 {
+		s.receive(fmt.Sprint(i))
+		want = append(want, fmt.Sprint("payment.received ", i))
+	}
+	s.hears(errRevoked, want...)
 }
 
 func TestOnlyAnotherAccountsPaymentNamesASale(t *testing.T) {

@@ -7,12 +7,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 109 | 0 | 4 |
+| Money or keys lost, doubled or taken | 117 | 0 | 4 |
 | Wrong answers | 214 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 115 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 118 | 6 | 0 |
 | Security | 81 | 2 | 0 |
 | Under load | 23 | 0 | 0 |
-| Checks that excused too much | 30 | 0 | 0 |
+| Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -30,7 +30,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
-- [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
@@ -60,8 +59,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
-- [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
-- [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
@@ -70,15 +67,18 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
+- [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
 - [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
 - [Recovery ended while the refund of a sale that was paid twice was at sea](a-round-was-final-while-a-duplicates-refund-was-at-sea.md)
+- [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
 - [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
+- [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
@@ -247,6 +247,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
+- [A webhook left a standing payment forgotten](a-webhook-left-a-standing-payment-forgotten.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
@@ -367,6 +368,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
+- [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
 
 ## Crashes, hangs, and what stays stuck
@@ -555,6 +557,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
+- [`enrol` ignored the passphrase](enrol-ignored-the-passphrase.md)
 - [A false copy of the charter stayed on a phone, and diverted payments](false-charter-stays-on-the-phone.md)
 - [False headers stayed in the wallet's cache](false-headers-stayed-in-the-cache.md)
 - [One false page stayed in the wallet's cache, and diverted payments](false-page-stayed-in-the-cache.md)
