@@ -4,10 +4,11 @@
 // It spends only from an account with a daily limit, which therefore bounds what a thief of its disk can take in a day.
 //
 // Each callback brings all that the caller has typed in the session, so a screen is worked out afresh from that.
-// Any callback may be lost, repeated or late. payment.go says why none of that pays twice.
+// Any callback may be lost, repeated or late. session.go and payment.go say why none of that pays twice.
 package ussd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -59,6 +60,7 @@ type call struct {
 	ledger  Ledger
 	own     charter.Address
 	session string
+	dialled *session
 	inputs  []string
 }
 
@@ -94,7 +96,14 @@ func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error)
 	if callback.Text != "" {
 		c.inputs = strings.Split(callback.Text, "*")
 	}
-	return c.enter()
+	if err := c.join(); err != nil {
+		return "", err
+	}
+	screen, err := c.enter()
+	if err != nil || strings.HasPrefix(string(screen), "END ") {
+		err = cmp.Or(c.hangUp(), err)
+	}
+	return screen, err
 }
 
 // step names this session as it was after so many inputs.

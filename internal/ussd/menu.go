@@ -14,6 +14,9 @@ import (
 const screenful = 182
 
 func (c *call) menu(inputs []string) (Screen, error) {
+	if err := c.review(); err != nil {
+		return "", err
+	}
 	if len(inputs) == 0 {
 		return c.front()
 	}
@@ -33,9 +36,6 @@ func (c *call) menu(inputs []string) (Screen, error) {
 // front begins with how a recent payment ended, since its own last screen may never have arrived.
 func (c *call) front() (Screen, error) {
 	const choices = "1 Balance\n2 Pay\n3 Last payments\n4 Change PIN"
-	if err := c.settleLast(); err != nil {
-		return "", err
-	}
 	if c.Last.inDoubt() || c.Last.isRecent() {
 		return ask("Last: "+c.Last.outcome(), choices), nil
 	}
@@ -49,6 +49,8 @@ func (c *call) balance() (Screen, error) {
 	}
 	lines := []string{"Balance " + c.money(account.Balance), account.Address}
 	switch limit := account.Limit; {
+	case c.Last.inDoubt():
+		lines = append(lines, c.Last.outcome())
 	case account.State != "open":
 		lines = append(lines, "The account is "+account.State+".")
 	case limit == nil:
@@ -65,6 +67,9 @@ func (c *call) balance() (Screen, error) {
 func (c *call) lastPayments() (Screen, error) {
 	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
 	var rows []string
+	if c.Last.inDoubt() {
+		rows = append(rows, c.Last.outcome())
+	}
 	for _, line := range page.Lines {
 		if line.Amount == 0 {
 			continue

@@ -30,6 +30,17 @@ type offer struct {
 // offerLife outlasts any operator's session.
 const offerLife = 5 * time.Minute
 
+func (o *offer) standsAt(step digest) bool {
+	return o != nil && o.Step == step && isWithin(offerLife, o.Made)
+}
+
+func (o *offer) question() Screen {
+	if o.Yes != "1" {
+		return ask("You have JUST PAID "+o.Words+".", o.Yes+" Pay it again", "2 Cancel")
+	}
+	return ask("Pay "+o.Words+"?", "1 Pay", "2 Cancel")
+}
+
 const noLimit = "Paying by phone needs a daily limit. Ask at the office."
 
 // A mistake is for the caller to read, and ends the session before anything has been sent.
@@ -54,8 +65,8 @@ func (c *call) pay(inputs []string) (Screen, error) {
 }
 
 func (c *call) makeOffer(payee, sum string) (Screen, error) {
-	if err := c.settleLast(); err != nil {
-		return "", err
+	if c.Offer.standsAt(c.thisStep()) {
+		return c.Offer.question(), nil
 	} else if c.Last.inDoubt() {
 		return end("Last: "+c.Last.outcome(), "No new payment was made."), nil
 	}
@@ -63,23 +74,31 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	if err != nil || amount == 0 {
 		return "", mistake("That is not an amount. Write it like " + c.Charter.Currency.Number(1240) + ". Nothing was paid.")
 	}
-	if account, err := c.ledger.Account(c.ctx, c.own.Account); err != nil {
+	if err := c.checkLimit(); err != nil {
 		return "", err
-	} else if account.Limit == nil {
-		return "", mistake(noLimit)
 	}
 	next := &offer{Session: c.step(0), Step: c.thisStep(), Made: time.Now(), Yes: "1", Amount: amount}
 	if err := c.address(next, payee); err != nil {
 		return "", err
 	}
-	question := fmt.Sprintf("Pay %s?\n1 Pay", next.Words)
+	if c.dialled.Spent || !c.isNewest() {
+		return "", mistake(alreadyAnswered)
+	}
 	// Another key, so that a thumb that knows the way does not pay twice.
 	if last := c.Last; last.isRecent() && last.Paid && last.To == next.To && last.Amount == amount {
-		question = fmt.Sprintf("You have JUST PAID %s.\n9 Pay it again", next.Words)
 		next.Yes = "9"
 	}
-	c.Offer = next
-	return ask(question, "2 Cancel"), c.save()
+	c.Offer, c.dialled.Spent = next, true
+	return next.question(), c.save()
+}
+
+// checkLimit comes before each sending too, since the ledger lets any key spend all of an account that has no limit.
+func (c *call) checkLimit() error {
+	account, err := c.ledger.Account(c.ctx, c.own.Account)
+	if err == nil && account.Limit == nil {
+		return mistake(noLimit)
+	}
+	return err
 }
 
 // address fills in an offer's payee and id from what the caller typed.

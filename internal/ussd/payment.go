@@ -39,13 +39,20 @@ func (p *payment) outcome() string {
 	return cmp.Or(p.Outcome, "Not confirmed yet: "+p.Words+". It may be paid.")
 }
 
+func (p *payment) screen() Screen {
+	if p.inDoubt() {
+		return end(p.outcome(), "Dial again to see.")
+	}
+	return end(p.Outcome)
+}
+
 // accept answers the input that follows an offer.
 func (c *call) accept() (Screen, error) {
 	if c.Last != nil && c.Last.Accepted == c.thisStep() {
-		return c.send(false), nil
+		return c.repeatYes()
 	}
 	shown, choice := c.Offer, len(c.inputs)-1
-	if shown == nil || shown.Step != c.step(choice) || !isWithin(offerLife, shown.Made) {
+	if !shown.standsAt(c.step(choice)) {
 		return end("That was not understood, so no new payment was made. Write an amount with a point, like " + c.Charter.Currency.Number(1240) + "."), nil
 	}
 	c.Offer = nil
@@ -65,6 +72,22 @@ func (c *call) accept() (Screen, error) {
 	return c.send(true), nil
 }
 
+// repeatYes sends the order again only while a first yes would be obeyed.
+func (c *call) repeatYes() (Screen, error) {
+	if !c.Last.inDoubt() || !c.isNewest() {
+		return c.Last.screen(), nil
+	}
+	switch err := c.checkLimit(); {
+	case err == nil:
+		return c.send(false), nil
+	case errors.Is(err, mistake(noLimit)):
+		if err := c.settleLast(); err != nil {
+			return "", err
+		}
+	}
+	return c.Last.screen(), nil
+}
+
 func (c *call) sign(shown *offer) (*order.Signed, error) {
 	to, err := c.Charter.ParseAddress(shown.To)
 	if err != nil {
@@ -72,6 +95,9 @@ func (c *call) sign(shown *offer) (*order.Signed, error) {
 	}
 	now, err := c.ledger.Time(c.ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkLimit(); err != nil {
 		return nil, err
 	}
 	return order.Order{
@@ -88,10 +114,7 @@ func (c *call) send(isFirst bool) Screen {
 			c.Log.Warn("a payment's outcome was not saved", "error", err)
 		}
 	}
-	if c.Last.inDoubt() {
-		return end(c.Last.outcome(), "Dial again to see.")
-	}
-	return end(c.Last.Outcome)
+	return c.Last.screen()
 }
 
 func (c *call) submit(isFirst bool) error {
@@ -113,16 +136,39 @@ func (c *call) submit(isFirst bool) error {
 
 // turnedAway ends a payment that has surely not been made, so that no repeat of its callback makes it.
 func (c *call) turnedAway(cause error) error {
+	if told, ok := errors.AsType[mistake](cause); ok {
+		return c.conclude(false, "Not paid: "+c.Last.Words+". "+string(told))
+	}
 	c.Log.Warn("the region did not take a payment", "account", c.Account, "error", cause)
 	return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
+}
+
+// review brings the last payment up to date, before any screen can speak of it or leave it out.
+func (c *call) review() error {
+	if c.Last.inDoubt() && (c.Last.Session != c.dialled.ID || !c.isNewest()) {
+		return c.settleLast()
+	} else if c.Last == nil || !c.Last.Paid || !c.Last.isRecent() && c.Last.Session != c.dialled.ID {
+		return nil
+	}
+	signed, err := order.Parse(c.Last.Signed)
+	if err != nil || signed.Generation == c.Charter.Region(c.own.Region).Generation {
+		return err
+	}
+	receipt, err := c.ledger.Order(c.ctx, c.own.Account, c.Last.ID)
+	if client.CodeOf(err) == client.CodeNotFound || receipt.Refusal != "" {
+		return c.forgotten()
+	}
+	return err
+}
+
+// forgotten ends a payment of which a restored ledger knows nothing. Another region may have it all the same.
+func (c *call) forgotten() error {
+	return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
 }
 
 // settleLast ends the doubt about the last payment, if the region answers. It sends an expired order
 // under the same id, and whichever of the two reaches the ledger first takes that id.
 func (c *call) settleLast() error {
-	if !c.Last.inDoubt() {
-		return nil
-	}
 	signed, err := order.Parse(c.Last.Signed)
 	if err != nil {
 		return err
@@ -134,7 +180,7 @@ func (c *call) settleLast() error {
 		return err
 	}
 	if _, err = c.ledger.Submit(c.ctx, callOff); client.CodeOf(err) == client.CodeBeforeRestore {
-		return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
+		return c.forgotten()
 	}
 	return c.readOutcome()
 }

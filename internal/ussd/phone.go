@@ -20,11 +20,12 @@ import (
 
 // A phone is all that is kept for one number, in a file of its own.
 type phone struct {
-	Secret  *charter.Secret `json:"secret"`
-	Account string          `json:"account,omitempty"`
-	PIN     pin             `json:"pin,omitzero"`
-	Offer   *offer          `json:"offer,omitempty"`
-	Last    *payment        `json:"last,omitempty"`
+	Secret   *charter.Secret `json:"secret"`
+	Account  string          `json:"account,omitempty"`
+	PIN      pin             `json:"pin,omitzero"`
+	Sessions []*session      `json:"sessions,omitempty"` // oldest first
+	Offer    *offer          `json:"offer,omitempty"`
+	Last     *payment        `json:"last,omitempty"`
 
 	path   string
 	unlock func()

@@ -33,19 +33,23 @@ func (c *call) enter() (Screen, error) {
 	case len(c.inputs) == 0:
 		return ask("Enter your PIN"), nil
 	}
-	// A right PIN is saved too. Otherwise a full disk would tell it from a wrong one, and count neither.
-	if c.PIN.Wrong++; c.digestOf("pin", c.inputs[0]) != c.PIN.Digest {
-		if c.PIN.Wrong == mostTries {
+	isRight := c.digestOf("pin", c.inputs[0]) == c.PIN.Digest
+	wrongTry := c.digestOf("wrong", string(c.thisStep()))
+	switch isRepeat := c.dialled.Tried == c.step(1) || c.dialled.Tried == wrongTry; {
+	case !isRight && isRepeat:
+		return end(alreadyAnswered), nil
+	case !isRight:
+		c.dialled.Tried = wrongTry
+		if c.PIN.Wrong++; c.PIN.Wrong == mostTries {
 			return c.savePIN(locked)
 		}
 		return c.savePIN(end(fmt.Sprintf("That is wrong. Tries left: %d.", mostTries-c.PIN.Wrong)))
-	}
-	c.PIN.Wrong = 0
-	if c.Offer != nil && c.Offer.Session != c.step(0) && len(c.inputs) == 1 {
-		c.Offer = nil // She has dialled again and will see no payment, so a yes that is still on its way must make none.
-	}
-	if err := c.save(); err != nil {
-		return "", err
+	case !isRepeat:
+		// A right PIN is saved too. Otherwise a full disk would tell it from a wrong one, and count neither.
+		c.PIN.Wrong, c.dialled.Tried = 0, c.step(1)
+		if err := c.save(); err != nil {
+			return "", err
+		}
 	}
 	if c.PIN.Starting {
 		return c.choosePIN(c.inputs[1:])

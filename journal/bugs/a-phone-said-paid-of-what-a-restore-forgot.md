@@ -1,0 +1,21 @@
+# A plain phone said "Paid" of what a restore forgot
+
+- Kind: wrong answer
+- State: fixed
+- Test: `ussd.TestAfterARestoreOnlyWhatTheLedgerHasIsCalledPaid`
+
+## How it showed
+
+A model acting as a tester paid, and restored the region from an earlier backup. The menu said "Last: Paid", and a new try got "You have JUST PAID".
+
+## What caused it
+
+The gateway repeated the outcome that it had saved.
+
+## How it was fixed
+
+A payment of an earlier generation is looked up first. If the ledger lacks it, she is told to ask the office, since another region may have it.
+
+## What it cost
+
+One more read for each screen, for up to an hour. The gateway needs the new charter, as after any amendment.
