@@ -1,6 +1,6 @@
 import { randomBytes } from "node:crypto";
 import { type Address, type Charter, formatAmount, parseAddress } from "./charter.js";
-import { type Key, newID, pay, refund, type SignedOrder, signOrder } from "./order.js";
+import { firstGeneration, type Key, newID, pay, refund, type SignedOrder, signOrder } from "./order.js";
 import { type Call, type Outcome, type Receipt, Region, RegionError } from "./region.js";
 import { requestOf, type Sale } from "./sale.js";
 
@@ -44,6 +44,13 @@ export interface Summary {
   history?: string;
 }
 
+/** An order's identity. With neither field it is a new order. */
+export interface Attempt {
+  id?: string;
+  /** What `generation()` gave before the id was first used. After a restore, an id that is not fresh from `newID` needs it. */
+  generation?: number;
+}
+
 const passLife = 10 * 60 * 1000;
 
 async function read<Value>(region: Region, call: Call): Promise<Value> {
@@ -55,6 +62,7 @@ async function read<Value>(region: Region, call: Call): Promise<Value> {
 /** One account, through one of its keys. Amounts are whole numbers of minor units. */
 export class Account {
   readonly #own: Address;
+  #generationKnownSince = Date.now();
 
   private constructor(
     private readonly options: Options,
@@ -98,17 +106,24 @@ export class Account {
     return requestOf(this.charter, wallet ?? usual.href, address, amount, item.trim(), sale);
   }
 
-  /** Signs a payment, and sends nothing. */
-  async signPayment({ to, amount, memo, id = newID() }: { to: string; amount: number; memo?: string; id?: string }): Promise<SignedOrder> {
+  /** The region's present generation, to be saved with an id of your own. */
+  async generation(): Promise<number> {
+    await this.summary();
     await this.#refreshCharter();
-    return this.#sign(id, pay(parseAddress(this.charter, to), amount, memo));
+    return this.#entry()?.generation ?? 0;
+  }
+
+  /** Signs a payment, and sends nothing. */
+  async signPayment({ to, amount, memo, ...attempt }: { to: string; amount: number; memo?: string } & Attempt): Promise<SignedOrder> {
+    await this.#refreshCharter();
+    return this.#sign(attempt, pay(parseAddress(this.charter, to), amount, memo));
   }
 
   /** Signs a refund of a payment received, and sends nothing. A restore gives a line's number to another, so it checks the line first. */
-  async signRefund(line: Line, { amount = line.amount, id = newID() }: { amount?: number; id?: string } = {}): Promise<SignedOrder> {
+  async signRefund(line: Line, { amount = line.amount, ...attempt }: { amount?: number } & Attempt = {}): Promise<SignedOrder> {
     const summary = await this.summary();
     await this.#refreshCharter();
-    const order = this.#sign(id, refund(line.seq, amount, line.memo));
+    const order = this.#sign(attempt, refund(line.seq, amount, line.memo));
     const [now] = (await this.history({ ...summary, seq: line.seq - 1 }, 1)).lines;
     if (!(["time", "kind", "amount", "counterparty", "order", "export"] as const).every((field) => now?.[field] === line[field]))
       throw new RangeError(`line ${line.seq} of the history is not that payment, which a restore may have forgotten`);
@@ -135,11 +150,15 @@ export class Account {
   }
 
   async #refreshCharter(): Promise<void> {
-    if (this.region.version !== this.charter.version) this.charter = await read(this.region, { path: "/v1/charter" });
+    if (this.region.version === this.charter.version) return;
+    const known = this.#entry()?.generation;
+    this.charter = await read(this.region, { path: "/v1/charter" });
+    if (this.#entry()?.generation !== known) this.#generationKnownSince = Date.now();
   }
 
-  #sign(id: string, body: Buffer): SignedOrder {
-    return signOrder(this.options.key, { network: this.charter.network, from: this.#own, id, generation: this.#entry()?.generation, body });
+  #sign({ id = newID(), generation }: Attempt, body: Buffer): SignedOrder {
+    generation ??= firstGeneration(id, this.#entry()?.generation ?? 0, this.#generationKnownSince);
+    return signOrder(this.options.key, { network: this.charter.network, from: this.#own, id, generation, body });
   }
 
   #read<Value>(path: string): Promise<Value> {

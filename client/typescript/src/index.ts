@@ -1,4 +1,4 @@
-export { Account, type Line, type Options, type Summary } from "./account.js";
+export { Account, type Attempt, type Line, type Options, type Summary } from "./account.js";
 export { Key, newID, type SignedOrder } from "./order.js";
 export { type Answer, type Outcome, type Problem, type Receipt, RegionError } from "./region.js";
 export { pays, type Sale } from "./sale.js";

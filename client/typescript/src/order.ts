@@ -80,11 +80,30 @@ export function signOrder(key: Key, { network, from, id, notAfter = 0, era = 0, 
   return { id, bytes: bytes.toString("hex") };
 }
 
+/** The latest ids that this process made, each with when, and the generation for which it was first signed. */
+const recent = new Map<string, { made: number; generation?: number }>();
+const idsRemembered = 2 ** 15;
+/** In milliseconds: less than it takes to send an order, lose its region and restore that. */
+const tooSoonForRestore = 10_000;
+
+/**
+ * The generation for which to sign under an id, so that no restore can have it paid twice. The present one has been known since some time.
+ * Only the process that made an id knows that it is new. This is `ID.FirstGeneration` of order/recent.go.
+ */
+export function firstGeneration(id: string, present: number, since: number): number {
+  const use = recent.get(id);
+  if (!use) return 0;
+  use.generation ??= since - use.made > tooSoonForRestore ? 0 : present;
+  return Math.min(use.generation, present);
+}
+
 /** A UUID of version 7, dated to the second, which costs a region least. */
 export function newID(): string {
   const id = randomBytes(16);
   id.writeUIntBE(Math.floor(Date.now() / 1000) * 1000, 0, 6);
   id.writeUInt8(0x70 | (id.readUInt8(6) & 0x0f), 6);
   id.writeUInt8(0x80 | (id.readUInt8(8) & 0x3f), 8);
+  recent.set(id.toString("hex"), { made: Date.now() });
+  if (recent.size > idsRemembered) recent.delete(recent.keys().next().value ?? "");
   return id.toString("hex");
 }

@@ -8,7 +8,9 @@ import { createServer, request } from "node:https";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import type { Charter } from "../src/charter.js";
 import { Account, Key, newID, type Options, type Outcome } from "../src/index.js";
+import { type Call, Region } from "../src/region.js";
 
 const world = JSON.parse(process.env.WORLD ?? "") as { nodes: string[]; authority: string; certificate: string; ada: string; bram: string; secret: string; looker: string };
 const authority = readFileSync(world.authority);
@@ -106,6 +108,23 @@ test("an order that a restore has voided says so, and is not resent for ever", a
   const voided = say(409, { answer: "not_now", code: "before_restore", detail: "restored" });
   const ada = await open(t, (await behindProxy(t, ...new Array<Mishap>(100).fill(voided))).options);
   assert.equal(said(await ada.resend(await ada.signPayment({ to: world.bram, amount: 1 }))), "unknown before_restore");
+});
+
+test("after a restore, only an id that is surely new is signed for the new generation", async (t) => {
+  const payment = { to: world.bram, amount: 1 };
+  const [ada, saved, used] = [await open(t), "0a".repeat(16), newID()];
+  const before = [await ada.signPayment({ ...payment, id: saved }), await ada.signPayment({ ...payment, id: used })];
+
+  const region = new Region(world.nodes, authority, 120_000, 0);
+  const reply = await region.call<Charter>({ path: "/v1/charter" });
+  region.close();
+  assert.ok(reply.answer === "applied");
+  const charter = { ...reply.value, regions: reply.value.regions.map((entry) => ({ ...entry, generation: 1 })) };
+  t.mock.method(Region.prototype, "call", ({ path }: Call) => Promise.resolve({ answer: "applied", value: path === "/v1/charter" ? charter : { address: world.ada } }));
+  const restored = await open(t);
+  for (const order of before) assert.deepEqual(await restored.signPayment({ ...payment, id: order.id }), order);
+  for (const attempt of [{}, { id: newID() }, { id: saved, generation: await restored.generation() }])
+    assert.match((await restored.signPayment({ ...payment, ...attempt })).bytes, /0000000101.{192}$/);
 });
 
 test("an order that no node takes is busy", async (t) => {
