@@ -116,6 +116,10 @@ func (b treasuryBooks) Pending(ctx context.Context, after *client.ExportID) (cli
 	return b.listPending(ctx, query)
 }
 
+func (b treasuryBooks) Export(ctx context.Context, id client.ExportID) (client.Export, error) {
+	return b.getExport(ctx, &exportPath{b.treasury, id.String()})
+}
+
 func (b treasuryBooks) Proposals(ctx context.Context, before uint64) (client.ProposalPage, error) {
 	return b.listProposals(ctx, &proposalsQuery{before})
 }

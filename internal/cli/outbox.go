@@ -276,8 +276,8 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 			return usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, earlier.ID)
 		}
-		if filePrefix(earlier) == filePrefix(signed) && payroll.ShareARow(earlier.Body, signed.Body) {
-			return usagef("a payroll with some of these rows was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
+		if filePrefix(earlier) == filePrefix(signed) && payroll.ShareARow(earlier.Body, signed.Body, signed.Region) {
+			return usagef("a payment or a payroll with some of these rows was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend" to learn its answer`)
 		}
 	}

@@ -123,7 +123,7 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 	var unsent *order.Signed
 	var twin error
 	box := s.readOutbox()
-	for _, part := range parts[:min(len(parts), len(r.Rows)/order.MaxList+1)] { // Those of many rows come first.
+	for _, part := range parts {
 		var err error
 		if unsent, err = flags.order(s, payer, part.Body).With(); err != nil {
 			return payroll.Plan{}, usagef("%v", err)

@@ -36,6 +36,10 @@ func (b payersBooks) Pending(_ context.Context, after *client.ExportID) (client.
 	return b.payer.PendingExports(b.s.patience(), b.payer.account, after)
 }
 
+func (b payersBooks) Export(_ context.Context, id client.ExportID) (client.Export, error) {
+	return b.payer.Export(b.s.patience(), b.payer.account, id)
+}
+
 func (b payersBooks) Waiting(context.Context) ([]*order.Signed, error) {
 	return b.s.waitingOrders(b.payer)
 }

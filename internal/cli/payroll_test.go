@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/order"
 )
 
 func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
@@ -78,5 +81,28 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		if total != want {
 			t.Errorf("%q pays %d (%v), and should pay %d", text, total, err, want)
 		}
+	}
+}
+
+func TestASavedRowAbroadStopsALongerPayroll(t *testing.T) {
+	network := chartertest.New("payroll", 2).Charter
+	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, ctx: t.Context(), charter: network}
+	local, abroad := charter.Address{Region: 1, Account: 2}, charter.Address{Region: 2, Account: 2}
+	first, err := order.Order{Network: network.Network, Region: 1, ID: order.NewID(), Body: order.Pay{To: abroad, Amount: 1_00, Memo: "wages"}}.Sign(charter.NewSecret())
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved, err := s.save(first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer saved.discard()
+	wages, err := payroll.Read([]byte(network.FormatAddress(abroad)+",1,Wages\n"+network.FormatAddress(local)+",2"), "", network, network.ParseAddress)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := &payrollRun{Payroll: wages, s: s, payer: &actor{region: network.Region(1)}}
+	if _, err := run.plan(); !strings.Contains(fmt.Sprint(err), "some of these rows") {
+		t.Errorf("planning gives %v", err)
 	}
 }

@@ -62,11 +62,19 @@ func suggestProposing(err error) *failure {
 	return f
 }
 
+// waitingOrders always asks the region, since this machine's charter may be from before the limit, or before the treasurer.
 func (s *session) waitingOrders(by *actor) ([]*order.Signed, error) {
-	if by.account != charter.Treasury || s.charter.TreasuryLimit == 0 || !slices.Contains(by.region.Treasurers, by.key.Public()) {
+	if by.account != charter.Treasury {
 		return nil, nil
 	}
-	return client.WaitingOrders(s.patience(), by.Client)
+	waiting, err := client.WaitingOrders(s.patience(), by.Client)
+	switch code := client.CodeOf(err); {
+	case code == client.CodeNotFound && s.charter.TreasuryLimit == 0: // Nodes of level 1 have no proposals.
+	case code == client.CodeForbidden && !slices.Contains(by.region.Treasurers, by.key.Public()): // Nor can this key pay.
+	default:
+		return waiting, err
+	}
+	return nil, nil
 }
 
 // checkNotWaiting fails if an order would be paid once now, and again when its proposal is approved.

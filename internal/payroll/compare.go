@@ -27,15 +27,13 @@ func plainMemo(memo string) string {
 	return strings.TrimSpace(punctuation.ReplaceAllString(words, " $3"))
 }
 
-// ShareARow reports whether two of an account's orders are payrolls with a payment in common.
-func ShareARow(a, b order.Body) bool {
-	first, _ := a.(order.PayMany)
-	second, _ := b.(order.PayMany)
+// ShareARow reports whether two of an account's orders have a payment in common.
+func ShareARow(a, b order.Body, here charter.RegionID) bool {
 	rows := map[payment]bool{}
-	for _, row := range paymentsOf(first, 0) {
+	for _, row := range paymentsOf(a, here) {
 		rows[sameRow(row)] = true
 	}
-	return slices.ContainsFunc(paymentsOf(second, 0), func(row payment) bool { return rows[sameRow(row)] })
+	return slices.ContainsFunc(paymentsOf(b, here), func(row payment) bool { return rows[sameRow(row)] })
 }
 
 func paymentsOf(body order.Body, here charter.RegionID) (payments []payment) {

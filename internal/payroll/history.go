@@ -15,6 +15,7 @@ type Books interface {
 	Account(context.Context) (client.Account, error)
 	History(context.Context, client.HistoryQuery) (client.HistoryPage, error)
 	Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error)
+	Export(context.Context, client.ExportID) (client.Export, error)
 	// Waiting returns the treasury's orders that wait for a second officer.
 	Waiting(context.Context) ([]*order.Signed, error)
 	// Used reports whether an order has been decided under each id.
@@ -34,8 +35,8 @@ type past struct {
 	newest charter.Time // of the account's lines
 	// oldExport is the account's newest export that is as old as doubtAfterRestore, if it has one.
 	oldExport *client.ExportID
-	// retried is set if the order that is only being sent again is among them.
-	retried bool
+	// retried has the payments of the order that is only being sent again, as sameRow gives them.
+	retried map[payment]bool
 
 	payees  map[string]charter.Address
 	runByID map[order.ID]*earlierRun
@@ -60,7 +61,7 @@ type earlierPayment struct {
 
 // readPast reads what waits before what is paid, so that an order which is approved meanwhile is seen as one or the other.
 func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past, error) {
-	found := &past{payees: map[string]charter.Address{}, runByID: map[order.ID]*earlierRun{}}
+	found := &past{retried: map[payment]bool{}, payees: map[string]charter.Address{}, runByID: map[order.ID]*earlierRun{}}
 	for _, row := range p.Rows {
 		found.payees[row.Address] = row.to
 	}
@@ -134,8 +135,16 @@ func (p *past) readHistory(ctx context.Context, books Books, pending map[client.
 			if line.Kind != client.KindPaid && line.Kind != client.KindExported {
 				continue
 			}
-			_, isInFile := p.payees[line.Counterparty]
-			p.retried = p.retried || isInFile && retried != nil && line.Order == *retried
+			if to, isInFile := p.payees[line.Counterparty]; isInFile {
+				if counts, err := isPayment(ctx, books, line); err != nil {
+					return err
+				} else if !counts {
+					continue
+				}
+				if retried != nil && line.Order == *retried {
+					p.retried[sameRow(payment{to, -line.Amount, line.Memo})] = true
+				}
+			}
 			paid := earlierPayment{payment{amount: -line.Amount, memo: line.Memo}, line.Time, Paid}
 			if line.Export != nil && cameBack[*line.Export] {
 				paid.state = Returned
@@ -148,4 +157,16 @@ func (p *past) readHistory(ctx context.Context, books Books, pending map[client.
 			return nil
 		}
 	}
+}
+
+// isPayment is false for a refund abroad or a purse's load, whose lines look like a payment's.
+func isPayment(ctx context.Context, books Books, line client.Line) (bool, error) {
+	if line.Export == nil || line.Order.IsPayroll() {
+		return true, nil
+	}
+	export, err := books.Export(ctx, *line.Export)
+	if client.CodeOf(err) == client.CodeNotFound {
+		return true, nil // With no record of it, the safe side is not to pay again.
+	}
+	return export.Purpose == "payment", err
 }

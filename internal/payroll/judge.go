@@ -74,7 +74,7 @@ func (p *Payroll) judge(earlier *past, answer Answer) {
 
 func (c *comparison) add(run *earlierRun) {
 	then := c.memos.datingOf(run)
-	isApart, mayBeApart := c.dating.isApartFrom(then), run.id != c.run && c.dating.mayBeApartFrom(then)
+	isApart, mayBeApart := c.dating.isApartFrom(then), run.id != c.run && (c.dating.mayBeApartFrom(then) || c.onlyOverlaps(run, then))
 	// This is the one guess: an unchanged row is due again if the rows beside it have moved on to another period.
 	hasMovedOn := isApart && then.label == "" && slices.ContainsFunc(run.payments, func(paid earlierPayment) bool { return c.isDated(paid.memo) })
 	mayBeThisFile := false
@@ -109,6 +109,18 @@ func (c *comparison) add(run *earlierRun) {
 			c.unmatched[trait{to: paid.to, isAlone: true}] = paid
 		}
 	}
+}
+
+// onlyOverlaps holds for April's payroll and a May's that has some of April's overtime:
+// their periods partly differ, and each has a dated row that the other lacks.
+func (c *comparison) onlyOverlaps(run *earlierRun, then dating) bool {
+	inBoth := 0
+	for _, paid := range run.payments {
+		if _, isRow := c.match(paid); isRow && c.isDated(paid.memo) {
+			inBoth++
+		}
+	}
+	return inBoth < min(then.dated, c.dating.dated) && c.dating.partlyDiffers(then)
 }
 
 func (c *comparison) isDated(memo string) bool { return len(c.memos.of(memo).periods) > 0 }

@@ -27,8 +27,8 @@ func newBooks() *books {
 	return &books{network: testNetwork, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
 }
 
-// run pays a file such as "ann,1,Wages;bo,2,Wages --period May".
-func (b *books) run(t rapid.TB, file string, answer Answer) (rows []Row, paid []client.Line) {
+// read takes a file such as "ann,1,Wages;bo,2,Wages --period May".
+func (b *books) read(t rapid.TB, file string) *Payroll {
 	file, period, _ := strings.Cut(file, " --period ")
 	wages, err := Read([]byte(strings.ReplaceAll(file, ";", "\n")), period, b.network, func(name string) (charter.Address, error) {
 		if at := slices.Index(staff, name); at >= 0 {
@@ -39,6 +39,11 @@ func (b *books) run(t rapid.TB, file string, answer Answer) (rows []Row, paid []
 	if err != nil {
 		t.Fatalf("%s: %v", file, err)
 	}
+	return wages
+}
+
+func (b *books) run(t rapid.TB, file string, answer Answer) (rows []Row, paid []client.Line) {
+	wages := b.read(t, file)
 	plan, err := wages.Plan(context.Background(), b, Payer{Address: charter.Address{Region: 1}, Similar: answer})
 	if err != nil {
 		t.Fatal(err)
@@ -164,6 +169,14 @@ func TestAStandingRowThatWasPaidByItselfIsNotLeftOutOfLaterWeeks(t *testing.T) {
 		}
 	}
 	sequel{"ann,1,Wages May;bo,2,Nets", "ann,1,Week 23;bo,2,Nets", "similar similar"}.check(t, 0)
+}
+
+func TestOnePeriodInCommonDoesNotMakeAStandingRowPaid(t *testing.T) {
+	checkSequels(t, []sequel{
+		{"ann,1,April;bo,2,Nets", "ann,1,May;cy,3,Overtime April;bo,2,Nets", "similar due similar"},
+		{"ann,1,April;cy,3,Advance May;bo,2,Nets", "ann,1,May;bo,2,Nets", "similar similar"},
+		{"ann,1,April for Jan;bo,2,Nets", "ann,1,May for Jan;bo,2,Nets", "similar similar"},
+	})
 }
 
 func TestARowIsNotPaidAgainUnderACorrectedMemo(t *testing.T) {
@@ -370,4 +383,12 @@ func TestHoweverAFileIsEditedEachRowIsPaidOnce(t *testing.T) {
 			t.Fatalf("in another month, %d of %d rows are paid", len(paid), len(edited))
 		}
 	})
+}
+
+func TestASinglePaymentIsARowToo(t *testing.T) {
+	abroad, local := order.Pay{To: charter.Address{Region: 2, Account: 5}, Amount: 1}, order.Pay{To: charter.Address{Region: 1, Account: 5}, Amount: 1}
+	many := order.PayMany{Shares: []order.Share{{To: 5, Amount: 1}}}
+	if !ShareARow(abroad, abroad, 1) || !ShareARow(local, many, 1) || ShareARow(abroad, many, 1) {
+		t.Error("orders share a row by something other than payee, amount and memo")
+	}
 }

@@ -92,6 +92,7 @@ func asNumber(word string) int {
 // A dating is all that a payroll says of when it is for.
 type dating struct {
 	label   string // the period that it was given when it was run
+	memos   []*wording
 	periods map[period]bool
 	// These count its rows: all, those that name any period, and those that name one in each unit.
 	rows, dated int
@@ -99,7 +100,7 @@ type dating struct {
 }
 
 func datingOf(label string, memos []*wording) dating {
-	d := dating{label: label, periods: map[period]bool{}, rows: len(memos)}
+	d := dating{label: label, memos: memos, periods: map[period]bool{}, rows: len(memos)}
 	for _, memo := range memos {
 		d.dated += min(len(memo.periods), 1)
 		var named [units]bool
@@ -118,6 +119,25 @@ func datingOf(label string, memos []*wording) dating {
 func (d dating) shares(earlier dating, u unit) bool {
 	for p := range earlier.periods {
 		if p.unit == u && d.periods[p] {
+			return true
+		}
+	}
+	return false
+}
+
+// partlyDiffers does not hold for a memo that has only gained a period, as "May, paid in June" has.
+func (d dating) partlyDiffers(earlier dating) bool {
+	return d.goesBeyond(earlier) && earlier.goesBeyond(d) || d.hasRowOutside(earlier) || earlier.hasRowOutside(d)
+}
+
+func (d dating) hasRowOutside(other dating) bool {
+	return slices.ContainsFunc(d.memos, func(memo *wording) bool { return other.differs(datingOf("", []*wording{memo})) })
+}
+
+// goesBeyond reports whether it names a period that the other lacks, in a unit that both use.
+func (d dating) goesBeyond(other dating) bool {
+	for p := range d.periods {
+		if other.naming[p.unit] > 0 && !other.periods[p] {
 			return true
 		}
 	}

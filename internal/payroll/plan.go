@@ -18,7 +18,7 @@ type Payer struct {
 	Address charter.Address
 	// Secret salts the orders' ids, so runs share their ids only if they share it. A treasury has none, and takes its region's.
 	Secret []byte
-	// Retried is the id of an order that is being sent again. If that paid any row, every row counts as due.
+	// Retried is the id of an order that is being sent again. The rows that it paid count as due.
 	Retried *order.ID
 	// Similar is what the person has said, if anything.
 	Similar Answer
@@ -52,22 +52,19 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	if err != nil {
 		return plan, err
 	}
-	if earlier.retried {
-		return Plan{Parts: parts, Payments: len(p.Rows), Total: p.Total}, nil
-	}
 	p.judge(earlier, from.Similar)
+	if len(earlier.retried) > 0 {
+		for at := range p.Rows {
+			if row := &p.Rows[at]; earlier.retried[sameRow(row.payment())] || !row.State.IsDone() && row.State != Skipped {
+				row.State, row.Time, row.Like = Due, 0, nil
+			}
+		}
+		return p.planDue(parts, from.Address.Region), nil
+	}
 	if err := p.LookUp(ctx, books, from.Address.Region); err != nil {
 		return plan, err
 	}
-	for _, whole := range parts {
-		if due := slices.DeleteFunc(whole.Rows, func(at int) bool { return !p.Rows[at].State.IsDue() }); len(due) > 0 {
-			part := p.partOf(due, from.Address.Region)
-			part.ID = whole.ID
-			plan.Parts = append(plan.Parts, part)
-			plan.Payments += len(due)
-			plan.Total += order.Commits(part.Body)
-		}
-	}
+	plan = p.planDue(parts, from.Address.Region)
 	if slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == Similar }) {
 		plan.Parts = nil
 	}
@@ -81,6 +78,20 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	return plan, nil
 }
 
+// planDue keeps of each part the rows that are due.
+func (p *Payroll) planDue(parts []Part, here charter.RegionID) (plan Plan) {
+	for _, whole := range parts {
+		if due := slices.DeleteFunc(whole.Rows, func(at int) bool { return !p.Rows[at].State.IsDue() }); len(due) > 0 {
+			part := p.partOf(due, here)
+			part.ID = whole.ID
+			plan.Parts = append(plan.Parts, part)
+			plan.Payments += len(due)
+			plan.Total += order.Commits(part.Body)
+		}
+	}
+	return plan
+}
+
 // doubtAfterRestore is a little under a month, so that a monthly payroll is in doubt only once.
 const doubtAfterRestore = 25 * 24 * time.Hour
 
@@ -91,7 +102,7 @@ func (p *Payroll) doubt(here charter.RegionID, earlier *past) string {
 	showsLongAgo := func(export client.ExportID) bool {
 		return certificate.HomeGenerationAt(p.network, here, export.Destination, export.Index) >= restored
 	}
-	isDueAbroad := func(row Row) bool { return row.State == Due && row.to.Region != here }
+	isDueAbroad := func(row Row) bool { return row.State.IsDue() && row.to.Region != here }
 	if restored == 0 || !slices.ContainsFunc(p.Rows, isDueAbroad) || earlier.oldExport != nil && showsLongAgo(*earlier.oldExport) {
 		return ""
 	}

@@ -21,6 +21,7 @@ type books struct {
 	now        charter.Time
 	lines      []client.Line
 	used       map[order.ID]bool
+	purpose    string // of every export
 	beforeRead func()
 }
 
@@ -66,6 +67,10 @@ func (b *books) Pending(context.Context, *client.ExportID) (client.ExportPage, e
 	return client.ExportPage{}, nil
 }
 
+func (b *books) Export(context.Context, client.ExportID) (client.Export, error) {
+	return client.Export{Purpose: b.purpose}, nil
+}
+
 func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
 	network := chartertest.New("payroll", 2).Charter
 	var rows []string
@@ -104,7 +109,7 @@ func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
 	}
 }
 
-func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
+func restoredNetwork(t *testing.T) *charter.Charter {
 	founders := chartertest.New("payroll", 2)
 	entry := *founders.Charter.Region(1)
 	entry.Generation++
@@ -112,6 +117,61 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return network
+}
+
+// planAbroad plans one row for another region. The account has a line of each kind, to that payee and of that sum.
+func planAbroad(t *testing.T, network *charter.Charter, purpose string, kinds ...string) (State, Plan) {
+	payee := network.FormatAddress(charter.Address{Region: 2, Account: 5})
+	b := &books{network: network, purpose: purpose, beforeRead: func() {}}
+	for _, kind := range kinds {
+		b.lines = append(b.lines, client.Line{Kind: kind, Counterparty: payee, Amount: -1_00, Export: &client.ExportID{Source: 1, Destination: 2}})
+	}
+	wages, _ := Read([]byte(payee+",1"), "", network, network.ParseAddress)
+	plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return wages.Rows[0].State, plan
+}
+
+func TestARowThatCameBackIsInDoubtAfterARestore(t *testing.T) {
+	if state, plan := planAbroad(t, restoredNetwork(t), "payment", client.KindExported, client.KindReturned); state != Returned || plan.Doubt == "" {
+		t.Errorf("the row is %s, and the doubt is %q", state, plan.Doubt)
+	}
+}
+
+func TestOnlyAPaymentAbroadPaysARow(t *testing.T) {
+	for purpose, want := range map[string]State{"payment": Paid, "purse": Due, "grant": Due, "homecoming": Due, "refund": Due} {
+		if state, _ := planAbroad(t, testNetwork, purpose, client.KindExported); state != want {
+			t.Errorf("after a %s the row is %s", purpose, state)
+		}
+	}
+}
+
+func TestARetriedOrderHasTheRowsThatItFirstHad(t *testing.T) {
+	b, id := newBooks(), order.NewID()
+	plan := func(file string) Part {
+		made, err := b.read(t, file).Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}, Retried: &id, Similar: SkipSimilar})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return Part{ID: id, Body: made.Parts[0].Body}
+	}
+	b.run(t, "ann,1,Wages;bo,2,Wages", "")
+	const grown = "ann,1,Wages;bo,3,Wages;di,5,Wages;cy,4,Wages"
+	first := plan(grown)
+	b.carryOut(first)
+	if again := plan(grown); !reflect.DeepEqual(again, first) {
+		t.Errorf("the order was %v, and its retry is %v", first, again)
+	}
+	if reflect.DeepEqual(plan(grown+";eve,6,Wages"), first) {
+		t.Error("a file with another row would get the first one's receipt")
+	}
+}
+
+func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
+	network := restoredNetwork(t)
 	for name, c := range map[string]struct {
 		to         charter.RegionID
 		generation uint32 // of the account's last export

@@ -30,6 +30,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
+- [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
+- [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
+- [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
@@ -59,6 +62,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
+- [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
+- [A saved row abroad escaped the outbox's guard](a-saved-row-abroad-escaped-the-outboxs-guard.md)
+- [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
@@ -99,6 +105,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
+- [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
@@ -139,6 +146,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two old disks erased acknowledged payments](two-old-disks-erased-payments.md)
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
+- [The TypeScript client paid one id twice after a restore](typescript-paid-one-id-twice-after-a-restore.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
@@ -200,6 +208,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
 - [A payroll saved with American dates was paid again](a-payroll-saved-with-american-dates-was-paid-again.md)
 - [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
+- [A plain phone paid after its limit was ended](a-phone-paid-after-its-limit-was-ended.md)
+- [A plain phone said "Paid" of what a restore forgot](a-phone-said-paid-of-what-a-restore-forgot.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
@@ -209,6 +219,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
 - [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
+- [A refund or a purse's load was taken for a paid row](a-refund-or-a-load-was-taken-for-a-paid-row.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
 - [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
@@ -224,6 +235,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
+- [A resumed payroll was called refused on a retry](a-resumed-payroll-was-called-refused-on-a-retry.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
@@ -312,6 +324,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Nothing noticed that a region had two histories](nothing-noticed-two-histories.md)
 - [Certificates in the last layout were not refused as older](older-certificates-were-not-refused-as-older.md)
 - [An older tab said "Returned" of a sale that another tab had since paid](older-tab-said-returned-of-a-paid-sale.md)
+- [One stray month left standing rows unpaid](one-stray-month-left-standing-rows-unpaid.md)
 - [One theft from a purse was repaid many times](one-theft-was-repaid-many-times.md)
 - [One theft was repaid twice, if the time had gone back or a payment was at sea](one-theft-was-repaid-twice-by-its-dates.md)
 - [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
@@ -326,6 +339,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
+- [Repeats of a PIN's change locked the phone](repeats-of-a-pins-change-locked-the-phone.md)
 - [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
 - [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
