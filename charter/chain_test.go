@@ -139,9 +139,9 @@ func TestBranchesThatAddedDifferentRegionsUnderOneIDCanBeMended(t *testing.T) {
 	}
 }
 
-func TestOnlyARegionAddedAtLevel2IsDisplacedAndOnlyInANewGeneration(t *testing.T) {
+func TestOnlyARegionAddedAtLevel3IsDisplacedAndOnlyInANewGeneration(t *testing.T) {
 	network := chartertest.New("rivals", 2)
-	network.AtLevel1()
+	network.Charter.Level = charter.Level2
 	_, network.Charter = enact(network, network.Charter, charter.Amendment{Region: new(network.NewRegion(3))})
 	_, network.Charter = enact(network, network.Charter, network.SwitchAmendment())
 	_, network.Charter = enact(network, network.Charter, charter.Amendment{Region: new(network.NewRegion(4))})

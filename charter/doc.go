@@ -63,7 +63,7 @@
 //
 // Signers add a region only under the id 256 + H mod 65,280. H is the first eight bytes,
 // big-endian, of the SHA-256 of the network's id and the region's name. An entry with another name,
-// and the next generation, displaces a region that was added at level 2. A ledger that has heard
+// and the next generation, displaces a region that was added at level 3. A ledger that has heard
 // from that region rejects it.
 //
 // `activations` has a `{region, epoch, node, signature, restored}` for every region. One node's

@@ -22,11 +22,11 @@ func (c *Charter) JoinerID(name string) RegionID {
 	return RegionID(firstJoinerID + binary.BigEndian.Uint64(sum[:])%(math.MaxUint16+1-firstJoinerID))
 }
 
-// MayBeDisplaced reports whether a region was added at level 2. Any other may have been founded with no [Charter.IsFoundersMajority].
+// MayBeDisplaced reports whether a region was added at level 3. Any other may have been founded with no [Charter.IsFoundersMajority].
 func (c *Charter) MayBeDisplaced(id RegionID) bool {
 	for past := range c.History() {
 		if past.Region(id) == nil {
-			return past != c && past.Switched()
+			return past != c && past.NetworkLevel() >= Level3
 		}
 	}
 	return false

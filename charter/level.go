@@ -101,10 +101,16 @@ func (c *Charter) CheckActivation(a Activation, level Level) error {
 	}
 	then := Region{Nodes: region.NodesAt(a.Epoch)}
 	node := then.Node(a.Node)
-	if node == nil || !node.CheckpointKey.Verify(c.activationText(a, level), a.Signature[:]) {
-		return fmt.Errorf("no node of %s signed that activation of level %d", region.Name, level)
+	isOf := func(level Level) bool {
+		return node != nil && node.CheckpointKey.Verify(c.activationText(a, level), a.Signature[:])
 	}
-	return nil
+	switch {
+	case isOf(level):
+		return nil
+	case level > Level2 && isOf(level-1):
+		return fmt.Errorf("%w: that is the word of %s for level %d, and not %d", ErrNotActivated, region.Name, level-1, level)
+	}
+	return fmt.Errorf("no node of %s signed that activation of level %d", region.Name, level)
 }
 
 // ErrNotActivated means that a switch lacks some region's Activation.

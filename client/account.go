@@ -8,23 +8,24 @@ import (
 
 // An Account is an account as it stood at one instant.
 type Account struct {
-	Address       string         `json:"address"`
-	Name          string         `json:"name,omitempty"`
-	State         string         `json:"state" enum:"open,frozen,closed"`
-	Fenced        bool           `json:"fenced,omitempty" doc:"The region was restored from a backup or was long off, and takes no payments yet"`
-	Balance       charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
-	Seq           uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`
-	History       string         `json:"history,omitempty" doc:"As on a line"`
-	PendingAmount charter.Amount `json:"pending_amount"`
-	PendingCount  int            `json:"pending_count"`
-	Pending       []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
-	Keys          []AccountKey   `json:"keys"`
-	Limit         *Limit         `json:"limit,omitempty" doc:"Absent if it has none. A treasury's is the charter's, and bounds only what one officer signs alone"`
-	Home          string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
-	Anchor        charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
-	PayrollSalt   []byte         `json:"payroll_salt,omitempty" doc:"For a treasury at level 2, the secret from which its payrolls' ids are made"`
-	Purses        []Purse        `json:"purses"`
-	Standing      []Standing     `json:"standing"`
+	Address        string         `json:"address"`
+	Name           string         `json:"name,omitempty"`
+	State          string         `json:"state" enum:"open,frozen,closed"`
+	Fenced         bool           `json:"fenced,omitempty" doc:"The region was restored from a backup or was long off, and takes no payments yet"`
+	Balance        charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
+	Seq            uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`
+	History        string         `json:"history,omitempty" doc:"As on a line"`
+	PendingAmount  charter.Amount `json:"pending_amount"`
+	PendingCount   int            `json:"pending_count"`
+	Pending        []Export       `json:"pending" doc:"The first 100, by destination and then by age"`
+	Keys           []AccountKey   `json:"keys"`
+	Limit          *Limit         `json:"limit,omitempty" doc:"Absent if it has none. A treasury's is the charter's, and bounds only what one officer signs alone"`
+	Home           string         `json:"home,omitempty" doc:"For a travel purse, the account that it belongs to"`
+	Anchor         charter.Anchor `json:"anchor,omitzero" doc:"For a travel purse, a hash of the keys that founded it. Absent if it was opened before level 2"`
+	Replaced       []string       `json:"replaced,omitempty" doc:"For a travel purse, those whose place it has taken and that this key may read, oldest first"`
+	ReplacedOthers bool           `json:"replaced_others,omitempty" doc:"It has also taken the place of one that only an older key may read"`
+	Purses         []Purse        `json:"purses"`
+	Standing       []Standing     `json:"standing"`
 }
 
 // A Limit bounds what may leave an account in any 24 hours. [order.SetLimit] changes it.

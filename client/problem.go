@@ -40,6 +40,15 @@ const (
 
 var answerErrors = map[Answer]error{Refused: ErrRefused, NotNow: ErrNotNow, Busy: ErrBusy, Unknown: ErrUnknown}
 
+// A Difference is what sets apart two orders under one id.
+type Difference string
+
+// The differences.
+const (
+	InDeadline Difference = "deadline"
+	InContent  Difference = "content"
+)
+
 // MaxRetryAfter is the most seconds that a node asks for, since a registrar may raise
 // the budget meanwhile.
 const MaxRetryAfter = 60
@@ -57,6 +66,8 @@ type Problem struct {
 	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
 	RetryAfter int          `json:"retry_after,omitempty" doc:"With over_budget, the seconds to wait. The Retry-After header says the same"`
 	LeftBehind bool         `json:"left_behind,omitempty" doc:"With unavailable: the node is in an earlier generation than the request's Region-Generation"`
+	Differs    Difference   `json:"differs,omitempty" enum:"deadline,content" doc:"With id_conflict, for an order that was sent alone: how the order that has the id differs from it"`
+	Earlier    *Receipt     `json:"earlier,omitempty" doc:"If only a deadline differs, that order's receipt. It is the answer to a retry that was dated afresh"`
 
 	// Latest is set if the answer is unknown only because of an earlier attempt.
 	// It is what the last attempt was told.

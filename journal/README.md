@@ -20,6 +20,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |
+| [Ids across purses](ids-across-purses.md) | Why a retry pays once though its purse was replaced |
 | [Migration](migration.md) | Carrying the first two releases' networks over, with no old reader in the node |
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |

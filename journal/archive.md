@@ -81,5 +81,5 @@ A payment adds 23 bytes to the checkpoint, which each audit reads and writes who
 It lost no volume under kills, wipes and rot. But `backup refill` reported success while volumes were still lacked, and could not send those that a follower had only in its log. An archive with no copy left raised no alarm,
 `archive verify` passed an empty drive, and a new drive was not filled while another was in a safe. Those are fixed. Two things were left as they are:
 
-- **A payroll needs the last 400 days,** where it looks for rows that were paid. It fails before it pays anything. At first it [needed the account's first line too](bugs/a-payroll-needs-its-accounts-first-line.md).
+- **A payroll needs the last 400 days,** where it looks for rows that were paid. It fails before it pays anything. At first it needed the account's first line too.
 - **A salvage leaves archived volumes out.** It is one file, whose history cannot come later, so with them it might not fit on the disks that it is to restore.

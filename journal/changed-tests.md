@@ -905,7 +905,7 @@ A version with three founders passed, but a second reader found it less strict, 
 The check, the scripts and the console's test are stricter than they were. No case that had to pay nothing now pays without an answer. Three cases had been dropped from the tables, and are back.
 Two cases that had to be paid now ask, beside those above: a changed sum and memo next to a paid row, and a memo that ends in brackets of its own.
 
-`TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile` later got books of level 2, since [ids of level 1 have their own mark](bugs/a-payroll-in-doubt-at-activation-was-paid-twice.md) and nothing is proposed at that level. No assertion changed. Nobody else has read that change.
+`TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile` later got books of level 2, since ids of level 1 have their own mark and nothing is proposed at that level. No assertion changed. Nobody else has read that change.
 
 ## An import whose answer was lost
 

@@ -38,3 +38,18 @@ since it must take the amendments that follow the switch before it can run. So t
 - Only four of 63 table numbers were free. Tables from 63 on now take a second byte.
 - A mix of programs is a warning for an hour before it is an alarm, since each restart of a rolling upgrade waits for the region to be healthy.
 - A build with uncommitted changes is named by a hash of its program. Two such builds must not pass for one, since a node that disagrees rejoins by itself only among equals.
+
+## Level 3
+
+Fixes had been written into level 2 after its release. Beside a released node the first payment would have given another digest, since the summary had gained a field.
+They were found by reading the difference, and then checked by replaying 307 logs that the release recorded.
+
+| Change | What became of it |
+|---|---|
+| A payroll's part is decided once; a replaced first signature; a retold freeze; a collected debt goes home; a restored home tells of a new purse; a load that lacks a linked key | From the activation. Each writes only records that level 2 reads |
+| A region displaces a rival for its id | Only one that was added after the switch. The release founded regions without asking a majority |
+| Set-backs of the time, and placeholders | Removed with the reports and rolls that they served |
+| A new salt for payrolls' ids | Removed with the archive. It gave one file other ids than the release gives it, so an order in doubt could be paid beside its rerun |
+
+A region or a network may go from level 1 to 3 in one step, which takes both steps at one place in its history.
+To stop at 2 on the way would have needed a choice of level in three commands, and a second signing, for a state that nobody wants.

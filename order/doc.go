@@ -31,7 +31,6 @@
 //   - Officers and trustees name account 0. There, an id that begins with `"draft"`, a zero byte
 //     and a kind may be used only by an order of that kind. So no lone officer can use up a draft's
 //     id.
-//   - In account 0, an order whose id begins with `"payrol1"` expires when the region activates level 2.
 //   - An order's digest is the first 16 bytes of the SHA-256 of its content, with the generation
 //     left out.
 //
@@ -46,7 +45,7 @@
 // An account's own keys give these kinds:
 //
 //   - 1, pay: `region:u16 account:u32 amount deliver_by:time memo:text`.
-//   - 2, cancel: `destination:u16 index:u64`.
+//   - 2, cancel: `destination:u16 index:u64`. From level 3 a purse may name an export of one that it replaced.
 //   - 3, pay_many: `list(account:u32 amount memo:text)`.
 //   - 4, refund: `posting:u64 amount memo:text`.
 //   - 5, add_key: `key:[32] read_only:flag`.

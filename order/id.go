@@ -78,24 +78,9 @@ func (id ID) AsPayroll() ID {
 	return id
 }
 
-// level1PayrollMark replaces payrollMark in a treasury's ids until its region activates level 2.
-const level1PayrollMark = "payrol1"
-
-// AsLevel1Payroll returns the id, ending as this one does, under which a treasury's order expires when its region activates level 2.
-// The same file has other ids from then on, so an order that was still in doubt could be paid beside its replacement.
-func (id ID) AsLevel1Payroll() ID {
-	copy(id[:], level1PayrollMark)
-	return id
-}
-
-// EndsWithLevel1 reports whether the order expires when its region activates level 2.
-func (o *Order) EndsWithLevel1() bool {
-	return o.Account == charter.Treasury && o.ID == o.ID.AsLevel1Payroll()
-}
-
 // IsPayroll reports whether a payment's id is one that a payroll gives, directly or as a draft.
 func (id ID) IsPayroll() bool {
-	return id.IsDraft() || id == id.AsPayroll() || id == id.AsLevel1Payroll()
+	return id.IsDraft() || id == id.AsPayroll()
 }
 
 // OpenTo reports whether a treasury's order of some kind may use the id.

@@ -88,11 +88,16 @@ func (s *Signed) Content() []byte { return s.content }
 
 // Same reports whether two signed orders are one order.
 func (s *Signed) Same(other *Signed) bool {
+	return s.Account == other.Account && s.SameButForAccount(other)
+}
+
+// SameButForAccount is Same for the orders of a travel purse and of one that has replaced it.
+func (s *Signed) SameButForAccount(other *Signed) bool {
 	ours := s.substance()
 	theirs := other.substance()
 	return s.Body.Kind() == other.Body.Kind() && // The byte itself also says who relays.
 		s.NotAfter == other.NotAfter &&
-		bytes.Equal(ours[:eraAt], theirs[:eraAt]) &&
+		s.Network == other.Network && s.Region == other.Region && s.ID == other.ID &&
 		bytes.Equal(ours[kindAt+1:], theirs[kindAt+1:])
 }
 

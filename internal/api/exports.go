@@ -69,7 +69,7 @@ func (s *Server) pending(view *store.View, account ledger.Account, from client.E
 	return page
 }
 
-// readExport is readAccount for one of the account's own exports.
+// readExport is readAccount for an export of the account, or of a purse that it replaced.
 func (s *Server) readExport(ctx context.Context, in *exportPath, read func(*store.View, ledger.Export) error) error {
 	id, err := parseExportID(in.ID)
 	if err != nil {
@@ -77,11 +77,19 @@ func (s *Server) readExport(ctx context.Context, in *exportPath, read func(*stor
 	}
 	return s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
 		export, found := view.Export(id.Destination, id.Index)
-		if !found || id.Source != s.node.Region() || export.Record.Payer != account.ID {
+		if !found || id.Source != s.node.Region() || !isOwn(view, account, export, bearer(ctx)) {
 			return refuse(client.CodeNotFound, "the account made no export %s", id)
 		}
 		return read(view, export)
 	})
+}
+
+func isOwn(view *store.View, account ledger.Account, export ledger.Export, key charter.Key) bool {
+	if export.Record.Payer == account.ID {
+		return true
+	}
+	payer, _ := view.Account(export.Record.Payer)
+	return payer.Retired && payer.Home == account.Home && view.MayReadRetired(payer, key)
 }
 
 func (s *Server) getExport(ctx context.Context, in *exportPath) (out client.Export, err error) {

@@ -107,6 +107,9 @@ func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse fu
 	defer from.withdrawPasses()
 	orders := append(callerOf(ctx).single[:0], signed)
 	verdict := s.verdict(from, signed, s.submit(ctx, orders...)[0])
+	if verdict.Problem != nil && verdict.Problem.Code == client.CodeIDConflict {
+		return nil, s.explainConflict(ctx, from, signed, *verdict.Problem)
+	}
 	if verdict.Problem != nil {
 		return nil, (*problem)(verdict.Problem)
 	}

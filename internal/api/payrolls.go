@@ -104,6 +104,8 @@ func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
 	return b.getAccount(ctx, &b.treasury)
 }
 
+func (treasuryBooks) Replaced(context.Context) ([]payroll.Books, bool, error) { return nil, false, nil }
+
 func (b treasuryBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
 	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, From: q.From, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit})
 }

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"bytes"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -60,20 +59,4 @@ func TestATreasurerCannotForgeTheSecondSignature(t *testing.T) {
 	refused(r.client.Submit(r.ctx, forged))(t, client.CodeBadSignature)
 	refused(r.client.Submit(r.ctx, r.Sign(charter.Treasury, tooMuch, r.officers.Treasurer, charter.NewSecret())))(t, client.CodeNeedsApproval)
 	r.decree(tooMuch, r.officers.Treasurer, r.officers.Registrars[0])
-}
-
-func TestEveryNodeGivesTheTreasuryOnePayrollSaltForGood(t *testing.T) {
-	r := start(t)
-	treasurer := r.client.As(r.officers.Treasurer)
-	first := must(treasurer.Account(r.ctx, charter.Treasury))(t).PayrollSalt
-	if len(first) == 0 || r.account(bob).PayrollSalt != nil {
-		t.Fatalf("the treasury has the salt %x, and a member %x", first, r.account(bob).PayrollSalt)
-	}
-	// An amendment brings the ledger new entropy.
-	must(0, r.client.PostNotice(r.ctx, r.Network.Sign(r.Network.Charter.Next(charter.Amendment{TreasuryLimit: 100}).Draft())))(t)
-	for node := range len(r.Nodes) {
-		if salt := must(treasurer.Pin(node).Account(r.ctx, charter.Treasury))(t).PayrollSalt; !bytes.Equal(salt, first) {
-			t.Errorf("a node gives %x, and not %x", salt, first)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -65,7 +66,7 @@ func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer rep
 	}
 	var may bool
 	err := s.node.View(func(view *store.View) error {
-		account, _ := view.Account(signed.Account)
+		account := firstGiver(view.View, signed)
 		may = slices.ContainsFunc(readers, func(key charter.Key) bool { return s.mayRead(view.View, account, key) })
 		if !may && isSoleSigner {
 			original, known := view.DecisionOf(signed)
@@ -74,6 +75,47 @@ func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer rep
 		return nil
 	})
 	return !may, err
+}
+
+// firstGiver returns the account for which an order was decided. That may be a purse which the order's own has replaced.
+func firstGiver(view ledger.View, signed *order.Signed) ledger.Account {
+	account, _ := view.Account(signed.Account)
+	if len(view.OtherPurses(&account)) > 0 {
+		if original, known := view.DecisionOf(signed); known {
+			account, _ = view.Account(original.Order.Account)
+		}
+	}
+	return account
+}
+
+// explainConflict says how an order differs from the one that has its id. A retry whose
+// deadline came from a clock differs in nothing else, and its sender is owed the receipt.
+func (s *Server) explainConflict(ctx context.Context, from *sender, signed *order.Signed, conflict client.Problem) error {
+	var like ledger.Decision
+	var found bool
+	err := s.peek(ctx, func(view *store.View) error {
+		like, found = view.DecisionLike(signed)
+		return nil
+	})
+	if err != nil {
+		return errUnknown
+	}
+	if conflict.Differs = client.InContent; !found {
+		return (*problem)(&conflict)
+	}
+	verdict := s.verdict(from, like.Order, replica.Answer{Receipt: like.Receipt, Replayed: true})
+	conflict.Differs, conflict.Earlier = client.InDeadline, &verdict.Receipt
+	conflict.Detail = "that order was carried out under another deadline"
+	if refusal := verdict.Problem; refusal != nil {
+		conflict.Earlier, conflict.Detail = refusal.Receipt, refusal.Detail+" (that was its answer under another deadline)"
+	}
+	if conflict.Earlier == nil {
+		return errUnknown
+	}
+	if signed.Relayed {
+		conflict.Earlier.Balance, conflict.Earlier.BalanceWithheld = 0, true
+	}
+	return (*problem)(&conflict)
 }
 
 // fromRegistrars leaves out an enrolment, whose receipt the ledger gives no balance.
@@ -116,7 +158,7 @@ func (s *Server) lookUpDestination(signed *order.Signed) (region charter.RegionI
 	region = signed.Region
 	err = s.node.ViewStale(func(view ledger.View) error {
 		if refund, ok := signed.Body.(order.Refund); ok {
-			original, _ := view.Posting(signed.Account, refund.Posting)
+			original, _ := view.Posting(firstGiver(view, signed).ID, refund.Posting)
 			region = original.Counterparty.Region
 		} else if account, _ := view.Account(signed.Account); account.Visitor() {
 			region = account.Home.Region

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -33,8 +34,20 @@ type orderName struct {
 	asks [sha256.Size]byte
 }
 
-func nameOf(signed *order.Signed) orderName {
+// firstPurse returns the number that all the purses of one address have in common, and any other account's own.
+func (d *deep) firstPurse(id charter.AccountID) charter.AccountID {
+	if a := d.account(id); a != nil {
+		return a.row.FirstPurse()
+	}
+	return id
+}
+
+// nameOf goes by the time to tell whether purses shared their ids yet, since a member's order has no other place among the levels.
+func (d *deep) nameOf(signed *order.Signed, receipt ledger.Receipt) orderName {
 	name := orderName{account: signed.Account, id: signed.ID}
+	if d.level3.Taken && receipt.Time > d.level3.Time && (d.level3.Time != 0 || d.level3.Official == 0) { // A restore activates at no time.
+		name.account = d.firstPurse(signed.Account)
+	}
 	if signed.Account == charter.Treasury {
 		asked := signed.Order
 		asked.Generation = 0
@@ -95,7 +108,7 @@ func (d *deep) checkIDs(ctx context.Context) {
 	eachOrder := func(visit func(orderName)) {
 		for event := range until(ctx, d.books.History()) {
 			if event.Order != nil {
-				visit(nameOf(event.Order))
+				visit(d.nameOf(event.Order, event.Receipt))
 			}
 		}
 	}

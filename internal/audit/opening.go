@@ -167,7 +167,7 @@ func (d *deep) takeCarried(event *ledger.Event) bool {
 		d.book(&event.Posting)
 	} else {
 		d.report.Orders++
-		d.ids.add(nameOf(event.Order))
+		d.ids.add(d.nameOf(event.Order, event.Receipt))
 	}
 	if c.done() {
 		d.passStatements()

@@ -36,7 +36,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 
 // checkOrder holds an order to its receipt, and to the lines just before that.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
-	d.ids.add(nameOf(signed))
+	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
 	d.noteHistory(signed, receipt)
 	if signed.Account == charter.Treasury {
@@ -143,7 +143,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.refund(r, body)
 	case order.Cancel:
 		e, found := d.view.Export(body.Destination, body.Index)
-		d.forbid(r, !found || e.Record.Payer != r.Account || e.Record.Purpose == certificate.Adjustment, "the account made no such export")
+		d.forbid(r, !found || d.firstPurse(e.Record.Payer) != d.firstPurse(r.Account) || e.Record.Purpose == certificate.Adjustment, "the account made no such export")
 		once(&d.tradeWith(body.Destination).cancelled, e.Index)
 	case order.LoadPurse:
 		d.loadPurse(r, body)

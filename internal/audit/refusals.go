@@ -88,11 +88,10 @@ func (d *deep) payees(body order.Body) (payees []*account) {
 }
 
 func (d *deep) hasExpired(r *ruling) bool {
-	return r.NotAfter != 0 && r.receipt.Time > r.NotAfter || r.EndsWithLevel1() && d.followsActivation()
+	return r.NotAfter != 0 && r.receipt.Time > r.NotAfter
 }
 
-// followsActivation reports whether the treasury's latest order was decided at level 2.
-func (d *deep) followsActivation() bool {
-	activation := d.view.Levels().Activation
-	return activation.Taken && d.official > activation.Official
+// atLevel3 reports whether the treasury's latest order was decided at level 3.
+func (d *deep) atLevel3() bool {
+	return d.level3.Taken && d.official > d.level3.Official
 }

@@ -121,7 +121,6 @@ type recollection struct {
 
 // memoriesStand holds to the archive the parts of purses' rows from which a confirmation lists freezes and doubted keys.
 func (d *deep) memoriesStand(homes map[charter.RegionID]homeland) bool {
-	activation := d.view.Levels().Activation
 	for address, a := range d.purses {
 		home := homes[address.Region]
 		roomFrom := home.roomFrom(a.purse)
@@ -130,7 +129,7 @@ func (d *deep) memoriesStand(homes map[charter.RegionID]homeland) bool {
 			return s.generation >= roomFrom && !(s.afterRisk && d.mayHaveHalted(s.change))
 		}
 		slices.SortFunc(r.said, func(a, b saying) int { return cmp.Compare(a.rank, b.rank) })
-		if r.inventsAnything() || r.dropsAFreeze() || r.dropsARetoldFreeze(activation) || slices.ContainsFunc(r.cures, r.dropsDoubtedKeys) {
+		if r.inventsAnything() || r.dropsAFreeze() || r.dropsARetoldFreeze(d.level3) || slices.ContainsFunc(r.cures, r.dropsDoubtedKeys) {
 			return false
 		}
 	}
@@ -191,7 +190,7 @@ func (r recollection) dropsAFreeze() bool {
 }
 
 // dropsARetoldFreeze reports whether the row has no trace of any freeze after which home lost history before it next spoke.
-// Only an adoption, or a word that came at level 1, may leave none.
+// Only an adoption, or a word that came before level 3, may leave none.
 func (r recollection) dropsARetoldFreeze(activation ledger.Step) bool {
 	thawed := map[uint64]bool{} // by rank, since a liar may say both
 	for _, s := range r.said {

@@ -96,6 +96,9 @@ func (d *deep) addRival(s sale, by payment) {
 	case last != by:
 		d.rivals[s] = append(d.rivals[s], by)
 		d.overtaken[by] = s
+		if last.source != d.report.Region && d.level3.Taken {
+			d.rivalled[last] = s
+		}
 	}
 }
 
@@ -109,6 +112,9 @@ func (d *deep) returnRefund(p *ledger.Posting, refund *ledger.Export, verdict ce
 	}
 	of := payment{p.Account, to, refund.Record.Ref, refund.Record.RefMark}
 	s, overtaken := d.overtaken[of]
+	if !overtaken && archived >= d.level3.Archived {
+		s, overtaken = d.rivalled[of]
+	}
 	if overtaken && verdict == certificate.Cancelled && generationOf(refund.Outcome) == generationOf(p.Index) && d.isPaidBesides(s, of) {
 		d.resending = resending{to, refund.Record, d.booked + 1}
 		return
@@ -181,8 +187,10 @@ func (d *deep) salesStand() bool {
 		}
 	}
 	overtaken := map[ledger.Payment]ledger.Sale{}
-	for p, s := range d.overtaken {
-		overtaken[p.asFiled()] = s.asFiled()
+	for _, payments := range []map[payment]sale{d.overtaken, d.rivalled} {
+		for p, s := range payments {
+			overtaken[p.asFiled()] = s.asFiled()
+		}
 	}
 	return paid == d.salesCounted+len(d.sales) && maps.Equal(givenBack, d.givenBack) && maps.Equal(d.view.Overtaken(), overtaken)
 }

@@ -47,7 +47,7 @@ func (d *deep) checkRun(r *ruling) {
 		return
 	}
 	used := d.payrollIDs[r.ID.AsPayroll()] || d.payrollIDs[r.ID.AsDraft(r.Body.Kind())]
-	r.rerun = used && d.inForce.TreasuryLimit != 0 && order.Commits(r.Body) != 0
+	r.rerun = used && d.atLevel3() && d.inForce.TreasuryLimit != 0 && order.Commits(r.Body) != 0
 	d.forbid(r, r.rerun && r.receipt.Refusal == ledger.Accepted, "another run of its payroll had been answered")
 	d.payrollIDs[r.ID] = true
 }

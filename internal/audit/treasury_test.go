@@ -120,38 +120,6 @@ func TestOnlyTheFirstRunOfAPayrollsPartCanPayIt(t *testing.T) {
 	}
 }
 
-func TestATreasurysPayrollOfLevel1ExpiresAtTheActivation(t *testing.T) {
-	n := &limited{T: t, Network: ledgertest.NewAtLevel1(2)}
-	n.skerry, n.holm = n.Ledgers[0], n.Ledgers[1]
-	ben, treasury := n.skerry.Member("ben", 1000), n.skerry.Treasury()
-	ben.Pay(treasury, 500)
-	pay := func(from, to ledgertest.Member, id order.ID) ledger.Receipt {
-		unsigned := n.skerry.Sign(from.Account, order.Pay{To: to.Address(), Amount: 10}, from.Secret).Order
-		unsigned.ID = id
-		signed, err := unsigned.Sign(from.Secret)
-		if err != nil {
-			t.Fatal(err)
-		}
-		receipt, _, err := n.skerry.Submit(signed)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return receipt
-	}
-	early, late := order.ID{15: 1}.AsLevel1Payroll(), order.ID{15: 2}.AsLevel1Payroll()
-	n.gets(pay(treasury, ben, early), ledger.Accepted)
-	n.skerry.Activate()
-	n.gets(pay(treasury, ben, late), ledger.Expired)
-	n.gets(pay(treasury, ben, early), ledger.Accepted)
-	n.gets(pay(treasury, ben, late.AsPayroll()), ledger.Accepted)
-	n.gets(pay(ben, treasury, late), ledger.Accepted)
-	if ben.Balance() != 510 {
-		t.Errorf("Ben has %d", ben.Balance())
-	}
-	n.Settle()
-	n.isSound()
-}
-
 // forget deletes Skerry's row with a key, in whichever table has it.
 func (n *limited) forget(key []byte) {
 	for table := range ledger.Table(128) {

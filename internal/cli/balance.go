@@ -23,6 +23,9 @@ func (balanceCommand) Run(s *session, member *actor) error {
 	if account.Home != "" {
 		p.line("It is a travel purse of %s.", account.Home)
 	}
+	for _, former := range account.Replaced {
+		p.line("It has replaced the purse %s. For the history of that, give it as --account.", former)
+	}
 	if account.Limit != nil && member.account == charter.Treasury {
 		p.line("One officer alone may spend %s a day, of which %s is left.", s.money(account.Limit.Daily), s.money(account.Limit.Left))
 	} else if account.Limit != nil {

@@ -55,16 +55,16 @@ func (d deadline) checkWith(flags orderFlags) error {
 
 // withDeadline signs an order again with its deadline. One that the flags give waits for
 // the region, since an order that guessed the era wrongly would be refused for good.
-func (s *session) withDeadline(by *actor, flags orderFlags, unsent *order.Signed, inDoubt bool) (*order.Signed, error) {
+func (s *session) withDeadline(by *actor, flags orderFlags, unsent *order.Signed, box outbox) (*order.Signed, error) {
 	if flags.expiresByDefault(unsent.Body) {
-		return s.withDefaultDeadline(by, unsent)
+		return s.withDefaultDeadline(by, unsent, box)
 	}
 	if flags.NotAfter.period == 0 && flags.NotAfter.last() == 0 {
 		return unsent, nil
 	}
 	now, err := by.Time(s.patience())
 	if err != nil {
-		return nil, s.explainUnsent(err, unsent, inDoubt, flags.ID != nil)
+		return nil, s.explainUnsent(err, unsent, box.checkNoTwin(unsent) != nil, flags.ID != nil)
 	}
 	dated := unsent.Order
 	dated.Era = now.Era

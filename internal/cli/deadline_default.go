@@ -11,8 +11,8 @@ import (
 )
 
 // An order without --not-after expires at the end of the next hour, so that whoever
-// holds its bytes cannot send it months later. The deadline is part of the order, and a
-// retry must repeat it. It falls on the hour so that any machine can find it from the receipt's time.
+// holds its bytes cannot send it months later. The deadline is part of the order, so a later
+// retry is another order, and the node answers it with the first one's receipt: see [session.submit].
 
 const hour = charter.Time(time.Hour / time.Millisecond)
 
@@ -26,9 +26,9 @@ func (f orderFlags) expiresByDefault(body order.Body) bool {
 
 // withDefaultDeadline goes by this machine's clock if the region is slow to tell its time.
 // The worst that a wrong clock or era can then do is to have the order turned away.
-func (s *session) withDefaultDeadline(by *actor, unsent *order.Signed) (*order.Signed, error) {
+func (s *session) withDefaultDeadline(by *actor, unsent *order.Signed, box outbox) (*order.Signed, error) {
 	dated := unsent.Order
-	if saved := s.readOutbox().under(unsent); saved != nil {
+	if saved := box.under(unsent); saved != nil {
 		dated.NotAfter, dated.Era = saved.NotAfter, saved.Era
 		return dated.Sign(by.key.Secret)
 	}
@@ -42,14 +42,29 @@ func (s *session) withDefaultDeadline(by *actor, unsent *order.Signed) (*order.S
 	return dated.Sign(by.key.Secret)
 }
 
-// replayEarlier is for an id that belongs to another order, which may be this one under an earlier
-// default deadline or none. The id has been decided, so nothing that is sent here can be applied.
-func (s *session) replayEarlier(by *actor, signed *order.Signed, conflict error) (client.Receipt, error) {
+// lookIntoConflict says what became of the order that has an id, if the key may know.
+func (s *session) lookIntoConflict(by *actor, signed *order.Signed, conflict *failure) (client.Receipt, error) {
 	decided, err := by.Order(s.patience(), by.account, signed.ID)
-	if err != nil {
-		return decided, s.explainUnsent(err, signed, true, true)
+	switch {
+	case err != nil && conflict.unexplained:
+		return decided, mayBeItsOwnRetry(signed)
+	case err != nil:
+		return decided, conflict
+	case decided.Refusal != "":
+		conflict.hinting("that order was refused at %s: %s", when(decided.Time), decided.Refusal)
+	default:
+		conflict.hinting("that order was applied at %s", when(decided.Time))
 	}
-	latest := defaultDeadline(decided.Time)
+	if conflict.unexplained {
+		return s.guessDeadline(by, signed, decided.Time)
+	}
+	return client.Receipt{}, conflict
+}
+
+// guessDeadline sends an order under each deadline that it may have had by default, if it was
+// decided at some time. Its id has been decided, so nothing that is sent here can be applied.
+func (s *session) guessDeadline(by *actor, signed *order.Signed, decided charter.Time) (client.Receipt, error) {
+	latest := defaultDeadline(decided)
 	for _, notAfter := range []charter.Time{latest, latest - hour, 0} {
 		guess := signed.Order
 		guess.NotAfter, guess.Era = notAfter, 0
@@ -65,8 +80,12 @@ func (s *session) replayEarlier(by *actor, signed *order.Signed, conflict error)
 			return receipt, s.explain(problem, earlier, problem.Receipt == nil, false)
 		}
 	}
-	if decided.Refusal != "" {
-		return client.Receipt{}, failureOf(conflict).hinting("that order was refused at %s: %s", when(decided.Time), decided.Refusal)
-	}
-	return client.Receipt{}, failureOf(conflict).hinting("that order was applied at %s", when(decided.Time))
+	return client.Receipt{}, mayBeItsOwnRetry(signed)
+}
+
+// mayBeItsOwnRetry is all that can be said of a conflict that an older node has left unexplained.
+func mayBeItsOwnRetry(signed *order.Signed) *failure {
+	f := unknownf("an order has been decided under that id, and it may be this one under another deadline. This attempt changed nothing.")
+	f.ID = signed.ID.String()
+	return f.hinting(`the region's nodes will tell once they are upgraded. Until then, see "islandline receipt %s" and the history`, f.ID)
 }

@@ -75,8 +75,24 @@ func awaitSettled(ctx context.Context, payer *client.Client, account charter.Acc
 type pendingCommand struct{}
 
 func (pendingCommand) Run(s *session, payer *actor) error {
-	return s.reportPending(func(after *client.ExportID) (client.ExportPage, error) {
-		return payer.PendingExports(s.patience(), payer.account, after)
+	accounts, hidden, err := s.replacedPurses(payer)
+	if err != nil {
+		return err
+	}
+	if hidden {
+		fmt.Fprintln(s.stderr, "islandline: this purse has replaced one that only an older key of yours may read. What that has on its way is not shown.")
+	}
+	accounts = append(accounts, payer.account)
+	isRead := false // of the first of the accounts
+	return s.reportPending(func(after *client.ExportID) (page client.ExportPage, err error) {
+		for page.More = true; err == nil && page.More && len(page.Exports) == 0; {
+			if isRead {
+				accounts, after = accounts[1:], nil
+			}
+			page, err = payer.PendingExports(s.patience(), accounts[0], after)
+			isRead, page.More = !page.More, page.More || len(accounts) > 1
+		}
+		return page, err
 	})
 }
 

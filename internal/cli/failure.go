@@ -26,6 +26,8 @@ type failure struct {
 	Code    client.Code   `json:"code,omitempty"`
 	ID      string        `json:"id,omitempty"`
 	exit    int
+	// unexplained marks an id_conflict from a node of level 1 or 2, which does not say how the two orders differ.
+	unexplained bool
 }
 
 func (f *failure) Error() string { return f.Message }
@@ -68,6 +70,7 @@ func failureOf(err error) *failure {
 	f := failf("%v", err)
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
 		f.Answer, f.Code, f.Hint, f.exit = problem.Answer, problem.Code, problem.Hint, exits[problem.Answer]
+		f.unexplained = problem.Code == client.CodeIDConflict && problem.Differs == ""
 		if problem.Code == client.CodeUnavailable {
 			f.Hint = `"islandline status" shows which nodes answer, and what they wait for` // All five were tried.
 		}

@@ -34,7 +34,7 @@ func (s *session) displacing(dir string, held heldByFlag) (charter.Region, error
 		return charter.Region{}, usagef("%s has no rival for its id on this branch", name).hinting("leave out --displace")
 	}
 	if !s.charter.MayBeDisplaced(loser.ID) {
-		return charter.Region{}, failf("%s was added before the switch to level 2, so it may have run, and keeps its id", loser.Name)
+		return charter.Region{}, failf("%s was added before the switch to level 3, so it may have run, and keeps its id", loser.Name)
 	}
 	winner, err := s.roll().Region(dir, charter.Region{ID: loser.ID}, []byte(s.charter.Authority))
 	if err != nil {

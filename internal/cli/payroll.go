@@ -19,7 +19,7 @@ type payrollCommand struct {
 	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
 	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" xor:"similar" help:"Say whether the rows that are similar to earlier payments are new (pay), or have been paid (skip)."`
-	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it."`
+	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. From a new purse: that none was paid from one that this key cannot read."`
 	// Again saves reading the account's history, one request for each 1,000 lines. It is off since a file that is
 	// run twice would be paid twice. Use it only when that is meant. See journal/files-that-people-save.md.
 	Again bool       `xor:"paid,similar" help:"Pay even the rows that this account has paid before, or seems to have."`
@@ -127,6 +127,10 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 		var err error
 		if unsent, err = flags.order(s, payer, part.Body).With(); err != nil {
 			return payroll.Plan{}, usagef("%v", err)
+		}
+		box, err := s.withInherited(box, payer, unsent)
+		if err != nil {
+			return payroll.Plan{}, err
 		}
 		if twin = box.checkNoTwin(unsent); twin != nil && box.under(unsent) == nil && !r.Preview {
 			return payroll.Plan{}, twin

@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -26,6 +27,16 @@ func (b payersBooks) Now(context.Context) (charter.Time, error) {
 
 func (b payersBooks) Account(context.Context) (client.Account, error) {
 	return b.payer.Account(b.s.patience(), b.payer.account)
+}
+
+func (b payersBooks) Replaced(context.Context) (books []payroll.Books, more bool, err error) {
+	purses, more, err := b.s.replacedPurses(b.payer)
+	for _, purse := range purses {
+		former := *b.payer
+		former.account = purse
+		books = append(books, payersBooks{b.s, &former, b.asker})
+	}
+	return books, more, err
 }
 
 func (b payersBooks) History(_ context.Context, query client.HistoryQuery) (client.HistoryPage, error) {

@@ -40,7 +40,9 @@ func (s *session) resend(signed *order.Signed) error {
 		return unknownf("%v", err)
 	}
 	receipt, err := s.deliver(region, signed, true)
-	if err != nil {
+	if err != nil && failureOf(err).unexplained {
+		return mayBeItsOwnRetry(signed)
+	} else if err != nil {
 		return err
 	}
 	return s.report(receipt, "Applied once, at %s: %s", when(receipt.Time), s.describe(signed.Order))

@@ -53,11 +53,15 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	if err != nil {
 		return client.Receipt{}, usagef("%v", err)
 	}
-	twin := s.readOutbox().checkNoTwin(signed)
+	box, err := s.withInherited(s.readOutbox(), by, signed)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	twin := box.checkNoTwin(signed)
 	if twin != nil && flags.ID == nil {
 		return client.Receipt{}, twin
 	}
-	if signed, err = s.withDeadline(by, flags, signed, twin != nil); err != nil {
+	if signed, err = s.withDeadline(by, flags, signed, box); err != nil {
 		return client.Receipt{}, err
 	}
 	if by.presumed && twin == nil {
@@ -67,7 +71,7 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	}
 	receipt, err := s.deliver(by.Client, signed, flags.ID != nil)
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
-		receipt, err = s.replayEarlier(by, signed, err)
+		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))
 	}
 	if err != nil && flags.ID != nil && !flags.derived {
 		err = doubtIfForgotten(failureOf(err), by, signed.Generation)
@@ -152,7 +156,7 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	if err != nil {
 		return client.Receipt{}, err
 	}
-	receipt, err := region.Submit(s.patience(), saved.order)
+	receipt, err := s.submit(region, saved.order)
 	if err == nil {
 		s.keepUntilCopied(region, saved.order, receipt)
 		s.unreported = append(s.unreported, saved)
@@ -172,6 +176,21 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	}
 	// What the last attempt was told says more than that an earlier one is in doubt.
 	return receipt, s.explain(cmp.Or(problem.Latest, problem), signed, inDoubt, notFresh && !decided)
+}
+
+// submit takes the receipt of the same order under another deadline for the answer, since a retry may have been dated afresh.
+func (s *session) submit(region *client.Client, signed *order.Signed) (client.Receipt, error) {
+	receipt, err := region.Submit(s.patience(), signed)
+	conflict, failed := errors.AsType[*client.Problem](err)
+	switch {
+	case !failed || conflict.Earlier == nil:
+		return receipt, err
+	case conflict.Earlier.Refusal == "":
+		return *conflict.Earlier, nil
+	}
+	refusal := client.NewProblem(conflict.Earlier.Refusal, conflict.Detail)
+	refusal.Answer, refusal.Receipt = client.Refused, conflict.Earlier
+	return *conflict.Earlier, refusal
 }
 
 // explain says what became of an order that was not applied, or not for certain.

@@ -82,11 +82,12 @@ func (*stage) ports(ts *testscript.TestScript, args []string) {
 	}
 }
 
-// layout COUNT [MARKDIR] founds so many regions in office/.
+// layout COUNT [MARKDIR] founds so many regions in office/, at $LEVEL if that is set.
 func (*stage) layout(ts *testscript.TestScript, args []string) {
 	count, _ := strconv.Atoi(args[0])
+	level, _ := strconv.Atoi(ts.Getenv("LEVEL"))
 	network, err := localnet.Create(localnet.Plan{
-		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count), Level1: ts.Getenv("LEVEL") == "1",
+		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count), Level: charter.Level(level),
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small, config.RunDir, config.MarkDir = true, "", append(args, "")[1]
 			config.Rehearsal = config.MarkDir != "" // There is no second device here.

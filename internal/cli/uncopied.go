@@ -141,7 +141,7 @@ func (s *session) repeatIn(id charter.RegionID, kept []uncopiedOrder) (repeated 
 	}
 	var remembered []uncopiedOrder
 	for _, next := range kept {
-		receipt, err := region.Submit(s.patience(), next.Signed)
+		receipt, err := s.submit(region, next.Signed)
 		switch code := client.CodeOf(err); {
 		case err == nil && receipt.Time == next.applied:
 			remembered = append(remembered, next)

@@ -147,7 +147,9 @@ func (c upgradeSwitchCommand) Run(s *session) error {
 		asking.Go(func() { activations[i], _ = region.Activation(ctx) }) // The preview names those that gave none.
 	}
 	asking.Wait()
-	activations = slices.DeleteFunc(activations, func(a charter.Activation) bool { return a.Region == 0 })
+	activations = slices.DeleteFunc(activations, func(a charter.Activation) bool { // An older program gives the word of its own level.
+		return a.Region == 0 || errors.Is(s.charter.CheckActivation(a, charter.NewestLevel), charter.ErrNotActivated)
+	})
 	amendment := s.charter.Next(charter.Amendment{Reason: fmt.Sprint("Switch to level ", charter.NewestLevel), Level: charter.NewestLevel, Activations: activations, InflowCap: inflowCap, TreasuryLimit: treasuryLimit})
 	if _, err := s.charter.Preview(amendment); errors.Is(err, charter.ErrNotActivated) {
 		return failf("%v", err).hinting(`each of their operators runs "islandline upgrade activate", and sends you the file`)

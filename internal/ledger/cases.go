@@ -80,7 +80,7 @@ func (l *Ledger) addPaid(in CaseKey, change charter.Amount) {
 	record := l.view.Case(in)
 	record.Paid = bounded(record.Paid + change)
 	l.saveCase(in, record)
-	if in.Payment.IsDebt() {
+	if in.Payment.IsDebt() && l.Level() >= charter.Level3 {
 		l.countCollection(in.Account, -change)
 	}
 }

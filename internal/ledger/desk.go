@@ -15,7 +15,7 @@ const (
 	cardTable     Table = 116 // slot
 	noteTable     Table = 117 // the complement of its number, so that the newest is first
 	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it
-	// firstSignatureTable has, under a recovery's digest and a registrar's key, the number of the last note in which she drafted it.
+	// firstSignatureTable has, under a recovery's digest and a registrar's key, the number of the last note in which she drafted it, from level 3.
 	firstSignatureTable Table = 119
 )
 
@@ -97,7 +97,7 @@ func (l *Ledger) keepNote(signed *order.Signed, body order.Note) Refusal {
 		l.note(body.Account, Inspected, &signed.Order, body.Text)
 	case order.Recovery, order.Inheritance:
 		l.put(lastNoteTable, key(uint64(body.Account)), &note)
-		if draft, err := order.Parse(body.Draft); err == nil {
+		if draft, err := order.Parse(body.Draft); err == nil && l.Level() >= charter.Level3 {
 			l.putCount(firstSignatureTable, firstSignatureKey(draft.Digest(), note.By), note.Number)
 		}
 	}

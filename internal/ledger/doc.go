@@ -14,10 +14,9 @@
 //	PutUpFence     the mark of a restore from backup
 //	NumberFence    which restore that was
 //	NoteOutage     how long the region was off
-//	NoteSetBacks   where its time went back
 //	Reopen         its operator's word that it may go on
 //	CloseVolume    the end of one volume of history
-//	Activate       its operator's word that all its nodes know level 2
+//	Activate       its operator's word that all its nodes know a level
 //	ApplySeal      three nodes' word for a closed volume
 //
 // Balances and keys are in memory. All that grows with history is behind
@@ -395,6 +394,8 @@
 // keys, and sends home whatever it holds or receives. The allowance passes to the new purse, and so
 // does a freeze or closure by the holding region. Home founds a new purse when it needs a ninth
 // link, when a load comes back for lack of a key, and when it has forgotten the old purse.
+// From level 3 the purses of one address share their ids, and the current one may cancel what a
+// retired one sent, by a key that both have had.
 //
 // A purse of level 1 has no anchor. Each region tells its peers where its level 1 records end, and
 // such a purse takes any key that those records list. Until it is told, it takes any key that home

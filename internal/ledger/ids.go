@@ -20,7 +20,8 @@ type Decision struct {
 }
 
 // AnsweredLongAgo is Apply's error for an id whose receipt the books no longer have at
-// hand. Nothing has changed. Whoever waits for the answer gets it from [View.Recall].
+// hand, or that another of the member's purses used. Nothing has changed.
+// Whoever waits for the answer gets it from [View.Recall].
 type AnsweredLongAgo struct {
 	// Otherwise is the rejection, should that receipt prove to be another order's.
 	Otherwise error
@@ -45,6 +46,13 @@ func (v View) Recall(signed *order.Signed, longAgo AnsweredLongAgo) (Receipt, er
 // Answered returns a receipt under an order's id, and whether it was for that
 // very order. It reads no more than the order is long, whatever first had the id.
 func (v View) Answered(signed *order.Signed) (r Receipt, known, same bool) {
+	if r, known, same = v.answeredForAccount(signed); known {
+		return r, known, same
+	}
+	return v.answeredForAnotherPurse(signed)
+}
+
+func (v View) answeredForAccount(signed *order.Signed) (r Receipt, known, same bool) {
 	if signed.Account == charter.Treasury {
 		return v.officialOrders(signed.ID).answered(signed)
 	}
@@ -52,19 +60,38 @@ func (v View) Answered(signed *order.Signed) (r Receipt, known, same bool) {
 	return r, known, original != nil && original.Same(signed)
 }
 
-// DecisionOf returns the decision on this very order, with its first signers.
+// decisionsUnder is [Reader.Decisions], with those of a purse's forerunners if it has none of its own.
+func (v View) decisionsUnder(account charter.AccountID, id order.ID, bytes int) []Decision {
+	if own := v.Decisions(account, id, bytes); len(own) > 0 {
+		return own
+	}
+	return v.decisionsOfOtherPurses(account, id, bytes)
+}
+
+// DecisionOf returns the decision on this very order, with its first signers, and the purse that first gave it.
 func (v View) DecisionOf(signed *order.Signed) (Decision, bool) {
-	for _, decided := range v.Decisions(signed.Account, signed.ID, len(signed.Content())) {
-		if decided.Order != nil && decided.Order.Same(signed) {
+	for _, decided := range v.decisionsUnder(signed.Account, signed.ID, len(signed.Content())) {
+		if decided.Order != nil && decided.Order.SameButForAccount(signed) {
 			return decided, true
 		}
 	}
 	return Decision{}, false
 }
 
+// DecisionLike returns the decision on an order that differs from this one only in its deadlines.
+// Of several, it is the one that was carried out.
+func (v View) DecisionLike(signed *order.Signed) (like Decision, found bool) {
+	for _, decided := range v.decisionsUnder(signed.Account, signed.ID, len(signed.Content())) {
+		if decided.Order != nil && hashOfBody(decided.Order) == hashOfBody(signed) && (!found || like.Receipt.Refusal != Accepted) {
+			like, found = decided, true
+		}
+	}
+	return like, found
+}
+
 // DecisionFor returns what an id means to a key: the order that it signed, or else the first.
 func (v View) DecisionFor(key charter.Key, account charter.AccountID, id order.ID) (Decision, bool) {
-	decisions := v.Decisions(account, id, order.MaxBytes)
+	decisions := v.decisionsUnder(account, id, order.MaxBytes)
 	if len(decisions) == 0 {
 		return Decision{}, false
 	}

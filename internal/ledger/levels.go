@@ -10,8 +10,18 @@ import (
 // levelTable has one row, the [Levels], from the activation on.
 const levelTable Table = 60
 
-// ErrNotActivated rejects what an older node could not read, in a region that may still have one.
-var ErrNotActivated = fmt.Errorf("%w: it needs a level that this region has not activated", order.ErrNewer)
+// NotActivated rejects what needs a level, in a region that may still have a node which could not read it.
+type NotActivated charter.Level
+
+func (needed NotActivated) Error() string {
+	return fmt.Sprintf("%v: it needs level %d, which this region has not activated", order.ErrNewer, uint8(needed))
+}
+
+// Unwrap returns [order.ErrNewer].
+func (NotActivated) Unwrap() error { return order.ErrNewer }
+
+// ErrNotActivated is the rejection of what needs level 2.
+var ErrNotActivated error = NotActivated(charter.Level2)
 
 // Levels says which levels are in force here, and since when. Every entry is applied under
 // the level of its time. The steps to the level at which a network was founded are at zero.
@@ -94,11 +104,11 @@ func (v View) Switched() bool { return v.Levels().Switch.Taken }
 // Activate turns on the local rules of every level up to one. From then on no older program opens the books.
 func (l *Ledger) Activate(now charter.Time, level charter.Level) {
 	l.now = now
-	if level >= charter.Level2 && l.take(&l.levels.Activation) {
-		l.beginDating()
+	if level >= charter.Level2 {
+		l.take(&l.levels.Activation)
 	}
-	if level >= charter.Level3 {
-		l.take(&l.levels.Activation3)
+	if level >= charter.Level3 && l.take(&l.levels.Activation3) {
+		l.noteRivalledSales()
 	}
 }
 
@@ -137,7 +147,7 @@ func (l *Ledger) take(step *Step) bool {
 // checkLevel rejects what needs a level that the region has not activated.
 func (l *Ledger) checkLevel(needed charter.Level) error {
 	if needed > l.Level() {
-		return ErrNotActivated
+		return NotActivated(needed)
 	}
 	return nil
 }

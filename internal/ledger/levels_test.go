@@ -50,7 +50,7 @@ func TestALedgerReachesLevel3FromEitherEarlierLevel(t *testing.T) {
 			}
 		}
 		r.Ledger.Activate(n.Now, charter.Level2)
-		if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.ErrNotActivated) {
+		if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.NotActivated(charter.Level3)) {
 			t.Fatalf("before the activation the switch gave %v", err)
 		}
 		stands(charter.Level2, from)

@@ -90,7 +90,6 @@ func (l *Ledger) carryOrder(r *opening.Order, event uint64) {
 	if signed.Account == charter.Treasury {
 		l.recordOfficial(signed, receipt)
 	}
-	l.date()
 	l.books.PutReceipt(signed, receipt)
 }
 

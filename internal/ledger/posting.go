@@ -97,7 +97,6 @@ func (l *Ledger) enter(p *Posting) {
 		broken("account %d would hold %d", p.Account, p.Balance)
 	}
 	*balance = p.Balance
-	l.date()
 	l.books.Post(p)
 	if len(l.debts) > 0 && p.Amount > 0 && l.debts[p.Account] > 0 {
 		l.paidDebtors = append(l.paidDebtors, p.Account)

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
 )
 
 // An address and an anchor together name a purse. Of an address's purses, home's latest word names the
@@ -76,6 +78,32 @@ func (v View) MayReadRetired(purse Account, key charter.Key) bool {
 	successor := v.Current(purse)
 	record, had := v.keyRecord(purse.ID, key)
 	return successor.MayRead(nil, key) && had && record.revokedAt == 0
+}
+
+// FormerPurses returns the retired purses of a current one's address that a key may read, oldest first.
+// Anyone can list any key, so it looks at only the oldest so many accounts that have ever had it.
+func (v View) FormerPurses(purse Account, key charter.Key, most int) (former []charter.AccountID) {
+	var had []charter.AccountID
+	for record := range under[keyRecord](v, keyTable, key[:]) {
+		if had = append(had, record.account); len(had) == most {
+			break
+		}
+	}
+	return slices.DeleteFunc(had, func(id charter.AccountID) bool {
+		other, _ := v.Account(id)
+		return !other.Retired || other.Home != purse.Home || !v.MayReadRetired(other, key)
+	})
+}
+
+// mayCancelFor reports whether an order may cancel what some account has sent. From level 3 a purse's may
+// do so for one that it replaced, by a key that spends the one and reads the other.
+func (l *Ledger) mayCancelFor(signed *order.Signed, payer charter.AccountID) bool {
+	if payer == signed.Account || l.Level() < charter.Level3 || !l.Exists(payer) {
+		return payer == signed.Account
+	}
+	former, purse := l.accounts.get(payer), l.accounts.get(signed.Account)
+	return former.Retired && former.Home == purse.Home &&
+		anySigner(signed, func(key charter.Key) bool { return purse.spends(key) && l.view.MayReadRetired(*former, key) })
 }
 
 // currentPurse returns nil if an address has no purse here.

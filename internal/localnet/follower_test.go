@@ -225,7 +225,7 @@ func TestTheFirstReleasesBackupsOpenAndGoOnWithoutTheirKey(t *testing.T) {
 	defer cancel()
 	older, newer := releasetest.Program(t), must(localnet.Build(ctx, t.TempDir()))
 	network := startSmall(ctx, t, older, localnet.Plan{
-		Level1: true, Tune: func(_ string, _ int, config *home.Config) { config.Small, config.VolumeKiB = true, 1 },
+		Level: charter.Level1, Tune: func(_ string, _ int, config *home.Config) { config.Small, config.VolumeKiB = true, 1 },
 	})
 	region, drive := network.Regions[0], t.TempDir()
 	nightly, salvaged, key := filepath.Join(drive, "nightly"), filepath.Join(drive, "salvaged"), filepath.Join(drive, "safe.key")
@@ -257,7 +257,7 @@ func TestTheFirstReleasesBackupsOpenAndGoOnWithoutTheirKey(t *testing.T) {
 func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{Level1: true})
+	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{Level: charter.Level1})
 	region := network.Regions[0]
 	check(t, region.StartFollower(ctx))
 	check(t, region.WaitCopied(ctx))
@@ -276,7 +276,7 @@ func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
 }
 
 func TestANetworkThatWasLaidOutWithNoBackupKeyGetsAFollower(t *testing.T) {
-	network := startSmall(t.Context(), t, must(localnet.Build(t.Context(), t.TempDir())), localnet.Plan{Level1: true})
+	network := startSmall(t.Context(), t, must(localnet.Build(t.Context(), t.TempDir())), localnet.Plan{Level: charter.Level1})
 	for _, name := range []string{"backup.pub", "backup.key"} {
 		check(t, os.Remove(filepath.Join(network.Dir, name)))
 	}

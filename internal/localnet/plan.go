@@ -46,8 +46,8 @@ type Plan struct {
 	Rehearsal bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
 	Spares bool
-	// Level1 founds the network as a program of that level would, so that one can run it.
-	Level1 bool
+	// Level, if set, founds the network as a program of that level would, so that one can run it.
+	Level charter.Level
 	// InflowCap is the charter's. The default holds nothing back.
 	InflowCap charter.Amount
 	// TreasuryLimit is the charter's. By default one treasurer may spend everything.
@@ -125,8 +125,8 @@ func (l *layout) create() (*Network, error) {
 
 		NumberedInOrder: charter.MaxAccounts,
 	}
-	if !l.Level1 {
-		l.charter.Level = charter.NewestLevel
+	if l.Level != charter.Level1 {
+		l.charter.Level = cmp.Or(l.Level, charter.NewestLevel)
 		l.charter.InflowCap = cmp.Or(l.InflowCap, charter.MaxAmount)
 		l.charter.TreasuryLimit = l.TreasuryLimit
 	}

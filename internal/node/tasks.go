@@ -45,7 +45,6 @@ func (n *Node) startTasks() {
 	n.every(repair.SnapshotLife, func(context.Context) { n.Store.ExpireTransfers() })
 	n.every(250*time.Millisecond, n.lead)
 	n.every(250*time.Millisecond, n.closeFullVolume)
-	n.every(time.Second, n.noteSetBacks)
 	n.every(500*time.Millisecond, n.sealVolume)
 	n.every(500*time.Millisecond, n.compareSeal)
 	n.every(ingress.MaxStaleness/4, func(ctx context.Context) { n.freshness.Refresh(ctx, n.CatchUp) })

@@ -1,7 +1,9 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,6 +18,8 @@ type Books interface {
 	History(context.Context, client.HistoryQuery) (client.HistoryPage, error)
 	Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error)
 	Export(context.Context, client.ExportID) (client.Export, error)
+	// Replaced returns the books of the travel purses that the account has replaced, oldest first, and whether there are more that it may not read.
+	Replaced(context.Context) (purses []Books, more bool, err error)
 	// Waiting returns the treasury's orders that wait for a second officer.
 	Waiting(context.Context) ([]*order.Signed, error)
 	// Used reports whether an order has been decided under each id.
@@ -37,6 +41,8 @@ type past struct {
 	oldExport *client.ExportID
 	// retried has the payments of the order that is only being sent again, as sameRow gives them.
 	retried map[payment]bool
+	// lacksAPurse is set if the account has lately replaced a travel purse that cannot be read.
+	lacksAPurse bool
 
 	payees  map[string]charter.Address
 	runByID map[order.ID]*earlierRun
@@ -78,11 +84,29 @@ func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past,
 	if found.now, err = books.Now(ctx); err != nil {
 		return nil, err
 	}
-	pending, err := readPending(ctx, books)
+	accounts, hidden, err := books.Replaced(ctx)
+	if err == nil && hidden {
+		found.lacksAPurse, err = isRecent(ctx, books, found.now)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return found, found.readHistory(ctx, books, pending, from.Retried)
+	for _, books := range slices.Backward(append(accounts, books)) {
+		pending, err := readPending(ctx, books)
+		if err == nil {
+			err = found.readHistory(ctx, books, pending, from.Retried)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// isRecent reports whether an account was opened within doubtAfterRestore.
+func isRecent(ctx context.Context, books Books, now charter.Time) (bool, error) {
+	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
+	return len(first.Lines) == 0 || now-first.Lines[0].Time < charter.Time(doubtAfterRestore.Milliseconds()), err
 }
 
 func (p *past) add(id order.ID, payee string, paid earlierPayment) {
@@ -122,9 +146,7 @@ func (p *past) readHistory(ctx context.Context, books Books, pending map[client.
 			return err
 		}
 		for _, line := range history.Lines {
-			if query.Before == 0 {
-				p.newest = line.Time
-			}
+			p.newest = cmp.Or(p.newest, line.Time)
 			query.Before, query.History = line.Seq, line.History
 			if p.oldExport == nil && line.Kind == client.KindExported && p.newest-line.Time >= charter.Time(doubtAfterRestore.Milliseconds()) {
 				p.oldExport = line.Export

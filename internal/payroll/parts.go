@@ -90,32 +90,21 @@ func (p *Payroll) partOf(rows []int, here charter.RegionID) Part {
 	return Part{Body: body, Rows: rows}
 }
 
-// firstID is the same for every treasurer. At level 1 the region gives no salt.
-// The treasury's first line then serves, as only its readers and its first payer know that.
-func (p *Payroll) firstID(ctx context.Context, books Books, secret []byte) (order.ID, error) {
-	if secret != nil {
-		return p.hash(secret), nil
-	}
-	account, err := books.Account(ctx)
-	if err != nil || account.PayrollSalt != nil {
-		return p.hash(account.PayrollSalt), err
-	}
+// firstID is salted since payees see the id, and could otherwise test guesses at each other's pay.
+// The account's first line serves, as all its readers know it, and only they and its first payer.
+// Every release must arrive at the same id, or it could pay beside another's order that is in doubt.
+func (p *Payroll) firstID(ctx context.Context, books Books, secret []byte) (id order.ID, err error) {
 	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
-	for _, line := range first.Lines {
-		secret = fmt.Appendln(secret, line.Time, line.Order, line.Amount)
-	}
-	return p.hash(secret).AsLevel1Payroll(), err
-}
-
-// hash is salted since payees see the id, and could otherwise test guesses at each other's pay.
-func (p *Payroll) hash(salt []byte) (id order.ID) {
 	hash := sha256.New()
-	fmt.Fprintf(hash, "islandline payroll id v2\n%x\n", salt)
+	fmt.Fprintf(hash, "islandline payroll id v2\n%x\n", secret)
+	for _, line := range first.Lines {
+		fmt.Fprintln(hash, line.Time, line.Order, line.Amount)
+	}
 	for _, row := range p.sorted() {
 		fmt.Fprintln(hash, row.to.Region, row.to.Account, row.amount, row.memo)
 	}
 	copy(id[order.DraftBytes:partAt], hash.Sum(nil))
-	return id.AsPayroll()
+	return id.AsPayroll(), err
 }
 
 // name gives each part the first of its ids that has not been decided.

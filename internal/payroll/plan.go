@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -72,6 +73,9 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 		return plan, err
 	}
 	plan.Doubt = p.doubt(from.Address.Region, earlier)
+	if earlier.lacksAPurse && plan.Payments > 0 {
+		plan.Doubt = strings.TrimSpace(hiddenPurseDoubt + plan.Doubt)
+	}
 	overLimit := plan.Account.Limit != nil && plan.Total > plan.Account.Limit.Left
 	plan.NeedsApproval = overLimit && from.Address.Account == charter.Treasury
 	plan.Obstacle = p.obstacle(plan, overLimit && !plan.NeedsApproval)
@@ -91,6 +95,9 @@ func (p *Payroll) planDue(parts []Part, here charter.RegionID) (plan Plan) {
 	}
 	return plan
 }
+
+const hiddenPurseDoubt = "This purse has replaced one that only an older key may read. If this payroll was run from that, " +
+	"its rows may have been paid, though they show as due. Run it with such a key, or ask the payees. "
 
 // doubtAfterRestore is a little under a month, so that a monthly payroll is in doubt only once.
 const doubtAfterRestore = 25 * 24 * time.Hour

@@ -23,6 +23,8 @@ type books struct {
 	used       map[order.ID]bool
 	purpose    string // of every export
 	beforeRead func()
+	replaced   []Books
+	hidden     bool
 }
 
 func (b *books) carryOut(part Part) {
@@ -61,6 +63,7 @@ func (b *books) Payees(_ context.Context, accounts []charter.AccountID) ([]clien
 func (b *books) Account(context.Context) (client.Account, error) {
 	return client.Account{Balance: charter.MaxAmount}, nil
 }
+func (b *books) Replaced(context.Context) ([]Books, bool, error)  { return b.replaced, b.hidden, nil }
 func (b *books) Now(context.Context) (charter.Time, error)        { return b.now, nil }
 func (b *books) Waiting(context.Context) ([]*order.Signed, error) { return nil, nil }
 func (b *books) Pending(context.Context, *client.ExportID) (client.ExportPage, error) {
@@ -195,79 +198,37 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 func TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile(t *testing.T) {
 	network := chartertest.New("payroll", 2).Charter
 	ann, bo := network.FormatAddress(charter.Address{Region: 1, Account: 1})+",1\n", network.FormatAddress(charter.Address{Region: 1, Account: 2})+",2\n"
-	for level, salt := range map[int][]byte{1: nil, 2: {7}} {
-		var parts []Part
-		for _, content := range []string{ann + bo, bo + ann} {
-			treasury := &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}
-			wages, _ := Read([]byte(content), "", network, network.ParseAddress)
-			plan, err := wages.Plan(t.Context(), recentBooks{books: treasury, salt: salt}, Payer{Address: charter.Address{Region: 1}})
-			if err != nil {
-				t.Fatal(err)
-			}
-			parts = append(parts, plan.Parts...)
-		}
-		if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
-			t.Fatalf("the orders are %+v", parts)
-		}
-		if direct := parts[0].DraftID().AsPayroll(); level == 2 && direct != parts[0].ID { // Level 1 has no proposals.
-			t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
-		}
-	}
-}
-
-// recentBooks have lost the volume with their lines from before some time.
-type recentBooks struct {
-	*books
-	from charter.Time
-	salt []byte
-}
-
-func (b recentBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
-	if q.From < b.from {
-		return client.HistoryPage{}, client.NewProblem(client.CodeUnavailable, "volume 1 is out of reach")
-	}
-	return b.books.History(ctx, q)
-}
-
-func (b recentBooks) Account(context.Context) (client.Account, error) {
-	return client.Account{Balance: charter.MaxAmount, PayrollSalt: b.salt}, nil
-}
-
-func TestAPayrollIsPaidThoughItsAccountsFirstLineIsOutOfReach(t *testing.T) {
-	wages, err := Read([]byte(testNetwork.FormatAddress(charter.Address{Region: 1, Account: 5})+",1"), "", testNetwork, testNetwork.ParseAddress)
-	if err != nil {
-		t.Fatal(err)
-	}
-	b, ids := newBooks(), map[order.ID]bool{}
-	b.now = 1000 * aDay
-	for _, c := range []struct {
-		account      charter.AccountID
-		secret, salt []byte
-	}{{salt: []byte{1}}, {salt: []byte{2}}, {account: 7, secret: []byte{3}}, {account: 7, secret: []byte{4}}} {
-		payer := Payer{Address: charter.Address{Region: 1, Account: c.account}, Secret: c.secret}
-		plan, err := wages.Plan(t.Context(), recentBooks{b, 600 * aDay, c.salt}, payer)
-		if err != nil || plan.Payments != 1 || ids[plan.Parts[0].ID] {
-			t.Fatalf("%+v: the orders are %v: %v", c, plan.Parts, err)
-		}
-		ids[plan.Parts[0].ID] = true
-		if _, err := wages.Plan(t.Context(), recentBooks{b, 601 * aDay, c.salt}, payer); err == nil {
-			t.Errorf("%+v: it is planned without all of the last 400 days", c)
-		}
-	}
-}
-
-func TestATreasurysIDsChangeOnlyWhenTheOldOnesExpire(t *testing.T) {
-	wages, err := Read([]byte(testNetwork.FormatAddress(charter.Address{Region: 1, Account: 5})+",1"), "", testNetwork, testNetwork.ParseAddress)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for level, salt := range map[int][]byte{1: nil, 2: {7}} {
-		plan, err := wages.Plan(t.Context(), recentBooks{books: newBooks(), salt: salt}, Payer{Address: charter.Address{Region: 1}})
+	var parts []Part
+	for _, content := range []string{ann + bo, bo + ann} {
+		wages, _ := Read([]byte(content), "", network, network.ParseAddress)
+		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}, Payer{Address: charter.Address{Region: 1}})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if made := (order.Order{Account: charter.Treasury, ID: plan.Parts[0].ID}); made.EndsWithLevel1() != (level == 1) || !made.ID.IsPayroll() {
-			t.Errorf("at level %d the id is %s", level, made.ID)
+		parts = append(parts, plan.Parts...)
+	}
+	if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
+		t.Fatalf("the orders are %+v", parts)
+	}
+	if direct := parts[0].DraftID().AsPayroll(); direct != parts[0].ID {
+		t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
+	}
+}
+
+// An order of the last release's may be in doubt when this one runs the same file.
+func TestAFilesIDsAreThoseThatTheReleaseOfLevel2GaveIt(t *testing.T) {
+	network := chartertest.New("payroll", 2).Charter
+	wages, _ := Read([]byte(network.FormatAddress(charter.Address{Region: 1, Account: 5})+",1,May"), "", network, network.ParseAddress)
+	for want, payer := range map[string]Payer{
+		"706179726f6c6cde674b6bda00000000": {Address: charter.Address{Region: 1}},
+		"706179726f6c6c3b94044a2600000000": {Address: charter.Address{Region: 1, Account: 7}, Secret: []byte{3}},
+	} {
+		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{Time: 9, Amount: 4}}, beforeRead: func() {}}, payer)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := plan.Parts[0].ID.String(); got != want {
+			t.Errorf("the id is %s, want %s", got, want)
 		}
 	}
 }

@@ -158,8 +158,6 @@ func (r *Replica) read(work *preparation, now charter.Time, proposal []byte, ahe
 		next = func(l *ledger.Ledger) any { return Noticed{l.ApplySeal(payload)} }
 	case kindNoteCancels:
 		next = func(l *ledger.Ledger) any { return noteCancels(l, payload) }
-	case kindSetBacks:
-		next, err = prepareSetBacks(now, payload)
 	case kindCloseVolume:
 		next, err = prepareCloseVolume(payload)
 	default:

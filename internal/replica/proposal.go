@@ -24,7 +24,6 @@ const (
 	kindSeal        = 11 // a volume's seal
 	kindReopen      = 12 // the elapsed time at which the hold that is to end began
 	kindNoteCancels = 16 // a slice of control records, some of which cannot be answered yet; from level 2
-	kindSetBacks    = 17 // the place and time of each set-back that was found in the history; from level 2
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

@@ -29,13 +29,6 @@ func (r *reader) Archived(number uint64) []byte {
 	return r.blobAt(placeOfSlice(row))
 }
 
-func (r *reader) placesOfSlices() (places []place) {
-	for _, row := range scan(r.rows, []byte{archiveSpace}, []byte{archiveSpace + 1}) {
-		places = append(places, placeOfSlice(row))
-	}
-	return places
-}
-
 func placeOfSlice(row []byte) place {
 	fields := wire.NewReader(row)
 	fields.Take(sha256.Size)

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"iter"
 	"slices"
 
@@ -132,11 +130,4 @@ func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, n int) uint
 		return 0
 	}
 	return uint64(page)
-}
-
-// PayrollSalt returns a secret that all of a region's nodes agree on, and that never changes. It tells nothing of the index's own.
-func (v *View) PayrollSalt() []byte {
-	mac := hmac.New(sha256.New, v.books.idSalt[:])
-	mac.Write([]byte("islandline payroll salt v1"))
-	return mac.Sum(nil)
 }

@@ -10,9 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -73,23 +71,13 @@ func TestDatesFindEveryPostingThoughTheClockJumps(t *testing.T) {
 	if slices.IsSortedFunc(all, func(a, b ledger.Posting) int { return int(a.Time - b.Time) }) {
 		t.Fatal("the clock never stepped back")
 	}
-	model := st.books.(*ledgertest.Books)
-	timeline := check(model.Timeline(t.Context()))
-	dates := ledgertest.TrueDates(model.History(), timeline)[1]
 	view(t, st.told(t, vfs.NewMem(), 800), func(v *View) {
-		stored := check(v.Timeline(t.Context()))
-		for i := range stored.Steps {
-			stored.Steps[i].Place = 0
-		}
-		if !slices.Equal(stored.Steps, timeline.Steps) || !slices.Equal(stored.Slices, timeline.Slices) {
-			t.Fatalf("the timeline is %v, want %v", stored, timeline)
-		}
 		for range 300 {
 			from := all[st.IntN(len(all))].Time + charter.Time(st.IntN(3)-1)
 			to := from + charter.Time(st.IntN(1<<st.IntN(12)))
 			var want [2]uint64
-			for i, posting := range all {
-				if from <= dates[i] && dates[i] < to {
+			for _, posting := range all {
+				if from <= posting.Time && posting.Time < to {
 					if want[1] = posting.Seq; want[0] == 0 {
 						want[0] = posting.Seq
 					}
@@ -98,29 +86,6 @@ func TestDatesFindEveryPostingThoughTheClockJumps(t *testing.T) {
 			if first, last := v.Between(1, from, to); [2]uint64{first, last} != want {
 				t.Fatalf("from %d to %d lie postings %d to %d, want %v", from, to, first, last, want)
 			}
-		}
-	})
-}
-
-// A restore that meets the switch activates the ledger before any node runs, and so at no time.
-func TestAnActivationWithNoTimeMovesNoLineOutOfItsPeriod(t *testing.T) {
-	old := chartertest.New("old", 1)
-	old.AtLevel1()
-	s := check(Open(Config{FS: vfs.NewMem(), Dir: "store", Charter: old.Charter, Region: 1, Memory: Tiny}))
-	defer s.Close()
-	check(0, s.Apply(Position{Index: 1}, func(l *ledger.Ledger) {
-		l.AddEntropy(ledger.Entropy{})
-		for _, at := range []charter.Time{1000, 2000, 9000} {
-			issue := order.Order{Network: old.Charter.Network, Region: 1, ID: order.NewID(), Body: order.Issue{Number: uint64(at), Amount: 1}}
-			l.Apply(at, check(issue.Sign(old.Trustees[:2]...)))
-		}
-		l.SetEra(2, 9000)
-		l.Activate(0, charter.NewestLevel)
-		check(0, l.NoteSetBacks(3000, nil))
-	}))
-	view(t, s, func(v *View) {
-		if first, last := v.Between(charter.Treasury, 1500, 4000); first != 2 || last != 3 {
-			t.Errorf("the period has lines %d to %d, want 2 to 3", first, last)
 		}
 	})
 }

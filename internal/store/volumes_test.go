@@ -101,12 +101,8 @@ func TestTheLogIsAppliedWithNoClosedVolumeAndReadsSayWhichIsMissing(t *testing.T
 		"a posting": func(v *View) { v.Posting(charter.Treasury, 1) },
 		"a receipt": func(v *View) { v.Receipt(first.Account, first.ID) },
 		"a slice":   func(v *View) { v.Archived(0) },
-		"dates": func(v *View) {
-			for _, line := range st.history(1) {
-				v.Between(1, line.Time, math.MaxInt64)
-			}
-		},
-		"history": func(v *View) { _ = slices.Collect(v.History()) },
+		"dates":     func(v *View) { v.Between(1, 0, math.MaxInt64) },
+		"history":   func(v *View) { _ = slices.Collect(v.History()) },
 	} {
 		err := s.View(func(v *View) error { read(v); return nil })
 		if !errors.As(err, new(volume.OutOfReach)) || s.Err() != nil || s.Damage() != nil {
@@ -128,40 +124,6 @@ func TestTheLogIsAppliedWithNoClosedVolumeAndReadsSayWhichIsMissing(t *testing.T
 		check(0, s.AddVolume(label.Number, "fetched"))
 	}
 	view(t, s, func(v *View) { st.checkBooks(t, v) })
-}
-
-func TestAPeriodNeedsNoVolumeFromBeforeIt(t *testing.T) {
-	st := newStory(t, 3, 5, 1500)
-	whole, s := st.told(t, vfs.NewMem(), 1500), st.told(t, vfs.NewMem(), 1500)
-	answered := 0
-	for _, label := range s.Volumes() {
-		check(0, s.DropVolume(label.Number))
-		var began charter.Time
-		view(t, s, func(v *View) { began = v.books.timeFrom(label.End) })
-		for account := range charter.AccountID(st.accounts) {
-			lines := st.history(account)
-			for _, from := range []charter.Time{min(began, math.MaxInt64-2) + 1, lines[st.IntN(len(lines))].Time} {
-				statement := func(s *Store) (lines []ledger.Posting, err error) {
-					err = s.View(func(v *View) error {
-						if first, last := v.Between(account, from, math.MaxInt64); first > 0 {
-							lines = v.After(account, first-1, int(last+1-first))
-						}
-						return nil
-					})
-					return lines, err
-				}
-				got, err := statement(s)
-				if err == nil && slices.Equal(got, check(statement(whole))) {
-					answered++
-				} else if from > began || !errors.Is(err, volume.ErrOutOfReach) {
-					t.Fatalf("without volumes 1 to %d, account %d has %d lines from %d on (%v)", label.Number, account, len(got), from, err)
-				}
-			}
-		}
-	}
-	if answered < 20 {
-		t.Errorf("only %d statements were made", answered)
-	}
 }
 
 func TestRotInAClosedVolumeIsNamedAndLeavesTheStoreRunning(t *testing.T) {

@@ -70,14 +70,18 @@ func newWorldOf(program string) (*world, error) {
 	}
 	teardown = append(teardown, func() { os.RemoveAll(dir) })
 	regions := localnet.Regions(40)
+	level := charter.NewestLevel
 	if program != "" {
 		regions = regions[:2] // Its charter may be recorded.
+		if level, err = localnet.LevelOf(ctx, program); err != nil {
+			return nil, err
+		}
 	}
 	for i := range regions {
 		regions[i].Absent = i >= 2
 	}
 	network, err := localnet.Create(localnet.Plan{
-		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level1: program != "", TreasuryLimit: treasuryLimit,
+		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level: level, TreasuryLimit: treasuryLimit,
 		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
 	})
 	if err != nil {

@@ -16,6 +16,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Money or keys lost, doubled or taken
 
+**Open**
+
+- [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
+
 **Limits**
 
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
@@ -25,6 +29,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Two cancelled refunds left a sale paid twice](two-cancelled-refunds-left-a-sale-paid-twice.md)
+- [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -164,6 +170,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
+- [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
@@ -204,7 +212,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
-- [A payroll in doubt at the activation could be paid twice](a-payroll-in-doubt-at-activation-was-paid-twice.md)
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
 - [A payroll saved with American dates was paid again](a-payroll-saved-with-american-dates-was-paid-again.md)
 - [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
@@ -276,7 +283,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
 - [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
-- [A restore that activated level 2 dated all history 1970](an-offline-activation-dated-all-history-1970.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
@@ -427,7 +433,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
-- [A payroll needs its account's first line](a-payroll-needs-its-accounts-first-line.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)

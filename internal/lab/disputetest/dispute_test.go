@@ -37,7 +37,7 @@ func upgrading(t *testing.T, upgraded int) *region {
 	r := &region{t: t, secret: charter.NewSecret()}
 	program, err := localnet.Build(t.Context(), t.TempDir())
 	r.must(err)
-	r.network, err = localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1), Level1: true})
+	r.network, err = localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1), Level: charter.Level1})
 	r.must(err)
 	t.Cleanup(func() { r.must(r.network.Close()) })
 	t.Cleanup(func() { localnettest.Explain(t, r.network) })

@@ -64,7 +64,15 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
-	plan.Level1 = d.Level1 || d.Old != ""
+	if d.Level1 {
+		plan.Level = charter.Level1
+	} else if d.Old != "" {
+		level, err := localnet.LevelOf(ctx, d.Old)
+		if err != nil {
+			return err
+		}
+		plan.Level = level
+	}
 	if err := errors.Join(d.planMarks(&plan), d.planMobile(&plan)); err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
-// Package released holds today's code to what release e1dfa224 wrote and answered.
+// Package released holds today's code to what earlier releases wrote and answered.
 //
-// Its testdata was made by that release, and is never made again to let a change pass:
+// Each folder of testdata was made by the release whose commit it names, and is never made again to let a change pass:
 //
 //	logs.gob.zst  logs of many regions, with the answer and the digest after each entry
 //	network.zip   two stopped regions' data directories, a backup and a drive

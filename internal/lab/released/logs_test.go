@@ -11,8 +11,18 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-func recordedLogs(t *testing.T) []Log {
-	file, err := os.Open("testdata/logs.gob.zst")
+// The releases of each level.
+const ofLevel1, ofLevel2 = "e1dfa224", "5bbbacc2"
+
+func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for _, release := range []string{ofLevel1, ofLevel2} {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+func recordedLogs(t *testing.T, release string) []Log {
+	file, err := os.Open("testdata/" + release + "/logs.gob.zst")
 	Check(t, err)
 	defer file.Close()
 	logs, err := ReadLogs(file)
@@ -28,8 +38,11 @@ func sameLines(t *testing.T, what string, got, want []string) {
 }
 
 func TestEachRecordedLogGivesTheAnswersAndDigestsThatItGaveTheRelease(t *testing.T) {
-	t.Parallel()
-	for _, log := range recordedLogs(t) {
+	eachRelease(t, replayLogs)
+}
+
+func replayLogs(t *testing.T, release string) {
+	for _, log := range recordedLogs(t, release) {
 		t.Run(log.Name, func(t *testing.T) {
 			t.Parallel()
 			got, err := log.Replay(t.Context())
@@ -54,10 +67,11 @@ func numbered(kind string, first, last int) (kinds []string) {
 }
 
 // The numbers are all that the release had.
-func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) {
-	t.Parallel()
+func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) { eachRelease(t, countKinds) }
+
+func countKinds(t *testing.T, release string) {
 	held := map[string]bool{}
-	for _, log := range recordedLogs(t) {
+	for _, log := range recordedLogs(t, release) {
 		maps.Copy(held, log.Kinds())
 	}
 	wanted := slices.Concat(
@@ -66,7 +80,12 @@ func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) {
 		[]string{"restore", "outage", "time put back", "statement", "amendment", "relayed payment"},
 		[]string{"fence lifted", "sums booked", "stop", "correction with a spent part"},
 	)
-	for refusal := range ledger.AlreadyPaid + 1 {
+	refusal, lastRefusal := ledger.Accepted, ledger.AlreadyPaid
+	if release == ofLevel2 {
+		wanted = slices.Concat(wanted, []string{"proposal 0", "proposal 16"}, numbered("order", 12, 13), numbered("order", 40, 42))
+		refusal, lastRefusal = ledger.OverDailyLimit, ledger.OnlyForTreasury // The next takes a thousand proposals.
+	}
+	for ; refusal <= lastRefusal; refusal++ {
 		wanted = append(wanted, "answer "+refusal.Code())
 	}
 	for _, kind := range wanted {

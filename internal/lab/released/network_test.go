@@ -14,13 +14,14 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/order"
 )
 
 // stopped unpacks a network in which region 1 was restored, and has made two of its four corrections.
 // Four members have purses abroad. Two recalls, a load and two payments are on the drive.
-func stopped(t *testing.T) (*Network, Notes) {
+func stopped(t *testing.T, release string) (*Network, Notes) {
 	t.Parallel()
-	archive, err := zip.OpenReader("testdata/network.zip")
+	archive, err := zip.OpenReader("testdata/" + release + "/network.zip")
 	Check(t, err)
 	defer archive.Close()
 	dir := t.TempDir()
@@ -47,7 +48,11 @@ func wantSound(t *testing.T, report audit.DeepReport, digest uint64) {
 }
 
 func TestEachDisksUnappliedLogLeadsToTheReleasesDigest(t *testing.T) {
-	network, notes := stopped(t)
+	eachRelease(t, replayDisks)
+}
+
+func replayDisks(t *testing.T, release string) {
+	network, notes := stopped(t, release)
 	for _, port := range network.Ports {
 		for _, config := range port.Configs {
 			want := notes.Digests[config.Region]
@@ -60,7 +65,11 @@ func TestEachDisksUnappliedLogLeadsToTheReleasesDigest(t *testing.T) {
 }
 
 func TestTheReleasesBackupPassesTheDeepAuditAndRestoresANode(t *testing.T) {
-	network, notes := stopped(t)
+	eachRelease(t, restoreBackup)
+}
+
+func restoreBackup(t *testing.T, release string) {
+	network, notes := stopped(t, release)
 	text, err := os.ReadFile(filepath.Join(network.Dir, BackupKeyFile))
 	Check(t, err)
 	key, err := backup.ParseKey(text)
@@ -83,12 +92,30 @@ func TestTheReleasesBackupPassesTheDeepAuditAndRestoresANode(t *testing.T) {
 }
 
 func TestAStoppedNetworkGoesOnAsItDidUnderTheRelease(t *testing.T) {
-	network, notes := stopped(t)
+	eachRelease(t, resume)
+}
+
+func resume(t *testing.T, release string) {
+	network, notes := stopped(t, release)
 	for _, port := range network.Ports {
 		port.Start()
 	}
 	sameLines(t, "the story ends", network.Resume(notes.Orders), notes.Ending)
+	network.markReconciled()
 	sameLines(t, "the books say", network.Books(), booksOnceResumed)
+}
+
+// markReconciled ends the recovery of region 1. From level 2 no purse goes home until then.
+func (n *Network) markReconciled() {
+	if !n.Charter.Switched() {
+		return
+	}
+	mark := order.Reconcile{Reconciled: []order.Pair{{Peer: 2, Generation: 1}}}
+	unsigned := order.Order{Network: n.Charter.Network, Region: 1, ID: order.NewID(), Body: mark, Generation: 1}
+	signed, err := unsigned.Sign(n.Trustees[:2]...)
+	Check(n.t, err)
+	Check(n.t, n.Submit(signed).Err)
+	n.Settle()
 }
 
 var booksOnceResumed = []string{

@@ -23,10 +23,12 @@ func (n *Network) do(name string, at charter.Address, body order.Body) {
 }
 
 // One region hears of the switch while the drive is at sea, and the other only after it has landed.
-func TestTheReleasesPursesAndRecallsOutlastTheSwitch(t *testing.T) {
+func TestTheReleasesPursesAndRecallsOutlastTheSwitch(t *testing.T) { eachRelease(t, switchApart) }
+
+func switchApart(t *testing.T, release string) {
 	for first := range 2 {
 		t.Run(fmt.Sprint("region ", first+1, " hears first"), func(t *testing.T) {
-			network, notes := stopped(t)
+			network, notes := stopped(t, release)
 			for _, port := range network.Ports {
 				port.Start()
 			}
@@ -43,16 +45,21 @@ func TestTheReleasesPursesAndRecallsOutlastTheSwitch(t *testing.T) {
 			network.Charter = founding
 
 			network.Resume(nil)
+			network.markReconciled()
 			sameLines(t, "after the switch the books say", network.Books(), booksOnceResumed)
 
 			network.do("Ada", charter.Address{Region: 2, Account: 4}, order.Pay{To: charter.Address{Region: 2, Account: 3}, Amount: 10})
 			network.do("Ada", charter.Address{Region: 1, Account: 1}, order.LoadPurse{Region: 2, Amount: 7})
 			network.do("Eve", charter.Address{Region: 2, Account: 2}, order.SendHome{Region: 1})
 			network.Settle()
+			left := 400 // in Ada's purse
+			if release == ofLevel1 {
+				left = 0 // The load replaces a purse of level 1, which goes home.
+			}
 			sameLines(t, "after a load and a recall the books say", network.Books(), []string{
-				"in region 1 Treasury has 500", "in region 1 Ada has 900", "in region 1 Ben has 987", "in region 1 Dan has 1000",
+				"in region 1 Treasury has 500", fmt.Sprint("in region 1 Ada has ", 900-left), "in region 1 Ben has 987", "in region 1 Dan has 1000",
 				"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 1023", "in region 2 Fay has 1010",
-				"in region 2 the purse of account 1 has 7",
+				fmt.Sprint("in region 2 the purse of account 1 has ", 7+left),
 			})
 		})
 	}

@@ -1,6 +1,6 @@
-// Package releasetest gives tests the real program of the previous release.
+// Package releasetest gives tests the real programs of earlier releases.
 //
-// It is built from the repository's history, once for each machine, and kept
+// Each is built from the repository's history, once for each machine, and kept
 // in the user's cache directory.
 package releasetest
 
@@ -17,13 +17,22 @@ import (
 	"testing"
 )
 
-// Commit is the previous release, which knows only level 1.
-const Commit = "e1dfa2241a8680648d9e62d1bb5021bcf66754e9"
+// commits are the releases, by the highest level that each knows.
+var commits = map[int]string{
+	1: "e1dfa2241a8680648d9e62d1bb5021bcf66754e9",
+	2: "5bbbacc2cb201858818e8b6abcc3fbaa9adeb8c0",
+}
 
-// Program returns the path of the previous release's islandline. Other tests share the file, so leave it as it is.
+// Program is ProgramOf for level 1.
 func Program(t testing.TB) string {
 	t.Helper()
-	program, err := Build(t.Context())
+	return ProgramOf(t, 1)
+}
+
+// ProgramOf returns the path of the islandline that was released at a level. Other tests share the file, so leave it as it is.
+func ProgramOf(t testing.TB, level int) string {
+	t.Helper()
+	program, err := inUsersCache(t.Context(), commits[level], nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -35,11 +44,15 @@ func Build(ctx context.Context) (string, error) { return BuildTool(ctx, nil) }
 
 // BuildTool is Build for another program, of one file, that uses the release's packages.
 func BuildTool(ctx context.Context, tool []byte) (string, error) {
+	return inUsersCache(ctx, commits[1], tool)
+}
+
+func inUsersCache(ctx context.Context, commit string, tool []byte) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
 	}
-	return cached(ctx, filepath.Join(cache, "islandline", "releases"), Commit, tool)
+	return cached(ctx, filepath.Join(cache, "islandline", "releases"), commit, tool)
 }
 
 // cached builds commit's program, or a tool, unless the cache has it. The lock spares other

@@ -15,7 +15,7 @@ func TestTheProgramIsThePreviousRelease(t *testing.T) {
 }
 
 func TestAHistoryWithoutTheReleaseSaysHowToGetIt(t *testing.T) {
-	_, err := cached(t.Context(), t.TempDir(), strings.Repeat("1", len(Commit)), nil)
+	_, err := cached(t.Context(), t.TempDir(), strings.Repeat("1", len(commits[1])), nil)
 	if err == nil || !strings.Contains(err.Error(), "git fetch --unshallow") {
 		t.Errorf("got %v", err)
 	}

@@ -2,12 +2,9 @@ package sim
 
 import (
 	"cmp"
-	"context"
-	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -29,13 +26,12 @@ func (w *world) judge() {
 
 func (r *region) judgeOrders(view *store.View) {
 	debited := map[order.ID]charter.Amount{}
-	dates := r.datesOfLines(view)
 	for _, account := range r.witness.accounts {
 		lines := view.After(account.id, 0, int(account.lines)+1)
 		if uint64(len(lines)) != account.lines {
 			r.fail("P5: in r%d, account %d has %d lines and should have %d", r.id, account.id, len(lines), account.lines)
 		}
-		r.judgeDates(view, lines, dates[account.id])
+		r.judgeDates(view, lines)
 		for _, line := range lines {
 			debited[line.Order] -= min(line.Amount, 0)
 		}
@@ -75,44 +71,16 @@ func costOf(body order.Body) (cost charter.Amount, isPayment bool) {
 	return 0, false
 }
 
-// datesOfLines returns the time from which each line of each account counts.
-func (r *region) datesOfLines(view *store.View) map[charter.AccountID][]charter.Time {
-	timeline, err := view.Timeline(context.Background())
-	r.must(err, "reading the timeline")
-	if !r.upgrades {
-		return ledgertest.TrueDates(view.History(), timeline)
-	}
-	// Nothing here tells the books where the time went back at level 1. An account sees that only in its own lines.
-	dates, position, noted := map[charter.AccountID][]charter.Time{}, uint64(0), view.SetBacks()
-	for event := range view.History() {
-		if position++; event.Order != nil {
-			continue
-		}
-		at := event.Time()
-		for _, step := range timeline.Steps {
-			if step.Events >= position && slices.ContainsFunc(noted, func(back ledger.SetBack) bool { return back.To == step.To }) {
-				at = min(at, step.To)
-			}
-		}
-		own := append(dates[event.Posting.Account], at)
-		for i := len(own) - 2; i >= 0 && own[i] > at; i-- {
-			own[i] = at
-		}
-		dates[event.Posting.Account] = own
-	}
-	return dates
-}
-
 // judgeDates asks for a statement between two of the account's own dates, which
 // wrong clocks may have put in any order.
-func (r *region) judgeDates(view *store.View, lines []ledger.Posting, dates []charter.Time) {
+func (r *region) judgeDates(view *store.View, lines []ledger.Posting) {
 	if len(lines) == 0 {
 		return
 	}
 	from, to := pick(r.world, lines...).Time, pick(r.world, lines...).Time+1
 	var want [2]uint64
-	for i, line := range lines {
-		if from <= dates[i] && dates[i] < to {
+	for _, line := range lines {
+		if from <= line.Time && line.Time < to {
 			want = [2]uint64{cmp.Or(want[0], line.Seq), line.Seq}
 		}
 	}

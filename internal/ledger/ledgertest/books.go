@@ -3,13 +3,11 @@
 package ledgertest
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -27,8 +25,7 @@ type Books struct {
 	receipts map[orderName]int
 	history  map[charter.AccountID][]int
 	scans    int
-	closed   int             // so many events lie in closed volumes
-	timeline ledger.Timeline // with only the set-backs that the ledger noted
+	closed   int // so many events lie in closed volumes
 }
 
 type row struct{ key, value string }
@@ -176,7 +173,6 @@ func (b *Books) Archive(number uint64, raw []byte) {
 		panic("ledgertest: the archive's numbers skip")
 	}
 	b.Kept = append(b.Kept, slices.Clone(raw))
-	b.timeline.Slices = append(b.timeline.Slices, uint64(len(b.Events)))
 }
 
 // shelf is a table that no ledger names.
@@ -208,49 +204,6 @@ func (b *Books) CloseVolume() { b.closed = len(b.Events) }
 // History yields every posting and receipt, in the order they were written.
 func (b *Books) History() iter.Seq[ledger.Event] { return slices.Values(b.Events) }
 
-// NoteSetBack implements ledger.Books. One at an earlier place shows in the events already.
-func (b *Books) NoteSetBack(back ledger.SetBack) {
-	if back.Place == 0 {
-		b.timeline.Add(back, uint64(len(b.Events)))
-	}
-}
-
-// Timeline is that of a store's view, without the places.
-func (b *Books) Timeline(context.Context) (timeline ledger.Timeline, err error) {
-	noted, archived := b.timeline.Steps, b.timeline.Slices
-	for i := range uint64(len(b.Events) + 1) {
-		for ; len(noted) > 0 && noted[0].Events <= i; noted = noted[1:] {
-			timeline.Slices = archived[:noted[0].Slices]
-			timeline.Add(noted[0].SetBack, i)
-		}
-		before, _ := slices.BinarySearch(archived, i+1)
-		timeline.Slices = archived[:before]
-		if 0 < i && i < uint64(len(b.Events)) && b.Events[i].Time() < b.Events[i-1].Time() {
-			timeline.Add(ledger.SetBack{To: b.Events[i].Time()}, i)
-		}
-	}
-	return timeline, nil
-}
-
-// TrueDates returns, for each account's lines, the earliest time of the line and of all that follows it in a region's history.
-func TrueDates(history iter.Seq[ledger.Event], timeline ledger.Timeline) map[charter.AccountID][]charter.Time {
-	dates, earliest := map[charter.AccountID][]charter.Time{}, charter.Time(math.MaxInt64)
-	for i, event := range slices.Backward(slices.Collect(history)) {
-		for _, step := range timeline.Steps {
-			if step.Events == uint64(i)+1 {
-				earliest = min(earliest, step.To)
-			}
-		}
-		if earliest = min(earliest, event.Time()); event.Order == nil {
-			dates[event.Posting.Account] = append(dates[event.Posting.Account], earliest)
-		}
-	}
-	for _, newestFirst := range dates {
-		slices.Reverse(newestFirst)
-	}
-	return dates
-}
-
 // Postings returns an account's history, oldest first.
 func (b *Books) Postings(account charter.AccountID) (postings []ledger.Posting) {
 	for _, at := range b.history[account] {
@@ -280,7 +233,7 @@ func (b *Books) Clone() *Books {
 	clone := &Books{
 		Events: slices.Clone(b.Events), Kept: slices.Clone(b.Kept),
 		rows: slices.Clone(b.rows), receipts: maps.Clone(b.receipts), history: maps.Clone(b.history),
-		closed: b.closed, timeline: ledger.Timeline{Slices: slices.Clone(b.timeline.Slices), Steps: slices.Clone(b.timeline.Steps)},
+		closed: b.closed,
 	}
 	for account, lines := range clone.history {
 		clone.history[account] = slices.Clip(lines)

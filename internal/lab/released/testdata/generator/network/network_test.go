@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -146,7 +147,11 @@ func (s *story) tell() {
 	}
 	treasury := charter.Address{Region: 1}
 	s.do(treasury, order.Reconcile{Exports: due[1:3], Reason: "fire"}, s.Trustees[:2]...)
-	s.do(treasury, order.Reconcile{Fence: fence}, s.Trustees[:2]...)
+	lift := order.Reconcile{Fence: fence}
+	if statesCaps := reflect.ValueOf(&lift).Elem().FieldByName("StatesCaps"); statesCaps.IsValid() { // Level 1 has no such field.
+		statesCaps.SetBool(true)
+	}
+	s.do(treasury, lift, s.Trustees[:2]...)
 	s.Settle()
 	time.Sleep(3 * time.Second) // Volumes close, and are sealed.
 	s.backUp(s.Ports[1])

@@ -107,6 +107,16 @@ func eightBytes(number uint64) []byte { return binary.BigEndian.AppendUint64(nil
 
 func behindLength(raw []byte) []byte { return wire.AppendBytes(nil, raw) }
 
+func releasePayload(lost []uint64) (payload []byte) {
+	if len(lost) > 0 {
+		payload = []byte{1}
+	}
+	for _, number := range lost {
+		payload = binary.AppendUvarint(payload, number)
+	}
+	return payload
+}
+
 func pausePayload(afterChanges uint64, paused bool, peers []charter.RegionID) []byte {
 	payload := wire.AppendBool(binary.AppendUvarint(nil, afterChanges), paused)
 	for _, peer := range peers {
