@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `TestAFollowerClaimsOnlyWhatItsFilesWouldRestore`
+- Test: `node.TestAFollowerClaimsOnlyWhatItsFilesWouldRestore`
 
 ## How it showed
 

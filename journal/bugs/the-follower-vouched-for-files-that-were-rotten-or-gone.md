@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `TestAFollowerClaimsOnlyWhatItsFilesWouldRestore`, `TestADamagedCopyIsAnAlarmAndNothingIsCopiedUntilItIsMended`, `follower_drive.txtar`
+- Test: `node.TestAFollowerClaimsOnlyWhatItsFilesWouldRestore`, `node.TestADamagedCopyIsAnAlarmAndNothingIsCopiedUntilItIsMended`, `follower_drive.txtar`
 
 ## How it showed
 
