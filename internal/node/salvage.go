@@ -104,6 +104,9 @@ func (c Config) copyData(into string) (copied Config, logUnreadable bool, err er
 	if c.Dir().MarkedCorrupt() {
 		return copied, false, fmt.Errorf("in %s %w, as the node's last run found", c.DataDir, store.ErrCorrupt)
 	}
+	if _, err := os.Stat(c.verdictPath()); err == nil {
+		return copied, false, fmt.Errorf(`the ledger in %s differed from other nodes', and may be wrong. Salvage another disk, or give a copy of this one a backup with "islandline backup restore --with-log", and salvage that`, c.DataDir)
+	}
 	if _, err := os.Stat(c.Dir().Log()); err == nil {
 		lock, err := c.disk().Lock()
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/replica/agreement"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -146,5 +147,16 @@ func TestARestoreWithTheLogClearsAwayOneThatWasCutShort(t *testing.T) {
 	names, _ := vfs.Default.List(config.DataDir)
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "restoring") }) {
 		t.Errorf("its data holds %v", names)
+	}
+}
+
+func TestALedgerThatDiffersFromTheOthersIsNotSalvaged(t *testing.T) {
+	region := village(t)
+	changeBuild(region, 3)
+	plant(t, region, 3, pay(region, 1, 2, 1))
+	awaitState(t, region.Nodes[3], agreement.Outvoted)
+	region.Stop(3)
+	if _, err := node.Salvage(region.Configs[3], t.TempDir(), node.WholeLog, io.Discard); err == nil || !strings.Contains(err.Error(), "differed") {
+		t.Errorf("the salvage of an outvoted ledger ends with %v", err)
 	}
 }
