@@ -183,12 +183,15 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 		return failf("%s\nIts amendments could not be fetched: %v", forgotten, err)
 	}
 	if order.NeedsSeveralRegistrars(kept.Body) {
+		// The order stays until a recovery supersedes it, since a draft may lapse, or be voided by another restart.
 		draft := draftFlags{Out: fmt.Sprintf("recover-%s.order", kept.ID)}
-		if err := draft.write(s, kept.Region, replacesFlag{}.fillDraft(s, kept.Region, kept.Body)); err != nil {
-			return err
+		if !s.isLiveDraft(draft.Out) {
+			_ = durable.Remove(durable.Local, draft.Out) // If it stays, the write says so.
+			if err := draft.write(s, kept.Region, replacesFlag{}.fillDraft(s, kept.Region, kept.Body)); err != nil {
+				return err
+			}
 		}
-		kept.forget()
-		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted", draft.Out)
+		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted. If it is submitted from another directory, then delete %s", draft.Out, kept.path)
 	}
 	keys, err := s.candidates()
 	if err != nil {
@@ -212,6 +215,17 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 		return f
 	}
 	return s.reportRepeated(kept, receipt)
+}
+
+// isLiveDraft reports whether a file holds an order that its region would still take.
+func (s *session) isLiveDraft(path string) bool {
+	text, _ := durable.ReadFile(path)
+	draft, err := decodeOrder(text)
+	if err != nil || s.charter.Region(draft.Region) == nil {
+		return false
+	}
+	now := s.draftingTime(draft.Region)
+	return draft.Generation >= s.charter.Region(draft.Region).Generation && now.Time <= draft.NotAfter && !draft.Era.EndedBefore(now.Era)
 }
 
 func (s *session) reportRepeated(kept uncopiedOrder, receipt client.Receipt) error {

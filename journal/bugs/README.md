@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 117 | 0 | 4 |
-| Wrong answers | 214 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 118 | 6 | 0 |
+| Money or keys lost, doubled or taken | 124 | 0 | 4 |
+| Wrong answers | 220 | 2 | 1 |
+| Crashes, hangs, and what stays stuck | 119 | 6 | 0 |
 | Security | 81 | 2 | 0 |
 | Under load | 23 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -36,9 +36,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
-- [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
-- [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
-- [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
@@ -51,6 +48,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
+- [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
@@ -68,13 +66,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
-- [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
-- [A saved row abroad escaped the outbox's guard](a-saved-row-abroad-escaped-the-outboxs-guard.md)
-- [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
+- [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
@@ -89,6 +85,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
+- [A saved row abroad escaped the outbox's guard](a-saved-row-abroad-escaped-the-outboxs-guard.md)
 - [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
 - [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
@@ -130,6 +127,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
+- [`resend` let go of a recovery that it had only drafted](resend-let-go-of-a-recovery-that-it-had-only-drafted.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
 - [A restore brought back a key, though a purse that was never loaded knew that it was revoked](restore-revived-a-key-whose-purse-was-never-loaded.md)
@@ -139,6 +137,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief with retired keys could choose whom a correction charged](retired-keys-chose-whom-a-correction-charged.md)
 - [Rot in old history stopped a salvage](rot-in-old-history-stopped-a-salvage.md)
 - [Rot in a log's last record could erase a payment](rot-in-the-last-record-erased-a-payment.md)
+- [Salvage gave a disputed ledger as sound](salvage-gave-a-disputed-ledger-as-sound.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
