@@ -56,7 +56,7 @@ export function enrol({ network }, { invitation }, signal) {
       invited.id.slice(0, 32),
       orders.enrol(key.id),
     );
-    const receipt = await region.ask("/v1/orders", { body }).catch((problem) => {
+    const receipt = await region.ask("/v1/orders", { body, patient: true }).catch((problem) => {
       const { code, message } = problem;
       throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
     });
