@@ -3,7 +3,6 @@ package certificate
 import (
 	"slices"
 	"sync"
-	"unsafe"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/wire"
@@ -13,8 +12,7 @@ import (
 // size of a row here, and a full slice of those would push the accounts out of a processor's cache.
 type exportTable struct {
 	columns columns // with each time in seconds, and not as a difference
-	text    string  // the details, so that all the memos cost one allocation at most
-	borrows bool    // text is no copy
+	text    string  // a copy of the details, so that all the memos cost one allocation
 	memos   []span  // by row, its details in text if they are only a memo
 
 	// detailed has the exports with any details but a memo, and detailedAt their rows.
@@ -69,11 +67,7 @@ func addUpTimes(made uint64, steps []uint64) (sound bool) {
 }
 
 func (t *exportTable) readDetails(details []byte) error {
-	if t.borrows {
-		t.text = unsafe.String(unsafe.SliceData(details), len(details))
-	} else {
-		t.text = string(details)
-	}
+	t.text = string(details)
 	r := wire.NewReader(details)
 	for row := 0; r.Len() > 0; row++ {
 		gap := r.Uvarint()

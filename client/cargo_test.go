@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,46 +12,12 @@ import (
 	"kestrelsound.coop/islandline/client"
 )
 
-// harbourNode says whether it leads, and credits so many for any cargo.
-func harbourNode(leads bool, credited uint64) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/readyz" {
-			json.NewEncoder(w).Encode(client.Readiness{Leads: leads})
-			return
-		}
-		json.NewEncoder(w).Encode(cargo.Delivery{Credited: credited})
-	}
-}
-
-func TestCargoGoesToTheLeaderOnlyAfterAnotherNodeHasBeenTried(t *testing.T) {
-	t.Parallel()
-	const byLeader, byFollower = 1, 2
-	region := script(t, harbourNode(true, byLeader), harbourNode(false, byFollower))
-	for range 10 {
-		var followerFailed atomic.Bool
-		delivery, err := region.Observing(func(a client.Attempt) {
-			if a.Node == 1 && a.Err != nil {
-				followerFailed.Store(true)
-			}
-		}).UnloadCargo(t.Context(), []byte("frames"))
-		if err != nil || delivery.Credited == byLeader && !followerFailed.Load() {
-			t.Fatalf("beside a follower, unloading gave %+v, %v", delivery, err)
-		}
-	}
-	alone := script(t, harbourNode(true, byLeader), dies)
-	for _, only := range []*client.Client{alone.Client, region.Pin(0)} {
-		if delivery, err := only.UnloadCargo(t.Context(), []byte("frames")); err != nil || delivery.Credited != byLeader {
-			t.Errorf("with only the leader in reach, unloading gave %+v, %v", delivery, err)
-		}
-	}
-}
-
 // relayNode holds a parcel for another region only if it leads.
 func relayNode(id, leader charter.NodeID) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/readyz":
-			json.NewEncoder(w).Encode(client.Readiness{Leads: id == leader})
+			json.NewEncoder(w).Encode(client.Readiness{})
 		case r.URL.Path == "/v1/status":
 			json.NewEncoder(w).Encode(client.Status{Ready: true, Node: id, Leader: leader})
 		case id != leader:

@@ -2,10 +2,8 @@ package client
 
 import (
 	"context"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"strconv"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -46,23 +44,6 @@ type Receipt struct {
 
 // MarshalJSON leaves out a balance that is withheld, so that nobody takes it for zero.
 func (r Receipt) MarshalJSON() ([]byte, error) {
-	if r == (Receipt{ID: r.ID, Time: r.Time, Balance: r.Balance, BalanceWithheld: r.BalanceWithheld}) {
-		return r.marshalPlain(), nil
-	}
-	return r.marshalAny()
-}
-
-// marshalPlain is for the receipt of a local payment, of which a node writes thousands a second.
-func (r Receipt) marshalPlain() []byte {
-	text := hex.AppendEncode(append(make([]byte, 0, 128), `{"id":"`...), r.ID[:])
-	text = strconv.AppendInt(append(text, `","time":`...), int64(r.Time), 10)
-	if r.BalanceWithheld {
-		return append(text, `,"balance_withheld":true}`...)
-	}
-	return append(strconv.AppendInt(append(text, `,"balance":`...), int64(r.Balance), 10), '}')
-}
-
-func (r Receipt) marshalAny() ([]byte, error) {
 	type fields Receipt
 	if !r.BalanceWithheld {
 		return json.Marshal(fields(r))

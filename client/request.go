@@ -170,39 +170,14 @@ func (c *Client) findNode(ctx context.Context) (*node, error) {
 	return c.findNodeBy(ctx, get("/readyz"))
 }
 
-// findFollower is findNode, but settles for the leader only if no other node is ready in time.
-// A region imports at the pace of its busiest node.
-func (c *Client) findFollower(ctx context.Context) (*node, error) {
-	first := c.probe(ctx, get("/readyz"))
-	if first.problem != nil {
-		return nil, first.problem
-	}
-	others := *c
-	others.allowed &^= first.from.alone()
-	if ready, _ := decode[Readiness](first.body, false); !ready.Leads || others.allowed == 0 {
-		return first.from, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, followerPatience+2*c.nodes.roundTrip())
-	defer cancel()
-	follower, _ := others.findNode(ctx)
-	return cmp.Or(follower, first.from), nil
-}
-
-// followerPatience lets two nodes be found quiet, and a third answer.
-const followerPatience = 3 * quietAfter
-
 // findNodeBy returns a node that answers a probe.
 func (c *Client) findNodeBy(ctx context.Context, probe *request) (*node, error) {
-	answer := c.probe(ctx, probe)
+	ctx, cancel := withDeadline(ctx)
+	defer cancel()
+	attempts := call{Client: c, request: probe, replies: make(chan reply, maxRunning)}
+	answer := attempts.run(ctx)
 	if answer.problem != nil {
 		return nil, answer.problem
 	}
 	return answer.from, nil
-}
-
-func (c *Client) probe(ctx context.Context, r *request) reply {
-	ctx, cancel := withDeadline(ctx)
-	defer cancel()
-	attempts := call{Client: c, request: r, replies: make(chan reply, maxRunning)}
-	return attempts.run(ctx)
 }

@@ -27,11 +27,7 @@ func (c *Client) watchedStream(ctx context.Context, r *request, body io.Reader, 
 		finding, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
-	find := c.findNode
-	if r.path == unloadPath {
-		find = c.findFollower
-	}
-	n, err := find(finding)
+	n, err := c.findNode(finding)
 	if err != nil {
 		return nil, err
 	}

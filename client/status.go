@@ -12,9 +12,8 @@ import (
 
 // Readiness is the answer of a node that can reach its region.
 type Readiness struct {
-	Time  charter.Time `json:"time" doc:"The region's time"`
-	Era   order.Era    `json:"era" doc:"Rises whenever that time goes back"`
-	Leads bool         `json:"leads,omitempty" doc:"The leader has the most to do, so bulk work is better sent to another node"`
+	Time charter.Time `json:"time" doc:"The region's time"`
+	Era  order.Era    `json:"era" doc:"Rises whenever that time goes back"`
 }
 
 // A Fence says how far a restored region is from reopening.

@@ -1,5 +1,7 @@
 # The backlog
 
+**[Taken out](unreleased-work.md) before a release:** the weight of a member's wait while nodes are absent. The last resort stays.
+
 [The door](door.md) counted all hedges as one host, and shed any dial that had waited. With two nodes down that left thousands unpaid, and a stall still outlasted itself.
 
 Figures are from a 32-core AMD EPYC that ran nothing else, with two cores a node, `--lines 0`, and **one run each**. Its host did run other things:

@@ -1,5 +1,7 @@
 # What bounds the peaks
 
+**[Taken out](unreleased-work.md) before a release:** the hashing of ids together, and the fetching of their filters.
+
 **The problem.** `peak --batch 256` paid 81,000 to 91,000 a second against a target of 170,000, and lone payments 53,000 against 60,000. We did not know whether the drill, one serial stage or all the processor time was the limit.
 **It is the processor time, and both targets are still missed.**
 

@@ -1,5 +1,7 @@
 # Upgrades and failed leaders at the full rate
 
+**[Taken out](unreleased-work.md) before a release:** the changes to the pacer, the failure detector, a stopping leader and a tap's hedges. The fix for upgrades stays, and so does a read's short pause after its first reset.
+
 One `flood --phones --days 7 --old`, from e1dfa224, left 11,640 members unanswered and broke the promise about reads. Most kinds of `flood --phones --fail` had never been run at 4,000 phones a second.
 
 We read each node's metrics every second, beside each phone's scan and tap. Figures are from a 32-core AMD EPYC that ran nothing else, with two cores a node, and **one run each**.

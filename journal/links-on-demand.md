@@ -1,5 +1,7 @@
 # Links on demand
 
+**[Taken out](unreleased-work.md) before a release:** the rarer swaps of digests, and an idle node's savings outside the courier.
+
 ## The problem
 
 Every leader called every peer at once, each called back, and each call began with offers of every region's statement and then the caller's own. At 200 regions

@@ -1,5 +1,7 @@
 # Where a member's wait goes
 
+**[Taken out](unreleased-work.md) before a release:** the pauses, the pacer's new constants, the timed collections, and the scan's giving up of its turn.
+
 > **Since this was written:** see [the tail](tail.md).
 
 **The problem.** In `flood --phones` a member waited 197 to 232 ms at p99 in the worst window, and should wait 100. Nobody had broken that down.

@@ -1,5 +1,7 @@
 # Why an old region's flood, or a long one, was slower
 
+**[Taken out](unreleased-work.md) before a release:** the views that pause. The scrub's reading in bursts stays, as part of its fix.
+
 On five slow machines, the worst ten seconds of `flood --phones` were [354 ms in a new region, 1.8 s after ninety days and 5.3 s after 100 million payments](scale.md#old-regions-long-splits-and-two-down).
 Those runs were not traced, and have not been repeated. This entry looks for what grows with age on one machine, so its causes are likely ones for those runs, and not proven.
 

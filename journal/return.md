@@ -1,5 +1,7 @@
 # The return of two nodes
 
+**[Taken out](unreleased-work.md) before a release:** the quick round of 20 ms, the early binding of the port, the roll call, and the stale hedges after a refusal. The rest stays, since members went unanswered without it.
+
 With [a last resort](backlog.md#a-last-resort) three nodes kept up. But `flood --phones --down 2` still left 945 unanswered, while the two that had returned took 65 s to catch up.
 Its 460 "lost" sales were among those: a scan that gives up counts as a sale that no till showed, though nothing was paid.
 

@@ -1,5 +1,7 @@
 # More work than processor
 
+**[Taken out](unreleased-work.md) before a release:** the 200 ms of dials in order, and the quicker catching up. Stale dials still keep their pace.
+
 Four drills ask more of a region than its cores can do: two nodes down, a market, a stall and a crush. Tuning for one had [kept](backlog.md) [hurting](return.md) another, so we did the sums first.
 
 **In one run a stall's `recovery_s` fell from 15 to 1.6. Every other target here is still missed.**

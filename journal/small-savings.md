@@ -1,5 +1,7 @@
 # A peak that the drill bounded, and a cache with no room
 
+**[Taken out](unreleased-work.md) before a release:** the smaller memtables, and the savings in receipts, varints and watches. The drill's connections stay.
+
 **The problem.** Lone payments peaked at 40,000 a second [with the nodes at 1.35 cores](fewer-entries.md#a-core-for-batches), and the pooled flood took over 30 s. Most commands had never been timed on large inputs.
 We found the first cause, and made some savings. **The aims of 60,000 lone payments a second, 170,000 in batches and a flood in 20 s are still missed.**
 

@@ -1,5 +1,7 @@
 # The tail of a member's wait
 
+**[Taken out](unreleased-work.md) before a release:** all that this entry kept.
+
 > **Since this was written:** see [the worst ten seconds of a whole flood](worst-window.md).
 
 **The problem.** In `flood --phones` a member waited about 220 ms at p99 in the worst window, and should wait 100. [Earlier work](member-wait.md) blamed garbage collections.

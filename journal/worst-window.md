@@ -1,5 +1,7 @@
 # The worst ten seconds of a whole flood
 
+**[Taken out](unreleased-work.md) before a release:** all that this entry kept.
+
 **The problem.** Short floods with phones gave 81 to 100 ms in the worst window, and whole ones 181 and 277. Nobody had traced a whole one.
 
 **The main cause was the backup.** Its follower takes a new base after each 256 MiB of log, which is half a minute into a flood. Short runs ended before that.

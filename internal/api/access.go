@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/limit/fair"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
-	"kestrelsound.coop/islandline/order"
 )
 
 // An access says who may use a route.
@@ -127,9 +126,6 @@ type caller struct {
 	class     schedule.Class
 	core      *schedule.Turn
 	keepsCore bool
-
-	// single holds a lone order, so that submitting it allocates no slice.
-	single [1]*order.Signed
 }
 
 type callerKey struct{}

@@ -23,11 +23,8 @@ type heartbeats struct {
 	currentWithin func(time.Duration) bool
 	// confirmed is when a feed last opened, which may be before that check has first passed.
 	confirmed atomic.Pointer[time.Time]
-	// firstJoined starts the beat, which stops while there are no feeds.
-	firstJoined chan struct{}
 
-	mu    sync.Mutex // guards the rest
-	feeds int
+	mu sync.Mutex // guards the wheels
 	// Programs that read /feed are promised a quicker beat than screens need.
 	programs, screens, standbys wheel
 }
@@ -49,7 +46,6 @@ type place struct {
 func newHeartbeats(currentWithin func(time.Duration) bool) *heartbeats {
 	return &heartbeats{
 		currentWithin: currentWithin,
-		firstJoined:   make(chan struct{}, 1),
 		programs:      newWheel(client.Heartbeat),
 		screens:       newWheel(client.LiveHeartbeat),
 		standbys:      newWheel(client.StandbyHeartbeat),
@@ -71,11 +67,7 @@ func (h *heartbeats) run(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			if h.step(!h.inTouch()); h.isEmpty() {
-				ticker.Stop()
-			}
-		case <-h.firstJoined:
-			ticker.Reset(beatStep)
+			h.step(!h.inTouch())
 		case <-ctx.Done():
 			for range h.standbys.slots { // The slowest wheel.
 				h.step(true)
@@ -122,12 +114,6 @@ func (h *heartbeats) join(f *feed) place {
 		}
 	}
 	chosen[f] = struct{}{}
-	if h.feeds++; h.feeds == 1 {
-		select {
-		case h.firstJoined <- struct{}{}:
-		default:
-		}
-	}
 	return place{chosen, f}
 }
 
@@ -135,13 +121,6 @@ func (h *heartbeats) leave(p place) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(p.slot, p.feed)
-	h.feeds--
-}
-
-func (h *heartbeats) isEmpty() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.feeds == 0
 }
 
 // confirm notes that a quorum has just found the node up to date.

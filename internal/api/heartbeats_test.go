@@ -1,9 +1,7 @@
 package api
 
 import (
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/store"
@@ -32,26 +30,4 @@ func TestAQuietFeedIsWokenOnlyIfItHasBeenSilentOrMustEnd(t *testing.T) {
 			t.Errorf("%+v: woken is %t, or it missed the next beat too", c, got)
 		}
 	}
-}
-
-func TestTheBeatStopsWithTheLastFeedAndStartsWithTheNext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var steps atomic.Int64
-		h := newHeartbeats(func(time.Duration) bool { return steps.Add(1) > 0 })
-		go h.run(t.Context())
-		stepsInASecond := func() int64 {
-			<-time.After(time.Second + beatStep/2)
-			return steps.Swap(0)
-		}
-		for range 2 {
-			if got := stepsInASecond(); got > 1 {
-				t.Errorf("%d steps with no feed", got)
-			}
-			place := h.join(&feed{watch: new(store.Watch)})
-			if got := stepsInASecond(); got != int64(time.Second/beatStep) {
-				t.Errorf("%d steps with a feed", got)
-			}
-			h.leave(place)
-		}
-	})
 }

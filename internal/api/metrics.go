@@ -81,7 +81,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 func (s series) turns(totals schedule.Totals) {
 	s.counter("turns_total", "Turns at a core that jobs of the class have had.", totals.Done)
 	s.counter("turns_shed_total", "Jobs of the class that got no turn in time.", totals.Shed)
-	s.seconds("turns_waited_seconds_total", "How long those that had a turn waited for it. Of the time that a dial spent in the backlog, at most 60 ms counts.", totals.Waited)
+	s.seconds("turns_waited_seconds_total", "How long those that had a turn waited for it.", totals.Waited)
 	s.seconds("turns_seconds_total", "How long their turns took.", totals.Spent)
 }
 

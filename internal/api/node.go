@@ -101,7 +101,6 @@ type monitor interface {
 	Lagging() bool
 	Covers(fair.Host) (othersAreAbsent, isLastResort bool)
 	IsLearner() bool
-	Leads() bool
 }
 
 // controls are the commands that need an operator's key.

@@ -105,8 +105,7 @@ func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse fu
 	}
 	from.offerPasses()
 	defer from.withdrawPasses()
-	orders := append(callerOf(ctx).single[:0], signed)
-	verdict := s.verdict(from, signed, s.submit(ctx, orders...)[0])
+	verdict := s.verdict(from, signed, s.submit(ctx, signed)[0])
 	if verdict.Problem != nil && verdict.Problem.Code == client.CodeIDConflict {
 		return nil, s.explainConflict(ctx, from, signed, *verdict.Problem)
 	}

@@ -83,7 +83,6 @@ func (s *Server) peekPayee(ctx context.Context, text string) (out client.Payee, 
 	}
 	key := bearer(ctx)
 	isOfficer := slices.Contains(s.region().Registrars, key) || slices.Contains(s.region().Treasurers, key)
-	leaveCore(ctx) // An import may hold the ledger for some milliseconds.
 	found, err := s.node.FindPayee(address.Account, key)
 	account, asker, isMember := found.Account, found.Asker, found.AskerKnown
 	switch {

@@ -25,7 +25,7 @@ func (s *Server) addStatusRoutes() {
 			if err == nil && s.node.IsLearner() {
 				err = errUnavailable
 			}
-			return client.Readiness{Era: s.node.Era(), Time: s.node.Now(), Leads: s.node.Leads()}, err
+			return client.Readiness{Era: s.node.Era(), Time: s.node.Now()}, err
 		})
 	serve(s, route{pattern: "GET /v1/status", name: "status", summary: "See how this node and its region stand", access: optional},
 		s.getStatus)

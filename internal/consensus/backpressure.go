@@ -23,13 +23,6 @@ func (c *Core) noteRound(entries []*pb.Entry) {
 
 func (c *Core) pauseMs() int64 { return flow.PauseMs(view{c}, c.tuning.RoundMs) }
 
-func (c *Core) leaderPauseMs() int64 {
-	if len(c.leading.queues[Bulk].batches) > 0 {
-		return flow.PauseAmidBulkMs(view{c}, c.tuning.RoundMs)
-	}
-	return c.pauseMs()
-}
-
 // pausing reports whether the leader is still in its pause after a busy round.
 func (c *Core) pausing(now int64) bool {
 	if now >= c.leading.pauseUntil {
@@ -50,9 +43,6 @@ func (c *Core) wakeAt(later, now int64) {
 
 // admitBulk returns how many of the queued bulk proposals may enter the log now.
 func (c *Core) admitBulk(now int64) int {
-	if len(c.leading.queues[Bulk].batches) > 0 {
-		c.senseLoad()
-	}
 	admitted, waitMs := c.leading.pacer.Admit(len(c.leading.queues[Bulk].batches), now)
 	if waitMs > 0 {
 		c.wakeAt(now+waitMs, now)
@@ -112,16 +102,7 @@ type Processor struct {
 	Serving func() time.Duration
 	// Wait, if set, returns how long those have usually waited for a core since it was last called.
 	Wait func() time.Duration
-	// Crowded, if set, reports whether phones are connecting in numbers.
-	Crowded func() bool
-	// Congested, if set, reports whether members are queueing at this instant, and Collecting
-	// whether garbage is being collected. Both are asked for every message.
-	Congested, Collecting func() bool
-	// PeerCollects, if set, is called at each tick while another node is Collecting. It must not wait.
-	PeerCollects func()
 }
-
-func (p *Processor) isCongested() bool { return p.Congested != nil && p.Congested() }
 
 func (c *Core) tickLoad() {
 	processor := c.config.Processor
@@ -132,19 +113,8 @@ func (c *Core) tickLoad() {
 	if processor.Wait != nil {
 		sample.Wait = processor.Wait()
 	}
-	sample.Crowded = processor.Crowded != nil && processor.Crowded()
 	c.self.Load = c.loadMeter.Measure(sample, c.config.Steady())
 	if c.lagging() {
 		c.self.Load = flow.Load{} // It has sent its clients elsewhere.
 	}
-	if processor.PeerCollects != nil && flow.PeerCollects(view{c}) {
-		processor.PeerCollects()
-	}
-}
-
-// senseLoad updates the part of this node's Load that cannot wait for a tick.
-func (c *Core) senseLoad() {
-	processor := &c.config.Processor
-	c.self.Load.Collecting = processor.Collecting != nil && processor.Collecting()
-	c.self.Load.WantsPause = c.self.Load.Collecting || processor.isCongested()
 }

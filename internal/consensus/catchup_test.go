@@ -104,27 +104,6 @@ func TestQuickRoundsLeaveRoomForMoreArrears(t *testing.T) {
 	}
 }
 
-func TestSlowRoundsDoNotKeepANodeFromRelievingACongestedLeader(t *testing.T) {
-	t.Parallel()
-	catchingUpMs := func(isCongested bool) int64 {
-		r := newRegion(t, 7, withRunDir, func(r *region) { r.diskMs = 2 * flow.QuickRoundMs })
-		leader, away, _, _, _ := r.settle()
-		leader.core.config.Processor.Congested = func() bool { return isCongested }
-		away.kill()
-		leader.busyFor(20_000)
-		away.start()
-		began := r.now
-		for !ready(away) && r.now-began < 20_000 {
-			leader.busyFor(50)
-		}
-		return r.now - began
-	}
-	congested, calm := catchingUpMs(true), catchingUpMs(false)
-	if t.Logf("it caught up in %d ms, against %d", congested, calm); congested > calm/2 {
-		t.Fail()
-	}
-}
-
 func TestArrearsAreNotRationedWhenNothingElseIsMoving(t *testing.T) {
 	t.Parallel()
 	for _, needed := range []bool{false, true} {

@@ -339,22 +339,3 @@ func TestASlowLeaderThatHandsOverWaitsForNoReply(t *testing.T) {
 		}
 	}
 }
-
-// A leader that lacks processor has a queue that grows, so each of its answers is later than the last.
-func TestALeaderThatGrowsSlowerWithEachAnswerIsSoonSuspected(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(20) {
-		r := newRegion(t, seed)
-		leader, _, _, _, _ := r.settle()
-		r.run(warmUpMs)
-		r.payEvery(1)
-		r.run(r.about(200))
-		for _, stallMs := range []int64{50, 75, 120} {
-			leader.pausedUntil = r.now + stallMs
-			r.run(stallMs + 2)
-		}
-		if r.leader() == leader {
-			t.Errorf("seed %d: its followers bore with it", seed)
-		}
-	}
-}

@@ -40,7 +40,6 @@ func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *test
 	t.Parallel()
 	for _, costMs := range []float64{1.5, 3, 8} {
 		r := newRegion(t, 18, quick)
-		r.applyMs = 1 // Of the cheapest entries, the follower can spare over 500 a second.
 		leader, a, b, _, _ := r.settle()
 		leader.withProcessor(0, costMs)
 		a.withProcessor(0.3, costMs)
@@ -49,16 +48,6 @@ func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *test
 		if want := 1 - flow.MostHeadroom; busy < want-0.03 || busy > want+0.03 {
 			t.Errorf("at %v ms an entry the follower is %.2f busy, want %.2f", costMs, busy, want)
 		}
-	}
-}
-
-func TestBulkLeavesMoreHeadroomAmongPhones(t *testing.T) {
-	r := newRegion(t, 18, quick)
-	_, a, b, _, _ := r.settle()
-	b.withProcessor(1, 3)
-	b.core.config.Processor.Crowded = func() bool { return true }
-	if busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2; busy < 0.82 || busy > 0.88 {
-		t.Errorf("the follower is %.2f busy, want 0.85", busy)
 	}
 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -63,17 +62,12 @@ func (f *prepareQueue) see(written []*pb.Entry) {
 func (f *prepareQueue) newPending(entry Entry) *pendingEntry {
 	e := &pendingEntry{Entry: entry}
 	e.prepare = sync.OnceFunc(func() {
-		yieldBeforeBulk()
 		for _, proposal := range e.Proposals {
 			e.Prepared = append(e.Prepared, f.machine.Prepare(proposal))
 		}
 	})
 	return e
 }
-
-// yieldBeforeBulk lets the goroutines that a round has just woken go first: those that send its messages
-// and its receipts. Go queues them at the waker's thread, which a bulk entry then keeps for milliseconds.
-func yieldBeforeBulk() { runtime.Gosched() }
 
 // prepareNext works through the entries that will be applied soonest.
 func (f *prepareQueue) prepareNext() {

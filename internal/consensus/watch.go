@@ -87,7 +87,6 @@ func (c *Core) hearTimestamps(p *peer, m *Message, now int64) {
 	if m.toBoot != c.self.boot {
 		return // The echo is of another boot's clock.
 	}
-	p.rollCall.hear(m.timestamps.Echo, c.now)
 	p.Path.Measure(m.timestamps, now, c.now)
 	if p.id == c.leader && m.term == c.term && c.detector.HearEcho(m.timestamps.Echo, c.now) {
 		c.suspectLeader(false)

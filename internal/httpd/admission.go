@@ -13,8 +13,7 @@ import (
 // A first dial is never refused, so its phone need make no other. A hedge is then needed only
 // if that went to a node which is down or slow. While the backlog is short, that is most
 // likely why it was sent, and it goes first. Once the backlog is long, most likely every
-// node's is, and hedges are refused. For a while after that they count as stale, since those
-// who were refused will all come back.
+// node's is, and hedges are refused.
 //
 // While nodes are absent, each host has one last resort among the others, which keeps its
 // hedge. Stale dials then shut no hedge out. But they keep their pace, since a phone
@@ -53,8 +52,6 @@ type admission struct {
 	restUntil time.Duration
 	waking    bool
 	refused   uint64
-	// crowdedUntil is staleAfter the last refusal.
-	crowdedUntil time.Duration
 }
 
 func newAdmission(cores int) *admission {
@@ -73,14 +70,13 @@ func (d *admission) keepsHedge(dial *dial, cover Cover) bool {
 	}
 	hasRoom := !dial.isStale(now) && rivals < longBacklogPerCore*d.cores
 	switch {
-	case hasRoom && (cover.Needed || now >= d.crowdedUntil):
+	case hasRoom:
 		dial.came -= headStart
-	case hasRoom || cover.IsLastResort:
+	case cover.IsLastResort:
 		dial.came -= staleAfter + 1 // First dials go ahead, or their phones would hedge too.
-		dial.isKept = cover.IsLastResort
+		dial.isKept = true
 	default:
 		d.refused++
-		d.crowdedUntil = now + staleAfter
 		return false
 	}
 	return true

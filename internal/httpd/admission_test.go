@@ -26,10 +26,10 @@ func takeAll(b *backlog, evenIfStale bool) (ages []int64) {
 func TestFreshDialsGoInOrderThenLateOnesNewestFirstAndThenTheStale(t *testing.T) {
 	for name, hostOf := range map[string]func(int) fair.Host{"apart": hostAt, "behind one address": func(int) fair.Host { return hostAt(0) }} {
 		var b backlog
-		for i, age := range []time.Duration{190, 9000, 10, 400, 5000, 20, 210} {
+		for i, age := range []time.Duration{30, 9000, 10, 400, 5000, 20, 200} {
 			b.add(&dial{host: hostOf(i), came: -age * time.Millisecond})
 		}
-		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{190, 20, 10, 210, 400}) {
+		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{30, 20, 10, 200, 400}) {
 			t.Errorf("%s: they went at the ages %v", name, ages)
 		}
 		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{9000, 5000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
@@ -197,25 +197,6 @@ func TestKeptHedgesGoAfterLateFirstDialsAndLeaveStaleOnesTheirPace(t *testing.T)
 	}
 	if d.next() != stale {
 		t.Error("a stale dial whose turn had come waited for a kept hedge")
-	}
-}
-
-func TestHedgesThatComeBackAfterACrushDelayNoFirstDial(t *testing.T) {
-	d := jammed(longBacklogPerCore, staleAfter/2)
-	if d.hedge(1, Cover{}) != nil {
-		t.Fatal("there was no crush")
-	}
-	d.next()
-	hedge := d.hedge(1, Cover{})
-	for range longBacklogPerCore - 1 {
-		d.next()
-	}
-	if hedge == nil || d.next() != hedge {
-		t.Error("it did not go last")
-	}
-	d.now = func() time.Duration { return time.Hour + staleAfter }
-	if hedge := d.hedge(1, Cover{}); d.now()-hedge.came != headStart {
-		t.Error("once the crush was over, a hedge had no head start")
 	}
 }
 

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// A dial is fresh while its member can still have a receipt within 300 ms. That outlasts the backlog
-	// of a garbage collection. One that is passed over waits until the node has caught up with all the rest.
-	freshFor = 200 * time.Millisecond
+	// A dial is fresh while it can still be answered before its wallet hedges, at 100 ms.
+	freshFor = 60 * time.Millisecond
 	// headStart puts a hedge before first dials, since its wallet hedges again after only 55 ms.
 	headStart = 40 * time.Millisecond
 	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
@@ -35,7 +34,7 @@ type dial struct {
 func (d *dial) isStale(now time.Duration) bool { return now-d.came > staleAfter }
 
 // A line is an adaptive LIFO queue. Fresh dials go first, in the order that they came. The others
-// are late already, and go newest first, so that a backlog makes nobody late who came after it.
+// have hedged already, and go newest first, so that a backlog delays nobody who came after it.
 // Stale ones go last, and oldest first, since those are the nearest to giving up.
 type line struct {
 	dials []*dial // oldest first

@@ -21,8 +21,12 @@ type conn struct {
 	host   fair.Host
 	permit *fair.Permit[fair.Host]
 
-	lifetime lifetime
-	closed   atomic.Bool
+	// ctx ends when the connection does, and leads back to it.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// ignoreShutdown stops Shutdown from interrupting reads.
+	ignoreShutdown func() bool
+	closed         atomic.Bool
 
 	// owed is how much of its allowance it has used: see yield.go.
 	owed      atomic.Int64
@@ -35,25 +39,20 @@ type conn struct {
 	frames      *frames // if it speaks HTTP/2
 }
 
-// newConn needs the Server's lock.
+type connKey struct{}
+
 func (s *Server) newConn(socket net.Conn, host fair.Host) *conn {
 	c := &conn{Conn: socket, server: s, host: host}
 	c.parker, _ = socket.(poller.Parker)
 	c.tls = c.newSession()
+	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
 	c.permit = s.connections.Enter(c.host, 1, c.drop)
-	s.interruptible[c] = struct{}{}
+	c.ignoreShutdown = context.AfterFunc(s.closing, func() { socket.SetReadDeadline(longAgo) })
 	s.open.Add(1)
 	return c
 }
 
 var longAgo = time.Unix(1, 0)
-
-// ignoreShutdown stops Shutdown from interrupting reads.
-func (c *conn) ignoreShutdown() {
-	c.server.mu.Lock()
-	defer c.server.mu.Unlock()
-	delete(c.server.interruptible, c)
-}
 
 // HostOf returns the host that a request's context came from.
 func HostOf(ctx context.Context) (host fair.Host) {
@@ -76,7 +75,7 @@ func (c *conn) touch() {
 // takes a write, which the client need never read.
 func (c *conn) drop() {
 	c.Conn.Close()
-	c.lifetime.end()
+	c.cancel()
 }
 
 // Close may be called more than once.

@@ -18,9 +18,9 @@
 //   - One that asks for the region's hostname, as a phone's first attempt does, is kept until its
 //     turn, so that the phone need make no other.
 //   - One that asks for a node by name, as a hedged attempt does, is given a head start. But it is
-//     reset if the backlog is long or it is stale. For 1.5 s after a reset, hedges count as stale.
+//     reset if the backlog is long or it is stale.
 //
-// Connections go in order while they are fresh, and newest first after 200 ms. This is adaptive
+// Connections go in order while they are fresh, and newest first after 60 ms. This is adaptive
 // LIFO, so a backlog does not delay those who come after it. Connections over 1.5 s old are stale.
 // They go oldest first on a seventh of the cores, so that their orders do not arrive as a second
 // wave.
@@ -28,9 +28,7 @@
 // While one or two nodes are silent or catching up, the phones that dialled them can come in only
 // by a hedge. The other nodes then divide clients' addresses between them by a hash, and each is
 // the last resort of its share. It keeps their hedges where it would have reset them, and gives
-// them all the time that stale connections leave. So each phone has one place in one queue. A node
-// with a backlog probes the others, and so learns of a silence in about half a second. A node that
-// is starting holds its connections, so that they do not all go to the next address.
+// them all the time that stale connections leave. So each phone has one place in one queue.
 //
 // # Backpressure
 //

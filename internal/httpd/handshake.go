@@ -10,12 +10,8 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-const (
-	// maxHandshakeBytes is several times what a browser sends in a handshake.
-	maxHandshakeBytes = 16 << 10
-	// longestCountedWait in the backlog is enough to stop imports, if most dials wait as long.
-	longestCountedWait = 60 * time.Millisecond
-)
+// maxHandshakeBytes is several times what a browser sends in a handshake.
+const maxHandshakeBytes = 16 << 10
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
@@ -58,7 +54,6 @@ func (c *conn) start() {
 		c.Close()
 		return
 	}
-	c.keyExchange.dial = dial{} // so that the collector need not follow it
 	c.footprint.withheld = 0
 	if c.tls.ConnectionState().NegotiatedProtocol == "h2" {
 		c.giveToHTTP2()
@@ -97,10 +92,8 @@ func (c *conn) awaitCore() (err error) {
 	if err := c.awaitPlace(); err != nil {
 		return err
 	}
-	// A dial that was passed over is let in when the backlog has gone, and must not slow imports then.
-	waited := min(admission.now()-asked, longestCountedWait)
-	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Waited: waited}
-	if g.turn, err = c.server.config.Cores.Acquire(c.context(), job); err != nil {
+	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Waited: admission.now() - asked}
+	if g.turn, err = c.server.config.Cores.Acquire(c.ctx, job); err != nil {
 		admission.leave(&g.dial, 0)
 		return err
 	}
@@ -115,9 +108,7 @@ func (c *conn) awaitPlace() error {
 	if admission.join(dial) {
 		return nil
 	}
-	c.server.config.Cores.Dials.Enter()
-	defer c.server.config.Cores.Dials.Leave()
-	if err := admission.await(c.context(), dial); err != nil {
+	if err := admission.await(c.ctx, dial); err != nil {
 		return err
 	}
 	if c.server.closing.Err() != nil || dial.isStale(admission.now()) && hasHungUp(c.Conn) {

@@ -208,10 +208,7 @@ func TestABodyThatHasBeenReadNoLongerCounts(t *testing.T) {
 func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/feed" {
-			Detach(w, r, func(_ context.Context, send Send) Pause {
-				_ = send([]byte("beat"), Stall)
-				return nil
-			})
+			Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) { _ = send([]byte("beat"), Stall) })
 		} else {
 			io.WriteString(w, "no")
 		}
@@ -241,12 +238,11 @@ func TestTheKernelKeepsLittleForAClientThatReadsNothing(t *testing.T) {
 	var sent atomic.Int64
 	stuck := make(chan struct{})
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
-		Detach(w, r, func(_ context.Context, send Send) Pause {
+		Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) {
 			defer close(stuck)
 			for piece := make([]byte, 1<<10); send(piece, 200*time.Millisecond) == nil; {
 				sent.Add(1 << 10)
 			}
-			return nil
 		})
 	})
 	p.dial(p.ours).send(get("/"))

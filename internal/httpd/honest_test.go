@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // A trickle writes so many bytes at a time.
@@ -43,10 +44,9 @@ var steps = []int{7, 536, 1400, 1 << 20}
 
 func TestBusyConnectionsEvictNoTillHoweverItsHandshakeCame(t *testing.T) {
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
-		Detach(w, r, func(ctx context.Context, send Send) Pause {
+		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			send([]byte("open"), Stall)
 			<-ctx.Done()
-			return nil
 		})
 	})
 	for _, step := range steps {

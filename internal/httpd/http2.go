@@ -17,7 +17,7 @@ func (s *Server) newHTTP2() *http.Server {
 	protocols.SetUnencryptedHTTP2(true) // It is given frames, which are above TLS.
 	return &http.Server{
 		Handler:     http.HandlerFunc(s.serveStream),
-		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.context() },
+		ConnContext: func(_ context.Context, c net.Conn) context.Context { return c.(*frames).conn.ctx },
 		Protocols:   protocols,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: Stall,

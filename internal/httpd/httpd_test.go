@@ -125,7 +125,7 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	case "/panic":
 		panic("a bug")
 	case "/feed/panic":
-		Detach(w, r, func(context.Context, Send) Pause { panic("a bug") })
+		Detach(w, r, func(context.Context, func([]byte, time.Duration) error) { panic("a bug") })
 		return
 	}
 	body, err := io.ReadAll(r.Body)
@@ -228,11 +228,10 @@ func TestAFullServerDropsPhonesThatAreDoneAndKeepsFeeds(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send Send) Pause {
+		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			for range beats {
 				_ = send([]byte("beat\n"), Stall) // The test reads each one.
 			}
-			return nil
 		})
 	})
 	till, thinking := p.dial(p.ours), p.dial(p.ours)
@@ -308,11 +307,10 @@ func TestIdleConnectionsEvictNoFeedOfAHostThatHasMany(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send Send) Pause {
+		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			_ = send(nil, Stall) // The test reads both.
 			<-beat
 			_ = send([]byte("beat"), Stall)
-			return nil
 		})
 	})
 	var feeds []io.Reader

@@ -9,20 +9,13 @@ import (
 	"time"
 )
 
-// Send writes and flushes a piece of an answer, and fails if the client has not taken it within the timeout.
-type Send func(data []byte, timeout time.Duration) error
-
-// A Follower writes an answer that may go on for days. Each call sends what is due, and returns a Pause
-// if more may follow. It returns nil, and is not called again, once ctx ends or send fails.
-type Follower func(ctx context.Context, send Send) Pause
-
-// A Pause sees to it that resume is called once, when the Follower has more to do. Neither may wait.
-// Meanwhile an answer over HTTP/1.1 has no goroutine, whose stack every garbage collection would scan.
-type Pause func(resume func())
+// A Follower writes an answer that may go on for days, and returns when ctx ends or send
+// fails. Each send is flushed, and fails if the client has not taken it within the timeout.
+type Follower func(ctx context.Context, send func(data []byte, timeout time.Duration) error)
 
 // Detach has the rest of an answer written by follow, and must be the last thing that a
 // Handler does. Over HTTP/1.1 it returns at once, so that the answer keeps nothing of
-// its request: follow must not use r or w. It is always called.
+// its request: follow must not use r or w. It is always called, exactly once.
 //
 // Nor is such a connection evicted for a newcomer, so the Handler must limit them itself.
 func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
@@ -32,19 +25,14 @@ func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
 	}
 	c := r.Context().Value(connKey{}).(*conn)
 	controller := http.NewResponseController(w)
-	send := func(data []byte, timeout time.Duration) error {
+	follow(r.Context(), func(data []byte, timeout time.Duration) error {
 		c.touch()
 		controller.SetWriteDeadline(time.Now().Add(timeout))
 		if _, err := w.Write(data); err != nil {
 			return err
 		}
 		return controller.Flush()
-	}
-	for pause := follow(r.Context(), send); pause != nil; pause = follow(r.Context(), send) {
-		resumed := make(chan struct{})
-		pause(func() { close(resumed) })
-		<-resumed
-	}
+	})
 }
 
 // A stream is an HTTP/1.1 answer of unknown length, and its connection's last.
@@ -70,35 +58,22 @@ func (e *exchange) beginStream() *stream {
 	return s
 }
 
-// detach takes over the connection, once its Handler has returned.
-func (s *stream) detach() {
+func (s *stream) follow() {
+	defer s.conn.Close()
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.conn.abort(cause)
+		}
+	}()
 	s.conn.server.connections.Pin(s.conn.permit, s.conn.server.mostPinned)
 	if parker := s.conn.parker; parker != nil {
 		parker.OnHangUp(s.conn.drop) // Otherwise it takes two writes to find out.
 	}
-	s.follow()
-}
-
-func (s *stream) follow() {
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.conn.abort(cause)
-			s.conn.Close()
-		}
-	}()
-	if pause := s.detached(s.conn.context(), s.sendWithin); pause != nil {
-		pause(s.resume)
-		return
-	}
+	s.detached(s.conn.ctx, func(data []byte, timeout time.Duration) error {
+		s.conn.SetWriteDeadline(time.Now().Add(timeout))
+		return s.send(data)
+	})
 	s.finish()
-	s.conn.Close()
-}
-
-func (s *stream) resume() { s.conn.server.workers.run(s.follow) }
-
-func (s *stream) sendWithin(data []byte, timeout time.Duration) error {
-	s.conn.SetWriteDeadline(time.Now().Add(timeout))
-	return s.send(data)
 }
 
 var pieces = sync.Pool{New: func() any { return new([]byte) }}

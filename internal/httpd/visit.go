@@ -87,7 +87,7 @@ func (c *conn) serveHTTP1() {
 	case v.parked:
 		c.park()
 	case v.stream != nil && v.stream.detached != nil:
-		v.stream.detach()
+		go v.stream.follow()
 	default:
 		go c.part()
 	}
@@ -96,7 +96,6 @@ func (c *conn) serveHTTP1() {
 // park waits for a request. A browser never closes an idle connection, so one that brings none soon
 // has most likely been abandoned. It then gives way, or such connections would leave dials no room to wait.
 func (c *conn) park() {
-	c.lifetime.rest()
 	switch v := &c.visit; {
 	case v.finished:
 		c.retire(lastCall)

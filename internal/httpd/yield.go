@@ -29,7 +29,7 @@ func (c *conn) charge(cost int) {
 	c.owed.Add(-allowance)
 	job := schedule.Job{Class: schedule.Read, Sender: schedule.Sender{Group: c.host, Member: yielder{}}}
 	// The turn lasts until all else that can run has done so. It fails only if the connection has ended.
-	_ = c.server.config.Cores.Do(c.context(), job, runtime.Gosched)
+	_ = c.server.config.Cores.Do(c.ctx, job, runtime.Gosched)
 }
 
 // Refund gives a connection back the cost of a request, whose sender has paid in some other way.

@@ -32,11 +32,3 @@ func (l *Ledger) Expect(orders []*order.Signed) {
 	l.books.ExpectPostings(slots)
 	l.expected = slots
 }
-
-// ExpectAccess brings what [Ledger.Access] reads of an account into the processor's cache.
-func (l *Ledger) ExpectAccess(id charter.AccountID) {
-	slot, _ := l.accounts.names.slots.Of(id)
-	slots := []uint32{uint32(slot)}
-	prefetch.Elements(l.accounts.entries, slots)
-	prefetch.Elements(l.accounts.names.ends, slots)
-}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"hash/crc32"
 	"net/netip"
 	"sync/atomic"
@@ -16,8 +15,6 @@ const (
 	// A peer is still catching up if it lacks what this node had applied so many updates ago.
 	// That is longer than the two seconds for which a peer's last report counts.
 	attendanceKept = 10
-	// When a leader fails, the members who scanned there need new connections for their taps. That takes so many updates.
-	failoverUpdates = 20
 )
 
 // An attendance knows which nodes serve members. The absent ones are silent, or catching up.
@@ -26,20 +23,16 @@ type attendance struct {
 	cover atomic.Pointer[cover]
 	// applied has this node's index at the last updates, oldest first.
 	applied [attendanceKept]uint64
-	// leader is the latest known, and failoverLeft counts updates down from when it replaced another.
-	leader       consensus.NodeID
-	failoverLeft atomic.Int32
 }
 
 // A cover is the nodes that do the work of the absent, and this one's rank among them by id.
 type cover struct{ nodes, rank uint32 }
 
 func (a *attendance) update(status consensus.Status) {
-	a.noteLeader(status.Leader)
 	c := &cover{nodes: 1}
 	var absent uint32
 	for _, peer := range status.Peers {
-		if !peer.Heard || peer.Silent || peer.Applied < a.applied[0] {
+		if !peer.Heard || peer.Applied < a.applied[0] {
 			absent++
 			continue
 		}
@@ -56,19 +49,6 @@ func (a *attendance) update(status consensus.Status) {
 	copy(a.applied[:], a.applied[1:])
 	a.applied[attendanceKept-1] = status.Applied
 }
-
-func (a *attendance) noteLeader(leader consensus.NodeID) {
-	left := max(a.failoverLeft.Load()-1, 0)
-	if leader != 0 && a.leader != 0 && leader != a.leader {
-		left = failoverUpdates
-	}
-	a.leader = cmp.Or(leader, a.leader)
-	a.failoverLeft.Store(left)
-}
-
-// isCovering takes a change of leader for an absence. It is known two seconds sooner than a silence
-// is, and a leader that is deaf or slow sends its members away without falling silent.
-func (a *attendance) isCovering() bool { return a.cover.Load() != nil || a.failoverLeft.Load() > 0 }
 
 func (a *attendance) isLastResort(host fair.Host) bool {
 	c := a.cover.Load()

@@ -62,17 +62,3 @@ func TestEachHostHasOneLastResortOnlyWhileAMinorityIsAbsent(t *testing.T) {
 		})
 	}
 }
-
-func TestAChangeOfLeaderCountsAsAnAbsenceForSomeSeconds(t *testing.T) {
-	var a attendance
-	for _, leader := range []consensus.NodeID{0, 1, 0, 1} {
-		if a.update(consensus.Status{Leader: leader}); a.isCovering() {
-			t.Fatal("it covers for its first leader")
-		}
-	}
-	for update := range 2 * failoverUpdates {
-		if a.update(consensus.Status{Leader: 2}); a.isCovering() != (update < failoverUpdates) {
-			t.Fatalf("%d updates after the change, covering is %v", update, a.isCovering())
-		}
-	}
-}

@@ -25,7 +25,7 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	if err := n.readyToBackUp(ctx, nil); err != nil {
 		return err
 	}
-	return WriteBackup(n.Store, n.paced(to))
+	return WriteBackup(n.Store, to)
 }
 
 // BackupIncrement is Backup without the files that its reader holds. It also goes without the
@@ -44,7 +44,7 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 	if err != nil {
 		return err
 	}
-	return errors.Join(snapshot.WriteIncrement(n.paced(to), held, lost), snapshot.Close())
+	return errors.Join(snapshot.WriteIncrement(to, held, lost), snapshot.Close())
 }
 
 // lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.

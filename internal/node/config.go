@@ -15,7 +15,6 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
@@ -74,8 +73,7 @@ type Config struct {
 	Small bool
 	Log   *slog.Logger
 
-	files *watchfs.FS     // of a running node
-	brake *schedule.Brake // of a running node
+	files *watchfs.FS // of a running node
 	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
@@ -219,9 +217,6 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	}
 	config := store.Config{FS: c.fs(), Dir: c.Dir().Store(), Charter: c.Charter, Region: c.Region, Log: c.Log}
 	config.Spares = c.Dir().SpareStores()
-	if c.brake != nil {
-		config.Yield = c.brake.YieldUnless
-	}
 	if c.Small {
 		config.Memory = store.Small
 	}

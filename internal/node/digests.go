@@ -10,7 +10,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/broadcast"
-	"kestrelsound.coop/islandline/internal/cadence"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica/agreement"
 )
@@ -23,8 +22,6 @@ const (
 	// A node rests for doubtRest between swaps while it looks for a majority, and for refusalRest while a refusal waits.
 	doubtRest   = 25 * time.Millisecond
 	refusalRest = 2 * time.Millisecond
-	// idleRest is the longest, when there is no news. Then a swap only finds a peer that has restarted and cannot call out.
-	idleRest = 2 * time.Second
 )
 
 // comparing is the shell around a replica's Tally.
@@ -57,32 +54,24 @@ func (n *Node) compareDigests(context.Context) {
 
 // swapDigests runs for as long as the peer is a member.
 func (n *Node) swapDigests(peer consensus.NodeID) {
-	defer n.comparing.swapping.Delete(peer)
+	c := &n.comparing
+	defer c.swapping.Delete(peer)
 	for n.life.Err() == nil && slices.Contains(n.Members(), peer) {
 		if !n.swapOnce(peer) {
 			n.sleep(agreement.JudgeMs * time.Millisecond)
 			continue
 		}
-		swapped := time.Now()
-		n.restBetweenSwaps()
-		for n.life.Err() == nil && !n.Agreement.HasNewsFor(peer) && time.Since(swapped) < idleRest {
-			n.restBetweenSwaps()
+		hurry, rest := c.hurry.Next(), agreement.SwapMs*time.Millisecond
+		if c.refusals.Load() > 0 {
+			hurry, rest = nil, refusalRest
+		} else if n.Agreement.InDoubt() {
+			rest = doubtRest
 		}
-	}
-}
-
-func (n *Node) restBetweenSwaps() {
-	c := &n.comparing
-	hurry, rest := c.hurry.Next(), cadence.Next(agreement.SwapMs*time.Millisecond)
-	if c.refusals.Load() > 0 {
-		hurry, rest = nil, refusalRest
-	} else if n.Agreement.InDoubt() {
-		rest = doubtRest
-	}
-	select {
-	case <-time.After(rest):
-	case <-hurry:
-	case <-n.life.Done():
+		select {
+		case <-time.After(rest):
+		case <-hurry:
+		case <-n.life.Done():
+		}
 	}
 }
 

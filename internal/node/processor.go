@@ -7,13 +7,6 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-// coveringWeight is how many times over a wait counts while nodes are absent. A phone may
-// then have spent 210 of its 300 ms on those, and hedges again if it is not answered in 55.
-const coveringWeight = 8
-
-// congestedAfter is four of the poller's beats, each of which brings a few dials at once.
-const congestedAfter = 12 * time.Millisecond
-
 // processor tells consensus how much of the node's time goes on all that comes before
 // batches and imports. Waiting for a core counts too, so they make way as soon as a queue forms.
 func (n *Node) processor() consensus.Processor {
@@ -25,15 +18,8 @@ func (n *Node) processor() consensus.Processor {
 		}
 		return serving
 	}
-	processor.Congested = func() bool { return n.Cores.Dials.Standing() > congestedAfter }
 	var waits memberWaits
-	processor.Wait = func() time.Duration {
-		wait := waits.longestMean(n.Cores.Totals)
-		if n.attendance.isCovering() {
-			return wait * coveringWeight
-		}
-		return wait
-	}
+	processor.Wait = func() time.Duration { return waits.longestMean(n.Cores.Totals) }
 	return processor
 }
 

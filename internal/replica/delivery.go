@@ -10,7 +10,7 @@ import (
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
-var spareSlices = sync.Pool{New: func() any { return certificate.NewBorrowingSlice() }}
+var spareSlices = sync.Pool{New: func() any { return new(certificate.Slice) }}
 
 // A delivery is a proposal of slices, which every replica verifies for itself,
 // since they create money.

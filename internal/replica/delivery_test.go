@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"errors"
 	"slices"
 	"testing"
 
@@ -11,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/store"
 )
 
 // rotated gives region 2 new checkpoint keys, and returns the amendment.
@@ -61,22 +58,5 @@ func TestAVerdictDoesNotDependOnHowEarlyASliceWasVerified(t *testing.T) {
 	}
 	if early.Store.Digest() != late.Store.Digest() {
 		t.Error("the replicas differ")
-	}
-}
-
-func TestNoMemoStaysInAnEntryThatHasBeenApplied(t *testing.T) {
-	source := certificatetest.NewSource(fuzzed, 2, 1, certificate.Exports)
-	source.Export(certificate.Export{Payer: 1, Amount: 3, Memo: "fish"}, certificate.Export{Payer: 1, Amount: 4, Memo: "rope"})
-	r, first := loneReplica(t), ProposeSlices(source.Slice(0, 1))
-	err := applyNext(r, first)
-	copy(first[bytes.LastIndex(first, []byte("fish")):], "rope")
-	err = errors.Join(err, applyNext(r, ProposeSlices(source.Slice(1, 2))), r.Store.View(func(view *store.View) error {
-		if lines := view.Before(charter.Treasury, 0, 2); lines[1].Memo != "fish" || lines[0].Memo != "rope" {
-			t.Errorf("the lines are %+v", lines)
-		}
-		return nil
-	}))
-	if err != nil {
-		t.Fatal(err)
 	}
 }

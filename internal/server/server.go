@@ -28,9 +28,6 @@ import (
 // drainTime is how long orders in flight get to finish at shutdown.
 const drainTime = 5 * time.Second
 
-// handOverTime is a little longer than Raft waits for a successor.
-const handOverTime = 500 * time.Millisecond
-
 // Config says what a Server runs.
 type Config struct {
 	Home *home.Home
@@ -49,9 +46,7 @@ type Server struct {
 	config      Config
 	node        *node.Node
 	threads     threads
-	collector   *collector
 	connections int
-	listener    net.Listener
 }
 
 // Open tunes the whole process and starts the node. Call Run next, which closes it.
@@ -59,44 +54,23 @@ func Open(config Config) (*Server, error) {
 	settings := config.Home.Config
 	budgetMemory(settings)
 	config.Node.Processor = processor()
-	config.Node.Processor.Crowded = poller.Crowded
-	collector := newCollector()
-	config.Node.Processor.Collecting = collector.collecting.Load
-	config.Node.Processor.PeerCollects = collector.invite
 	connections := connectionsFor(schedule.Cores(), memoryMiB(settings), fileLimit())
 	threads := shareCores()
 	if !settings.Rehearsal {
 		DropUnsoundWitnesses(&config.Node)
 	}
 	logWitnesses(config.Node, config.Log)
-	n, listener, err := openListening(config)
+	n, err := node.Open(config.Node)
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, node: n, threads: threads, collector: collector, connections: connections, listener: listener}, nil
-}
-
-// openListening binds the API's port before the node opens, which can take seconds. Browsers whose dials were refused
-// meanwhile would all go to the next address, and so would every dial that they have repeated since the machine went silent.
-func openListening(config Config) (*node.Node, net.Listener, error) {
-	listener, unbound := httpd.Listen(context.Background(), config.Home.Listen().API)
-	n, err := node.Open(config.Node)
-	switch {
-	case err != nil && unbound != nil:
-		return nil, nil, err // It says best that the node is running already.
-	case err != nil:
-		return nil, nil, errors.Join(err, listener.Close())
-	case unbound != nil:
-		return nil, nil, errors.Join(unbound, n.Close())
-	}
-	return n, listener, nil
+	return &Server{config: config, node: n, threads: threads, connections: connections}, nil
 }
 
 // Run serves until ctx ends or the node stops by itself. It then closes the API, the courier and the node, in that order.
 func (s *Server) Run(ctx context.Context) (err error) {
 	h, n, log := s.config.Home, s.node, s.config.Log
 	defer func() { err = errors.Join(err, n.Close()) }()
-	defer s.listener.Close() // In case it is never served.
 	links, err := courier.Open(n, courier.Config{
 		Dir: h.CourierDir(), Listen: h.Listen().Link, Via: h.Config.Via, Log: log,
 		BitsPerSecond: h.Config.LinkBitsPerSecond, RelayQuota: h.Config.RelayQuotaMiB << 20,
@@ -111,7 +85,6 @@ func (s *Server) Run(ctx context.Context) (err error) {
 	chores.Go(func() { keepHome(ctx, h, s.config.Papers, n, log) })
 	chores.Go(func() { feedWatchdog(ctx, n) })
 	chores.Go(func() { s.threads.follow(ctx, time.Tick(time.Second), poller.Crowded) })
-	chores.Go(func() { s.collector.run(ctx, poller.Crowded) })
 	defer func() { stop(); chores.Wait() }()
 
 	return s.serve(ctx, api.Config{
@@ -138,15 +111,19 @@ func (s *Server) serve(ctx context.Context, config api.Config) error {
 		defer listener.Close()
 		go (&http.Server{Handler: server.Monitoring(), ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
 	}
+	listener, err := httpd.Listen(ctx, h.Listen().API)
+	if err != nil {
+		return err
+	}
 	failed := make(chan error, 2)
 	if proxies := h.Config.Proxies; proxies.Listen != "" {
 		plain, err := httpd.Listen(ctx, proxies.Listen)
 		if err != nil {
-			return err
+			return errors.Join(err, listener.Close())
 		}
 		go func() { failed <- server.Serve(httpd.FromProxies(plain, proxies.From)) }()
 	}
-	go func() { failed <- server.Serve(s.listener) }()
+	go func() { failed <- server.Serve(listener) }()
 	config.Log.Info("listening", "api", h.Listen().API, "certificate_expires", certificate.Leaf.NotAfter)
 	// A node may have to wait for its peers for days, so started is not ready.
 	daemon.SdNotify(false, daemon.SdNotifyReady)
@@ -158,16 +135,8 @@ func (s *Server) serve(ctx context.Context, config api.Config) error {
 	}
 	config.Log.Info("stopping")
 	daemon.SdNotify(false, daemon.SdNotifyStopping)
-	withdraw(s.node.HandOver, server.Shutdown)
-	return err
-}
-
-// withdraw hands over the lead before the API shuts down, since closing thousands of connections would stall a leader.
-func withdraw(handOver, shutDown func(context.Context) error) {
-	handing, cancel := context.WithTimeout(context.Background(), handOverTime)
-	defer cancel()
-	_ = handOver(handing) // The node tries again as it closes.
 	draining, cancel := context.WithTimeout(context.Background(), drainTime)
 	defer cancel()
-	_ = shutDown(draining) // Whoever is cut off sends the same order to another node.
+	_ = server.Shutdown(draining) // Whoever is cut off sends the same order to another node.
+	return err
 }

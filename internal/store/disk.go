@@ -45,7 +45,6 @@ func openDisk(config Config) (*disk, error) {
 	d.corrupted.fs = config.FS
 	d.corrupted.dir = config.FS.PathJoin(config.Dir, corruptionDir)
 	d.trickle.least = config.Memory.sizes().trickle
-	d.trickle.yield = config.Yield
 	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), config.FS.PathJoin(config.Dir, orphansDir),
 		func(bytes int) { d.trickle.wait(bytes, d.stopped) })
 	d.options.Lock, d.options.Logger = lock, d

@@ -29,8 +29,7 @@
 // else, and nor does a restart, which plays the open volume to find the newest balances.
 // A closed volume is read only by views, and may be missing.
 //
-// The Raft log is not trimmed until the store has flushed. While volumes close every few seconds, a
-// large region seals about one a minute.
+// The Raft log is not trimmed until the store has flushed.
 //
 // # Old history
 //

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/idindex"
@@ -28,14 +26,10 @@ type frozenBooks struct {
 }
 
 // freeze runs look, if it is given, under the lock at the same instant.
-func (s *Store) freeze(look func(*books)) (*frozenBooks, error) {
-	return s.freezeWith(freezeRows, look)
-}
-
-func (s *Store) freezeWith(rowsOf func(*pebble.DB) (*frozenRows, error), look func(*books)) (f *frozenBooks, err error) {
+func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
 	stopped := s.Read(func(*ledger.Ledger) {
 		f = &frozenBooks{store: s}
-		if f.frozen, err = rowsOf(s.disk.db); err != nil {
+		if f.frozen, err = freezeRows(s.disk.db); err != nil {
 			return
 		}
 		head := *s.books.head

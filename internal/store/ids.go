@@ -72,7 +72,7 @@ func (b *books) lookUp(account charter.AccountID, id order.ID, n int) *lookup {
 	if last.key != (idindex.Key{}) && last.account == account && last.id == id && last.n == n {
 		return last
 	}
-	*last = lookup{account: account, id: id, n: n, key: b.expected.keyOf(b.ids.Salt(), account, id, n)}
+	*last = lookup{account: account, id: id, n: n, key: b.ids.Salt().Key(account, id, n)}
 	if !b.surelyNew(account, id) {
 		var err error
 		last.page, err = b.ids.Find(last.key)
@@ -109,6 +109,26 @@ func (b *books) remember(account charter.AccountID, id order.ID, at place) {
 	}
 	must(b.ids.Add(free.key, free.page))
 	b.noteDate(b.ledger.Slot(account), id)
+}
+
+// Expect reads from the disk, all at once and without the lock, what Apply will need
+// to know of some orders' ids. It changes no answer. Call it as you would Apply.
+func (s *Store) Expect(orders []*order.Signed) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	b := s.books
+	b.expected = b.expected[:0]
+	for _, signed := range orders {
+		if !b.surelyNew(signed.Account, signed.ID) {
+			b.expected = append(b.expected, b.ids.Salt().Key(signed.Account, signed.ID, 0))
+		}
+	}
+	if err := b.ids.Expect(b.expected); err != nil {
+		return s.disk.stop(diagnose(err))
+	}
+	return nil
 }
 
 // lookUp is how a view finds receipts. The index has moved on since the view was made,

@@ -35,10 +35,9 @@ type sizes struct {
 	// trickle is the slowest pace at which tables are written, in bytes a second.
 	// Without one they are not paced.
 	trickle float64
-	// memtable need not hold all of flushBytes, most of which are usually pages. If it fills, Pebble flushes unasked.
+	// memtable has room to spare, so that Pebble rarely flushes unasked.
 	memtable uint64
-	// cache holds the memtables, however empty, and blocks in what they leave. Full's must leave some beside
-	// six: the open one, a spare, and two each that a seal's hashing and a backup keep. See journal/small-savings.md.
+	// cache holds the memtables, and blocks in what they leave.
 	cache int64
 	// cachedRows is how many places the books' rowCache has.
 	cachedRows int
@@ -62,7 +61,7 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 32 << 20, cache: 224 << 20, cachedRows: 1 << 16, ids: idindex.Full, idSummaries: 128 << 20, flushReads: 2048, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, idSummaries: 128 << 20, flushReads: 2048, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
 		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, cachedRows: 1 << 11, ids: idindex.Full, idSummaries: 4 << 20, flushReads: 2048, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
 		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, cachedRows: 1 << 5, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
 	}[m]

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -15,7 +14,6 @@ import (
 type rowCache struct {
 	hashes []uint32 // kept apart, so that most writes touch nothing else
 	rows   []cachedRow
-	slab   []byte // what is left of the newest
 }
 
 type cachedRow struct {
@@ -26,15 +24,8 @@ type cachedRow struct {
 // largestCachedRow leaves room for the longest row of index entries, and bounds the cache's memory.
 const largestCachedRow = 1 << 10
 
-// Rows lie in slabs, or they would be a sixth of the objects that a garbage collection must mark. A place's
-// room at least doubles when it grows, so the rooms that it has left are together smaller than the one that it has.
-const (
-	slabBytes    = 64 << 10
-	smallestRoom = 32
-)
-
 func newRowCache(places int) rowCache {
-	return rowCache{hashes: make([]uint32, places), rows: make([]cachedRow, places)}
+	return rowCache{make([]uint32, places), make([]cachedRow, places)}
 }
 
 func (c *rowCache) placeOf(key []byte) (place int, hash uint32) {
@@ -57,20 +48,7 @@ func (c *rowCache) keep(key, value []byte) {
 		key, value = nil, nil
 	}
 	c.hashes[place] = hash
-	c.rows[place] = cachedRow{append(append(c.roomAt(place, len(key)+len(value)), key...), value...), len(key)}
-}
-
-func (c *rowCache) roomAt(place, bytes int) []byte {
-	room := c.rows[place].both[:0]
-	if bytes <= cap(room) {
-		return room
-	}
-	bytes = max(smallestRoom, 1<<bits.Len(uint(bytes-1)))
-	if len(c.slab) < bytes {
-		c.slab = make([]byte, slabBytes)
-	}
-	room, c.slab = c.slab[:0:bytes], c.slab[bytes:]
-	return room
+	c.rows[place] = cachedRow{append(append(c.rows[place].both[:0], key...), value...), len(key)}
 }
 
 // wrote must follow every write of a row that get may be asked for.

@@ -146,9 +146,6 @@ func (o *openRows) giveBack(cursor *pebble.Iterator) {
 type frozenRows struct {
 	first *pebble.Iterator
 	idle  []*pebble.Iterator
-	// spares, if set, may want them afterwards, and had seen so many changes when they were frozen.
-	spares  *spareRows
-	changes uint64
 }
 
 func freezeRows(db *pebble.DB) (*frozenRows, error) {
@@ -180,20 +177,9 @@ func (f *frozenRows) takeCursor(from, to []byte) *pebble.Iterator {
 	return cursor
 }
 
-func (f *frozenRows) giveBack(cursor *pebble.Iterator) {
-	if cursor.Error() != nil {
-		f.spares = nil
-	}
-	f.idle = append(f.idle, cursor)
-}
+func (f *frozenRows) giveBack(cursor *pebble.Iterator) { f.idle = append(f.idle, cursor) }
 
 func (f *frozenRows) close() {
-	if f.spares == nil || !f.spares.keep(f) {
-		f.closeCursors()
-	}
-}
-
-func (f *frozenRows) closeCursors() {
 	for _, cursor := range f.idle {
 		cursor.Close() // Its error has been met by a query already.
 	}

@@ -107,11 +107,8 @@ func (s *Store) scrubTable(ctx context.Context, name string, pace *rate.Limiter)
 
 func (s *Store) scrubOpenVolume(ctx context.Context, pace *rate.Limiter) error {
 	return s.View(func(v *View) error {
-		for number := range v.books.pagesBetween(volume.Last(v.Volumes()).End, v.books.head.history.number) {
-			if number%(scrubBurstBytes/pageBytes) != 0 {
-				continue
-			}
-			if err := pace.WaitN(ctx, scrubBurstBytes); err != nil {
+		for range v.books.pagesBetween(volume.Last(v.Volumes()).End, v.books.head.history.number) {
+			if err := pace.WaitN(ctx, pageBytes); err != nil {
 				return err
 			}
 		}

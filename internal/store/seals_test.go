@@ -3,11 +3,7 @@ package store
 import (
 	"errors"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -101,72 +97,4 @@ func TestAStoreThatDiffersFromASealSaysSoAndTakesNoVolume(t *testing.T) {
 			t.Errorf("after a restart, a store that differs in %s says %v", name, err)
 		}
 	}
-}
-
-func TestALargeStateWaitsAMinuteForItsHashUnlessItIsOvertaken(t *testing.T) {
-	s := open(t, vfs.NewMem())
-	synctest.Test(t, func(t *testing.T) {
-		closeAndWait := func() time.Duration {
-			c, began := new(closing), time.Now()
-			s.closed.Store(c)
-			s.awaitHashingTurn(c)
-			return time.Since(began).Round(time.Second)
-		}
-		time.AfterFunc(5*time.Second, func() { s.closed.Store(nil) })
-		for i, want := range []time.Duration{0, 5 * time.Second, 55 * time.Second, 0, time.Minute} {
-			if waited := closeAndWait(); waited != want {
-				t.Errorf("volume %d waited %v, and should wait %v", i+1, waited, want)
-			}
-		}
-	})
-}
-
-func TestNodesThatStartedAtDifferentTimesHashTheSameVolumeEachMinuteOfAFlood(t *testing.T) {
-	const minutes, closeEvery, hashing, startsApart = 10, 5 * time.Second, 2 * time.Second, 12 * time.Second
-	var stores [charter.RegionSize]*Store
-	for i := range stores {
-		stores[i] = open(t, vfs.NewMem())
-	}
-	synctest.Test(t, func(t *testing.T) {
-		var hashers sync.WaitGroup
-		defer hashers.Wait()
-		for i, s := range stores {
-			s.hashedLarge.Store(new(time.Now().Add(-time.Duration(i) * startsApart)))
-		}
-		sealed := 0
-		for range minutes * time.Minute / closeEvery {
-			var hashed atomic.Int64
-			for _, s := range stores {
-				c := &closing{ended: charter.TimeOf(time.Now())}
-				s.closed.Store(c)
-				hashers.Go(func() {
-					s.awaitHashingTurn(c)
-					if time.Sleep(hashing); s.wantsHash(c) {
-						hashed.Add(1)
-					}
-				})
-			}
-			if time.Sleep(closeEvery); hashed.Load() == charter.RegionSize {
-				sealed++
-			}
-		}
-		if sealed < minutes-1 {
-			t.Errorf("in %d minutes only %d volumes were hashed by every node", minutes, sealed)
-		}
-	})
-}
-
-func TestAClosingIsDatedByTheRegionsTime(t *testing.T) {
-	st := newStory(t, 3, 5, 200)
-	s := st.told(t, vfs.NewMem(), 200)
-	run(s, closeVolume)
-	view(t, s, func(v *View) {
-		var last charter.Time
-		for event := range v.History() {
-			last = event.Time()
-		}
-		if ended := s.closed.Load().ended; ended != last {
-			t.Errorf("it is dated %d, and the last event %d", ended, last)
-		}
-	})
 }

@@ -22,7 +22,6 @@ const (
 type trickle struct {
 	// least is the slowest pace, in bytes a second. Zero means that nothing waits.
 	least float64
-	yield func(urgent func() bool) // or nil
 	// hurry suspends the waiting.
 	hurry atomic.Bool
 
@@ -39,14 +38,7 @@ func (t *trickle) wait(bytes int, stopped <-chan struct{}) {
 	}
 	select {
 	case <-time.After(t.book(bytes)):
-		t.giveWay()
 	case <-stopped:
-	}
-}
-
-func (t *trickle) giveWay() {
-	if t.yield != nil && !t.hurry.Load() {
-		t.yield(t.hurry.Load)
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
 // A sink is a file system whose files take anything at once, and keep nothing.
@@ -83,23 +81,4 @@ func TestTablesStopTricklingBeforeApplyWouldWaitForThem(t *testing.T) {
 	if waitsWith(Full.sizes().backlog - 1) {
 		t.Error("they still did with the backlog nearly full")
 	}
-}
-
-func TestABrakeLetsGoOfAMergeOnceApplyWaitsForIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const moment = 50 * time.Millisecond
-		s, merged := &Store{disk: tricklingDisk()}, make(chan struct{})
-		s.disk.trickle.yield = (&schedule.Brake{Pressed: func() bool { return true }}).YieldUnless
-		began := time.Now()
-		var held time.Duration
-		go func() {
-			s.disk.trickle.wait(1, s.disk.stopped)
-			held = time.Since(began)
-			close(merged)
-		}()
-		time.Sleep(moment)
-		if s.awaitMerge(merged); held < moment || held > 2*moment {
-			t.Errorf("it was held for %v, and wanted after %v", held, moment)
-		}
-	})
 }

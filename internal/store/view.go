@@ -36,7 +36,7 @@ func (s *Store) ViewAccount(account charter.AccountID, read func(*View) error) e
 func (s *Store) viewAccount(account charter.AccountID, look func(*books), read func(*View) error) error {
 	var end chain
 	var view ledger.View
-	books, err := s.freezeWith(s.spareRows.take, func(b *books) {
+	books, err := s.freeze(func(b *books) {
 		end = b.chain(account)
 		view = b.ledger.ViewFor(account)
 		look(b)

@@ -22,8 +22,9 @@ func watch(t *testing.T, s *Store, account charter.AccountID, device byte) *Watc
 
 // take returns a watch's news, and whether it had been woken.
 func take(w *Watch) (news News, woken bool) {
-	if w.wakeUp.token {
-		w.WhenWoken(func() { woken = true })
+	woken = len(w.woken) > 0
+	if woken {
+		<-w.woken
 	}
 	w.Take(func(taken News) {
 		news = News{Postings: slices.Clone(taken.Postings), Last: taken.Last, Overflowed: taken.Overflowed}
@@ -92,22 +93,6 @@ func TestAWatchIsGivenJustWhatTheHistoryGainsAfterItsView(t *testing.T) {
 	}
 	if want := st.history(7); !slices.Equal(got, want) || len(want) < 20 {
 		t.Errorf("the view and the watch gave\n%v, want\n%v", got, want)
-	}
-}
-
-func TestAWaitingReaderIsCalledOnceAndMissesNoLaterSale(t *testing.T) {
-	m := newMarket(t)
-	w := watch(t, m.Store, stall, 0)
-	calls := 0
-	wait := func() { w.WhenWoken(func() { calls++ }) }
-	sell := func() { m.run(m.sales(1, "")...) }
-	for i, step := range []struct {
-		do    func()
-		calls int
-	}{{wait, 0}, {sell, 1}, {sell, 1}, {sell, 1}, {wait, 2}, {wait, 2}, {w.End, 3}} {
-		if step.do(); calls != step.calls {
-			t.Fatalf("after step %d the reader has been called %d times, want %d", i, calls, step.calls)
-		}
 	}
 }
 

@@ -309,18 +309,3 @@ func TestATillKeepsNoStandbysWhileItsRegionHasANodeOfLevel1(t *testing.T) {
 		})`)
 	till.expect("it keeps two only afterwards", `standbysIf(false) === 0 && standbysIf(true) === 2`)
 }
-
-func TestATapWhoseNodeIsSilentGoesOnAskingWhileACrowdResetsIt(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	// By the usual backoff, seven resets would take over 4.5 s. The clock is pretended, and the attempt never times out.
-	phone.await(`localStorage.removeItem("doors/skerry");
-		const { Network } = await import("/lib/network.js"), { here } = await Network.load(), real = setTimeout;
-		let copies = 0, pretended = performance.now();
-		const began = pretended;
-		performance.now = () => pretended;
-		window.setTimeout = (call, delay) => real(() => delay < 20000 && ((pretended += delay), call()));
-		window.fetch = async () => (++copies === 1 ? new Promise(() => {}) : copies <= 8 ? reset() : Response.json({}));
-		await here.attempt("/v1/orders", { body: "order" });
-		return (window.took = pretended - began)`)
-	phone.expect("it got in within three seconds", `took < 3000`)
-}

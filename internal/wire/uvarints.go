@@ -27,21 +27,3 @@ func AppendUvarints(to []byte, numbers ...uint64) []byte {
 	}
 	return to[:end]
 }
-
-// uvarint is [binary.Uvarint]. It does not branch on the length of one that ends within a word.
-func uvarint(from []byte) (value uint64, width int) {
-	if len(from) < 8 {
-		return binary.Uvarint(from)
-	}
-	n := binary.LittleEndian.Uint64(from)
-	ends := ^n & 0x80808080_80808080
-	if ends == 0 {
-		return binary.Uvarint(from)
-	}
-	// Keep the bytes up to the first end, and join the groups of bits three times.
-	n &= (ends - 1) &^ ends & 0x7f7f7f7f_7f7f7f7f
-	n = n&0x007f007f_007f007f | n&0x7f007f00_7f007f00>>1
-	n = n&0x00003fff_00003fff | n&0x3fff0000_3fff0000>>2
-	n = n&0x0fffffff | n>>32<<28
-	return n, bits.TrailingZeros64(ends)/8 + 1
-}

@@ -93,7 +93,7 @@ func (r *Reader) Bool() bool {
 
 // Uvarint returns the next unsigned varint, which must be in its shortest form.
 func (r *Reader) Uvarint() uint64 {
-	value, width := uvarint(r.rest)
+	value, width := binary.Uvarint(r.rest)
 	if width <= 0 || width > 1 && r.rest[width-1] == 0 {
 		r.Fail("bad varint")
 		return 0

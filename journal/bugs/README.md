@@ -481,7 +481,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, one branch refused every later amendment](mended-branch-refused-later-amendments.md)
 - [Mending a log's last write hid the sound entries before a gap](mending-the-last-write-hid-sound-entries.md)
 - [New terms left a purse empty when an old grant was refused](new-terms-left-a-purse-empty.md)
-- [Nodes that were out of step sealed nothing in a flood](nodes-out-of-step-sealed-nothing-in-a-flood.md)
 - [An order stayed "not confirmed" for ever once the device had a new key](old-keys-order-never-confirmed.md)
 - [One bad bit stopped a pair's exports on a ferry for good](one-bad-bit-stopped-a-ferrys-exports.md)
 - [One bad block on one node stopped every backup](one-bad-block-stopped-every-backup.md)
@@ -630,7 +629,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
-- [Apply could wait half a second for work that the brake held](apply-waited-for-braked-work.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
 - [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)

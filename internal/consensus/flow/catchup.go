@@ -6,9 +6,8 @@ const (
 	CatchUpShare = 3
 	// PiecesInBatch pieces make a batch, which is the most that is saved up.
 	PiecesInBatch = 8
-	// QuickRoundMs is how soon a round commits if it meets no queue on the network.
-	// It allows for the waits for a core that a crowd of phones causes.
-	QuickRoundMs = 20
+	// QuickRoundMs is how soon a round commits if it meets no queue worth the name.
+	QuickRoundMs = 5
 )
 
 // A CatchUpLimit is a token bucket for the replication backlog: the entries that followers have missed.
@@ -35,10 +34,9 @@ func (l *CatchUpLimit) RoundSent(bytes int) {
 	l.allowance = min(l.allowance+CatchUpShare*bytes, l.batchBytes)
 }
 
-// RoundCommitted grants a piece if the round was quick, or if members queue at the leader. Its rounds
-// are then slow for want of processor, and a follower that catches up will bring more.
-func (l *CatchUpLimit) RoundCommitted(tookMs int64, isCongested bool) {
-	if tookMs <= QuickRoundMs || isCongested {
+// RoundCommitted grants a piece if the round was quick.
+func (l *CatchUpLimit) RoundCommitted(tookMs int64) {
+	if tookMs <= QuickRoundMs {
 		l.GrantPiece()
 	}
 }

@@ -12,8 +12,6 @@ const (
 	LeaseTicks = 9
 	// A slow answer is half forgotten after about halfLifeTicks.
 	halfLifeTicks = 100
-	// It raises the timeout by only riseMs a tick. Or a leader that grew slower with each answer would never be late.
-	riseMs = 10
 	// A region may begin FreeTerms terms in quick succession, and earns one back every
 	// TermTicks. Each further term doubles every timeout, up to MaxDoublings times.
 	FreeTerms, TermTicks, MaxDoublings = 6, 600, 6
@@ -52,8 +50,6 @@ type Detector struct {
 	peakMs int64
 	// longestMs is the longest wait from which it has lately caught up. It decays.
 	longestMs float64
-	// learnedMs rises towards twice that.
-	learnedMs int64
 }
 
 // NewDetector returns a Detector whose timeout is never below baseTimeoutMs.
@@ -66,7 +62,7 @@ func NewDetector(cluster Cluster, baseTimeoutMs int64) Detector {
 // two syncs. So a busy or distant region is slow to blame its leader.
 func (d *Detector) TimeoutMs(tick int64) int64 {
 	usualMs := ofMajority(d.cluster, func(n Node) int64 { return int64(n.UsualMicros / 1000) })
-	return d.backedOff(max(d.baseTimeoutMs, d.learnedMs, 4*usualMs), tick)
+	return d.backedOff(max(d.baseTimeoutMs, 2*int64(d.longestMs), 4*usualMs), tick)
 }
 
 // LeastTimeoutMs is what TimeoutMs would be if every answer came at once.
@@ -94,7 +90,6 @@ func (d *Detector) SilentTicks(tick int64) int64 { return tick - d.heard }
 // Tick is due at each tick in which there is a leader to follow.
 func (d *Detector) Tick(tick int64) (leaseExpired bool) {
 	d.longestMs *= 1 - 0.7/halfLifeTicks
-	d.learnedMs = min(max(d.learnedMs, d.baseTimeoutMs)+riseMs, 2*int64(d.longestMs))
 	return d.SilentTicks(tick) >= LeaseTicks
 }
 

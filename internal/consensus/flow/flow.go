@@ -41,15 +41,6 @@ type Cluster interface {
 	Voter(i int) Node
 }
 
-func anyActive(cluster Cluster, counts func(Node) bool) bool {
-	for i := range cluster.Nodes() {
-		if n := cluster.Node(i); n.Active && counts(n) {
-			return true
-		}
-	}
-	return false
-}
-
 func isMajority(cluster Cluster, counts func(Node) bool) bool {
 	count := 0
 	for i := range cluster.Voters() {

@@ -9,9 +9,6 @@ const (
 	LongestPauseMs = 20
 	// busyEnoughPercent is low so that rounds do not spend, by coming sooner, what is saved elsewhere.
 	busyEnoughPercent = 50
-	// pauseAmidBulkMs takes LongestPauseMs's place while bulk is queued, unless a processor is over fullPercent busy.
-	pauseAmidBulkMs = 12
-	fullPercent     = 90
 	// AheadMs lets a node wake late, check what it has gathered, and still get it to the leader in time.
 	AheadMs = 4
 )
@@ -58,23 +55,10 @@ func (s Schedule) DelayMs(now int64) int64 {
 // PauseMs returns the leader's pause from the start of a busy round to the next. The busier
 // any node is, the more it is worth waiting so that proposals share a round.
 func PauseMs(cluster Cluster, leastMs int64) int64 {
-	return pauseBetween(cluster, leastMs, LongestPauseMs)
-}
-
-// PauseAmidBulkMs is PauseMs while bulk is queued. That keeps rounds irregular, so a long pause
-// saves little, and is worth it only to a node that has no time left: see journal/worst-window.md.
-func PauseAmidBulkMs(cluster Cluster, leastMs int64) int64 {
-	if anyActive(cluster, func(n Node) bool { return n.Load.busyPercent > fullPercent }) {
-		return PauseMs(cluster, leastMs)
-	}
-	return pauseBetween(cluster, leastMs, pauseAmidBulkMs)
-}
-
-func pauseBetween(cluster Cluster, leastMs, longestMs int64) int64 {
 	pause := leastMs
 	for i := range cluster.Nodes() {
 		if n := cluster.Node(i); n.Active {
-			pause = max(pause, longestMs*int64(min(n.Load.busyPercent, busyEnoughPercent))/busyEnoughPercent)
+			pause = max(pause, LongestPauseMs*int64(min(n.Load.busyPercent, busyEnoughPercent))/busyEnoughPercent)
 		}
 	}
 	return pause

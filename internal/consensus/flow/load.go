@@ -13,15 +13,11 @@ const (
 	// idle this many times as long as it spends on its members.
 	headroomFactor = 2
 	// MostHeadroom is the largest share of the cores that is kept idle while members do not wait.
-	// It is small because a pause answers a burst: see Load.
-	MostHeadroom = 0.04
-	// crowdHeadroom takes its place among phones, whose handshakes absorb every shortage. With less,
-	// bulk runs until they queue, pauses, and runs again, and gets no further for it: see journal/tail.md.
-	crowdHeadroom = 0.15
+	MostHeadroom = 0.12
 	// Once members wait, more is kept idle, by the square of their wait for a turn: little for the few milliseconds that
 	// any busy node has, and all of it at LongestWaitSeconds. That also covers what the processor's
 	// clock cannot see, such as time that a host withholds.
-	LongestWaitSeconds = 0.05
+	LongestWaitSeconds = 0.025
 	// A node that serves members for less of each second than this sets no limit.
 	idleSeconds = 0.001
 	// bulkSeconds is a guess at the processor time of one bulk entry. It sets how quickly
@@ -39,15 +35,6 @@ type Sample struct {
 	Used, Serving time.Duration
 	// Wait is how long those have usually waited for a core since the last Sample.
 	Wait time.Duration
-	// Crowded is set while phones connect in numbers.
-	Crowded bool
-}
-
-func (s Sample) mostHeadroom() float64 {
-	if s.Crowded {
-		return crowdHeadroom
-	}
-	return MostHeadroom
 }
 
 // A Load is what a node tells the others of its processor.
@@ -56,14 +43,6 @@ type Load struct {
 	// limited is set if it can spare only sparePerSecond bulk entries.
 	limited        bool
 	sparePerSecond uint64
-	// WantsPause asks for no bulk at all, for a moment. Collecting says that garbage is the reason.
-	WantsPause, Collecting bool
-}
-
-// PeerCollects reports whether another node is collecting its garbage.
-func PeerCollects(cluster Cluster) bool {
-	self := cluster.Self().Peer
-	return anyActive(cluster, func(n Node) bool { return n.Peer != self && n.Load.Collecting })
 }
 
 const unlimited = math.MaxUint64
@@ -81,12 +60,14 @@ func (l Load) Append(data []byte) []byte {
 	data = append(data, l.busyPercent)
 	data = wire.AppendBool(data, l.limited)
 	data = binary.AppendUvarint(data, l.sparePerSecond)
-	return wire.AppendBool(wire.AppendBool(data, l.WantsPause), l.Collecting)
+	return append(data, 0, 0) // Level 1 has two hints here, about collecting garbage.
 }
 
 // ReadLoad reads a Load.
 func ReadLoad(r *wire.Reader) Load {
-	return Load{busyPercent: r.Byte(), limited: r.Bool(), sparePerSecond: r.Uvarint(), WantsPause: r.Bool(), Collecting: r.Bool()}
+	l := Load{busyPercent: r.Byte(), limited: r.Bool(), sparePerSecond: r.Uvarint()}
+	_, _ = r.Bool(), r.Bool()
+	return l
 }
 
 // An activity is what a node has done: either in all, or in each second.
@@ -99,14 +80,13 @@ type activity struct {
 // loadOf judges a second's activity. The node can spare the bulk that it is applying now,
 // and as much more, or less, as would leave just its headroom idle. Since that starts from what was
 // applied and not from what was allowed, no credit builds up before a flood.
-func loadOf(rate activity, waitSeconds float64, s Sample) Load {
-	cores := s.Cores
+func loadOf(rate activity, waitSeconds, cores float64) Load {
 	l := Load{busyPercent: uint8(min(100*rate.processorSeconds/cores, 100))}
 	if rate.servingSeconds < idleSeconds {
 		return l
 	}
 	pressure := math.Pow(min(waitSeconds/LongestWaitSeconds, 1), 2)
-	headroom := min(rate.servingSeconds*headroomFactor, cores*s.mostHeadroom()) + cores*pressure
+	headroom := min(rate.servingSeconds*headroomFactor, cores*MostHeadroom) + cores*pressure
 	unused := cores - headroom - rate.processorSeconds
 	l.limited = true
 	// Cores that are full while no member waits are full of work that is no more urgent than bulk.
@@ -131,7 +111,7 @@ func (m *LoadMeter) Measure(s Sample, now int64) Load {
 	m.total.processorSeconds = s.Used.Seconds()
 	m.total.servingSeconds = s.Serving.Seconds()
 	m.read(now, s.Wait)
-	return loadOf(m.rate, m.waitSeconds, s)
+	return loadOf(m.rate, m.waitSeconds, s.Cores)
 }
 
 func (m *LoadMeter) read(now int64, wait time.Duration) {

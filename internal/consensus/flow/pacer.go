@@ -6,16 +6,12 @@ import (
 )
 
 const (
-	// LeastBulkPerSecond is let through between pauses, whatever a few followers say, so that they
-	// cannot stall a flood. It takes in 30 million imports in about a minute and a half, or in four times that with the most pauses.
+	// LeastBulkPerSecond is let through whatever a few followers say, so that they
+	// cannot stall a flood. It takes in 30 million imports in about a minute and a half.
 	LeastBulkPerSecond = 50
 	// TricklePerSecond is let through even if members wait at the leader, or at most nodes.
 	// It costs a node about a hundredth of its time, and takes some twenty minutes.
 	TricklePerSecond = 4
-	// LongestBulkPauseMs outlasts a garbage collection.
-	LongestBulkPauseMs = 1000
-	// Pauses may take this many times as long as there has been none.
-	pauseRatio = 3
 )
 
 // A BulkPacer is the leader's backpressure on the bulk lane. It sets two limits.
@@ -27,8 +23,7 @@ const (
 //
 // Bulk also takes every node's processor, which members need before their orders ever
 // reach the log. So each node reports the rate that it can spare in its [Load], and
-// the leader keeps to the lowest. A rate takes some ticks to change, which is too slow for
-// a burst, so any message may also ask for a pause.
+// the leader keeps to the lowest.
 type BulkPacer struct {
 	cluster    Cluster
 	windowSize int
@@ -36,17 +31,11 @@ type BulkPacer struct {
 	window []uint64
 	// due is when the next may enter the log, by the monotonic clock.
 	due float64
-	// pauseCreditMs is how long bulk may yet be paused, as of askedAt.
-	pauseCreditMs, askedAt int64
-	// wantedMs is how long each node has been asking for a pause without a break.
-	wantedMs map[*Peer]int64
-	// admittedAt is when bulk last entered the log.
-	admittedAt int64
 }
 
 // NewBulkPacer returns a pacer for one term.
 func NewBulkPacer(cluster Cluster, windowSize int) BulkPacer {
-	return BulkPacer{cluster: cluster, windowSize: windowSize, pauseCreditMs: LongestBulkPauseMs, wantedMs: map[*Peer]int64{}}
+	return BulkPacer{cluster: cluster, windowSize: windowSize}
 }
 
 // Admit returns how many of the queued bulk proposals may enter the log now.
@@ -56,7 +45,7 @@ func (p *BulkPacer) Admit(queued int, now int64) (admitted int, waitMs int64) {
 		p.window = dropUpTo(p.window, min(p.cluster.Self().Applied, p.appliedByMajority()))
 	}
 	room := min(p.windowSize-len(p.window), queued)
-	if queued > 0 && p.isPaused(now) || room == 0 {
+	if room == 0 {
 		return 0, 0
 	}
 	gap := p.gapMs()
@@ -71,45 +60,11 @@ func (p *BulkPacer) Admit(queued int, now int64) (admitted int, waitMs int64) {
 	return min(room, 1+int((float64(now)-p.due)/gap)), 0
 }
 
-// isPaused grants a majority its pause, but for the trickle. Fewer nodes have one only while
-// there is credit, so they cannot stall a flood.
-func (p *BulkPacer) isPaused(now int64) bool {
-	elapsedMs := now - p.askedAt
-	p.askedAt = now
-	switch {
-	case !p.noteRequests(min(elapsedMs, TickMs)):
-		p.pauseCreditMs = min(p.pauseCreditMs+pauseRatio*elapsedMs, LongestBulkPauseMs)
-	case p.pauseCreditMs > 0:
-		p.pauseCreditMs = max(p.pauseCreditMs-min(elapsedMs, TickMs), 0)
-		return true
-	}
-	trickleIsDue := now-p.admittedAt >= 1000/TricklePerSecond
-	return !trickleIsDue && isMajority(p.cluster, wantsPause)
-}
-
-func wantsPause(n Node) bool { return n.Active && n.Load.WantsPause }
-
-// noteRequests reports whether any node asks for a pause. One that has been asking for longer than
-// a pause can last does not count, or it would leave no credit for the others.
-func (p *BulkPacer) noteRequests(elapsedMs int64) (isWanted bool) {
-	for i := range p.cluster.Nodes() {
-		n := p.cluster.Node(i)
-		if !wantsPause(n) {
-			delete(p.wantedMs, n.Peer)
-			continue
-		}
-		p.wantedMs[n.Peer] += elapsedMs
-		isWanted = isWanted || p.wantedMs[n.Peer] <= LongestBulkPauseMs
-	}
-	return isWanted
-}
-
 // Appended notes that so many entries, up to the index last, are bulk.
 func (p *BulkPacer) Appended(entries int, last uint64) {
 	for index := last - uint64(entries) + 1; index <= last; index++ {
 		p.window = append(p.window, index)
 		p.due += p.gapMs()
-		p.admittedAt = p.askedAt
 	}
 }
 

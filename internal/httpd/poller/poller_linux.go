@@ -7,14 +7,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"kestrelsound.coop/islandline/internal/cadence"
 )
 
 const (
-	// beat adds half of itself to each round trip. One of 5 ms would save about a thirtieth of a payment's
-	// cost, and add 5 ms to a member's wait: see journal/tail.md.
-	beat = 3 * time.Millisecond
+	// beat adds half of itself to each round trip. Twice as long would save a twentieth of a payment's cost.
+	beat = 5 * time.Millisecond
 	// sweepEvery is how late a deadline may be noticed.
 	sweepEvery = 50 * time.Millisecond
 	// crowd is how many connections between two sweeps, on average, begin the beat. At that
@@ -135,8 +132,7 @@ func (p *poller) dispatch(events []unix.EpollEvent) {
 func (p *poller) sweep(crowd float64) {
 	var rate float64
 	var overdue []*Socket
-	for {
-		time.Sleep(cadence.Next(sweepEvery))
+	for range time.Tick(sweepEvery) {
 		rate += (float64(p.accepted.Swap(0)) - rate) / 4
 		p.crowded.Store(rate >= crowd || p.crowded.Load() && rate >= crowd/2)
 		overdue = p.takeOverdue(overdue[:0])

@@ -38,18 +38,10 @@ type direction struct {
 	deadline instant
 	// waiter is called once, when there is no more reason to wait.
 	waiter func()
+	// woken is made, with signal to fill it, when a goroutine first waits.
+	woken  chan struct{}
+	signal func()
 }
-
-// A bell wakes one goroutine. Sockets share them, since most never wait again after their handshake.
-type bell struct {
-	rung chan struct{}
-	ring func()
-}
-
-var bells = sync.Pool{New: func() any {
-	rung := make(chan struct{}, 1)
-	return &bell{rung, func() { rung <- struct{}{} }}
-}}
 
 const (
 	hangUps     = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
@@ -126,13 +118,15 @@ func (s *Socket) await(d *direction, events uint32) error {
 		case s.impatient && d == &s.reading:
 			return ErrWouldWait
 		}
-		b := bells.Get().(*bell)
-		if err := s.enlist(d, events, b.ring); err != nil {
+		if d.woken == nil {
+			d.woken = make(chan struct{}, 1)
+			d.signal = func() { d.woken <- struct{}{} }
+		}
+		if err := s.enlist(d, events, d.signal); err != nil {
 			return err
 		}
 		s.mu.Unlock()
-		<-b.rung
-		bells.Put(b)
+		<-d.woken
 		s.mu.Lock()
 	}
 }

@@ -14,10 +14,10 @@ type flow struct {
 	parent   *flow
 	name     any
 	children map[any]*flow
-	spares   []*flow // the children forgotten last, since most senders come once
-	line     line    // the children that have jobs waiting
-	place    int     // in its parent's line
-	jobs     []*Job  // of a sender, oldest first
+	spare    *flow  // the child forgotten last, since most senders come once and alone
+	line     line   // the children that have jobs waiting
+	place    int    // in its parent's line
+	jobs     []*Job // of a sender, oldest first
 
 	waiting, holding int
 	// used is the virtual time that it has reached. The child that has used least goes next.
@@ -29,31 +29,21 @@ type flow struct {
 	clock time.Duration
 }
 
-// mostSpares is more senders than one beat of the sockets, or one round of the log, usually brings.
-const mostSpares = 16
-
 func (f *flow) child(name any) *flow {
 	child := f.children[name]
 	if child == nil {
 		if f.children == nil {
 			f.children = map[any]*flow{}
 		}
-		child = f.takeSpare()
+		child, f.spare = f.spare, nil
+		if child == nil {
+			child = &flow{parent: f}
+		}
 		child.name = name
 		child.used = f.clock
 		f.children[name] = child
 	}
 	return child
-}
-
-func (f *flow) takeSpare() *flow {
-	last := len(f.spares) - 1
-	if last < 0 {
-		return &flow{parent: f}
-	}
-	spare := f.spares[last]
-	f.spares = slices.Delete(f.spares, last, last+1)
-	return spare
 }
 
 // first returns the job that goes next in a class.
@@ -79,11 +69,7 @@ func (f *flow) remove(job *Job) {
 
 func (f *flow) begin(oldest *Job) {
 	f.jobs[0] = nil
-	if len(f.jobs) == 1 {
-		f.jobs = f.jobs[:0] // That keeps its room.
-	} else {
-		f.jobs = f.jobs[1:]
-	}
+	f.jobs = f.jobs[1:]
 	for at := f; at.parent != nil; at = at.parent {
 		at.parent.clock = later(at.parent.clock, at.used)
 		at.used += oldest.charged
@@ -117,9 +103,7 @@ func (f *flow) count(waiting, holding int) {
 		}
 		if f.waiting+f.holding == 0 {
 			delete(f.parent.children, f.name)
-			if len(f.parent.spares) < mostSpares {
-				f.parent.spares = append(f.parent.spares, f)
-			}
+			f.parent.spare = f
 		}
 	}
 }

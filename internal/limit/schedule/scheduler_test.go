@@ -284,21 +284,3 @@ func TestAFreshNodeIsAsFairToAPayerAsOneThatHasTimedManyTurns(t *testing.T) {
 		t.Errorf("strangers had %d turns while a payment waited", worst)
 	}
 }
-
-// Each phone is a sender of its own, and a beat brings several at once.
-func TestAFewNewSendersAtATimeAllocateNothing(t *testing.T) {
-	s := ForCores(2)
-	jobs := make([]Job, 8)
-	beat := func() {
-		for i := range jobs {
-			jobs[i] = Job{Class: Payment, Sender: Sender{Group: i}}
-			s.Add(&jobs[i], 0)
-		}
-		for job, _ := s.Next(0); job != nil; job, _ = s.Next(0) {
-			s.Done(job, 0)
-		}
-	}
-	if allocations := testing.AllocsPerRun(100, beat); allocations > 0 {
-		t.Errorf("a beat of %d senders made %v allocations", len(jobs), allocations)
-	}
-}

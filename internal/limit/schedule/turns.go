@@ -13,9 +13,6 @@ var ErrShed = errors.New("no turn came in time")
 
 // Turns is a Scheduler that goroutines wait at, by the real clock.
 type Turns struct {
-	// Dials is for the connections that queue elsewhere before they may ask for a turn.
-	Dials QueueWatch
-
 	began time.Time
 
 	mu        sync.Mutex

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kestrelsound.coop/islandline/internal/cadence"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 )
@@ -50,9 +49,6 @@ func (w *Worker) Run(ctx context.Context) {
 		var err error
 		if pause, err = w.step(); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { w.log.Warn("a repair is interrupted", "error", err) })
-		}
-		if pause == idlePause {
-			pause = cadence.Next(idlePause)
 		}
 		w.progress.Store(w.repairer.Progress())
 		if w.Progress() != nil {

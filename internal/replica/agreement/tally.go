@@ -232,15 +232,6 @@ func (t *Tally) InDoubt() bool {
 	return t.doubted != 0 && !t.Verdict().Stopped()
 }
 
-// HasNewsFor reports whether a swap with a peer could change anything. It could not if no replica
-// differs, and that one has been compared on all that this one has applied.
-func (t *Tally) HasNewsFor(id NodeID) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	troubled := t.doubted != 0 || t.Verdict().Stopped() || t.those((*peer).differs) != nil
-	return troubled || t.peers[id] == nil || t.peers[id].compared < t.own.last()
-}
-
 // Dissenters returns the members that differed when they were last compared.
 func (t *Tally) Dissenters() []NodeID {
 	t.mu.Lock()

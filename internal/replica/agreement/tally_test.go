@@ -103,23 +103,6 @@ func TestTheMajorityMustGoOnAgreeingWhileAReplicaDiffers(t *testing.T) {
 	r.want(Outvoted, Agreed, Agreed, Agreed)
 }
 
-func TestOnlyReplicasThatAllAgreeOnAllTheyHaveAppliedHaveNoNews(t *testing.T) {
-	r := newRegion(t, "xxxxx")
-	want := func(news bool, when string) {
-		t.Helper()
-		if r.tallies[2].HasNewsFor(3) != news {
-			t.Errorf("%s, news should be %t", when, news)
-		}
-	}
-	want(true, "before any swap")
-	r.run(1000, "aaaaa")
-	want(false, "after a swap")
-	r.run(JudgeMs, "aaaaa")
-	want(true, "after more entries")
-	r.run(900, "baaaa")
-	want(true, "while a third replica differs")
-}
-
 func TestADissenterThatHasGoneStopsNobody(t *testing.T) {
 	r := newRegion(t, "yxxxx")
 	r.run(1000, "baaaa")

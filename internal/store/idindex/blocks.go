@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
-	"kestrelsound.coop/islandline/internal/store/pagecache"
 )
 
 // The body of a run's file is blocks, each ending in a CRC-32C that also covers its
@@ -111,13 +110,16 @@ func (f *blockFile) read(number int, block []byte) ([]byte, error) {
 	return f.rebuild(number, block)
 }
 
-// readCached is read, if that needs no waiting. Otherwise it asks the disk for the block.
+// errUncached says that a block is not in memory yet, and that the disk has been asked for it.
+var errUncached = errors.New("the block is not in the page cache")
+
+// readCached is read, if that needs no waiting.
 func (f *blockFile) readCached(number int, block []byte) ([]byte, error) {
-	if pagecache.Read(f.file, block, f.offset(number)) == nil && f.sound(number, block) {
+	if readWithoutWaiting(f.file, block, f.offset(number)) && f.sound(number, block) {
 		return block[:f.payloadBytes()], nil
 	}
 	_ = f.file.Prefetch(f.offset(number), int64(len(block))) // It is only a hint.
-	return nil, pagecache.ErrUncached
+	return nil, errUncached
 }
 
 // isLoss tells bytes that are gone from a disk that refuses for now.

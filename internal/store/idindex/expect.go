@@ -4,8 +4,6 @@ import (
 	"cmp"
 
 	"golang.org/x/sync/errgroup"
-
-	"kestrelsound.coop/islandline/internal/prefetch"
 )
 
 // shareKeys are worth a goroutine: they take some 100 µs, and waking one takes 10.
@@ -55,16 +53,11 @@ func (x *Index) findAll(keys []Key, pages []Page, block []byte) (err error) {
 	return nil
 }
 
-// fetch brings what Recent and the filters will read into the processor's cache.
+// fetch brings what Recent will read into the processor's cache.
 func (x *Index) fetch(key Key) {
 	shard := x.sizes.shardOf(key.head())
 	x.waiting[shard].fetch(key)
 	if m := x.merging[shard]; m != nil {
 		m.fresh.fetch(key)
-	}
-	for _, r := range x.current.shards[shard] {
-		if r.filter != nil {
-			prefetch.Value(&r.filter[x.sizes.spread(key.head(), len(r.filter))])
-		}
 	}
 }

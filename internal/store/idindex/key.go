@@ -19,14 +19,13 @@ type Salt [32]byte
 
 // Key returns the key of an account's nth order under an id, counting from 0.
 func (s *Salt) Key(account charter.AccountID, id order.ID, n int) Key {
-	sum := sha256.Sum256(s.AppendHashed(make([]byte, 0, 55), account, id, n))
+	input := make([]byte, 0, 55) // The most that SHA-256 takes in one round.
+	input = append(input, s[:]...)
+	input = binary.BigEndian.AppendUint32(input, uint32(account))
+	input = append(input, id[:]...)
+	input = binary.AppendUvarint(input, uint64(n))
+	sum := sha256.Sum256(input)
 	return Key(sum[:])
-}
-
-// AppendHashed appends the bytes whose SHA-256 begins with that key. It takes them in one round.
-func (s *Salt) AppendHashed(to []byte, account charter.AccountID, id order.ID, n int) []byte {
-	to = binary.BigEndian.AppendUint32(append(to, s[:]...), uint32(account))
-	return binary.AppendUvarint(append(to, id[:]...), uint64(n))
 }
 
 // head is enough to sort nearly all keys by.

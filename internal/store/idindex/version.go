@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
-	"kestrelsound.coop/islandline/internal/store/pagecache"
 )
 
 // A Version is the runs of every shard at one moment. They stay readable until it
@@ -61,7 +60,7 @@ func (v *Version) find(key Key, read reading, block []byte) (Page, error) {
 			block = make([]byte, v.sizes.blockBytes)
 		}
 		page, err := r.find(wanted, read, block)
-		if err == pagecache.ErrUncached {
+		if err == errUncached {
 			doubt = err // The older runs' blocks should be asked for too.
 		} else if page != 0 || err != nil {
 			return page, err

@@ -8,8 +8,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"kestrelsound.coop/islandline/internal/store/pagecache"
 )
 
 // A Reader reads pages for one goroutine. It keeps one file open, whatever the number of volumes.
@@ -17,7 +15,6 @@ type Reader struct {
 	shelf  *Shelf
 	volume uint64
 	file   vfs.File
-	probe  [1]byte
 }
 
 // Reader returns a new one, which must be closed.
@@ -48,10 +45,10 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if first < previous.End || first >= end {
 		return nil, Damaged{volume, first}
 	}
-	count := min(end-first, uint64(len(buffer)/PageBytes))
 	if err := r.turnTo(volume, finished); err != nil {
 		return nil, err
 	}
+	count := min(end-first, uint64(len(buffer)/PageBytes))
 	read, err := r.file.ReadAt(buffer[:count*PageBytes], int64(first-previous.End)*PageBytes)
 	if errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", Damaged{volume, first}, err)
@@ -59,52 +56,14 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if err != nil && err != io.EOF {
 		return nil, err
 	}
-	if pages = soundPages(buffer[:read], first); len(pages) == 0 {
-		return nil, Damaged{volume, first}
-	}
-	return pages, nil
-}
-
-// soundPages returns those before the first that is wrong, or cut short.
-func soundPages(pages []byte, first uint64) []byte {
 	sound := 0
-	for sound+PageBytes <= len(pages) && isSound(pages[sound:], first+uint64(sound/PageBytes)) {
+	for sound+PageBytes <= read && isSound(buffer[sound:], first+uint64(sound/PageBytes)) {
 		sound += PageBytes
 	}
-	return pages[:sound]
-}
-
-// A Presence says how soon a page can be read.
-type Presence uint8
-
-const (
-	// Here is a page that is in memory, for all that is known.
-	Here Presence = iota
-	// Coming is one that the disk has been asked for.
-	Coming
-	// Elsewhere is one whose file cannot be opened.
-	Elsewhere
-)
-
-// Ask has the disk begin on a page, unless that is in memory.
-func (r *Reader) Ask(page uint64) Presence {
-	s := r.shelf
-	s.mu.Lock()
-	labels, saved := s.finished(), s.saved
-	s.mu.Unlock()
-	if page >= saved {
-		return Here
+	if sound == 0 {
+		return nil, Damaged{volume, first}
 	}
-	previous := before(labels, page)
-	if r.turnTo(previous.Number+1, previous.Number < uint64(len(labels))) != nil {
-		return Elsewhere
-	}
-	offset := int64(page-previous.End) * PageBytes
-	if pagecache.Read(r.file, r.probe[:], offset) != pagecache.ErrUncached {
-		return Here
-	}
-	_ = r.file.Prefetch(offset, PageBytes) // It is only a hint.
-	return Coming
+	return buffer[:sound], nil
 }
 
 // ExpectBefore asks the disk for some pages before one that has just been read, within its volume.

@@ -150,12 +150,8 @@ func (h *hedge) pauseAfter(failure reply) time.Duration {
 		return h.pause()
 	}
 	h.resets++
-	switch age := time.Since(h.inFlight[0].sent); {
-	case h.isOrder:
-		h.backingOff = false
-		return max(stepsApart, age/2)
-	case h.resets > 1 && len(h.inFlight) == 1:
-		return age + h.pause()
+	if !h.isOrder && h.resets > 1 && len(h.inFlight) == 1 {
+		return time.Since(h.inFlight[0].sent) + h.pause()
 	}
 	return h.pause()
 }

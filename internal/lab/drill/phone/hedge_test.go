@@ -85,18 +85,6 @@ func TestAScanLeavesNodesOfLevel1ASecondForEachCopy(t *testing.T) {
 	}
 }
 
-func TestATapWhoseHedgesAreResetNeverWaitsMoreThanHalfAsLongAgain(t *testing.T) {
-	sent := copiesSentIf(t, "sr", func(h *hedge) { h.isOrder = true })
-	for i := 2; i < len(sent); i++ {
-		if sent[i]-sent[i-1] != max(stepsApart, sent[i-1]/2) {
-			t.Fatalf("copies left at %v", sent)
-		}
-	}
-	if len(sent) < 10 || len(sent) > 20 {
-		t.Errorf("%d copies left", len(sent))
-	}
-}
-
 func TestAnAttemptThatEndsBusyOrUnavailableIsFollowedByAPause(t *testing.T) {
 	for _, problem := range []error{client.NewProblem(client.CodeBusy, "busy"), client.NewProblem(client.CodeUnavailable, "behind")} {
 		if new(backoff).after(problem) == 0 {

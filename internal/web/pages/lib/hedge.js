@@ -159,10 +159,8 @@ export class Hedge {
   /** A crowded node resets a hedge, which costs it an eighth of a handshake. A node that has stopped looks the same. */
   #followReset() {
     this.#resets++;
-    // Orders go before all else, so one that waits is most likely at a node that is down. It must not sleep on after the crowd has gone.
-    if (this.#isOrder) this.#hedgeAfter(Math.max(urgentSteps.apart, this.#ageOfCopy(0) / 2));
     // If several have reset a read and no other is silent, its one copy most likely has its place in a queue. It leaves that as long again.
-    else if (this.#resets > 1 && this.#inFlight.size === 1) this.#backOff(this.#ageOfCopy(0));
+    if (!this.#isOrder && this.#resets > 1 && this.#inFlight.size === 1) this.#backOff(this.#ageOfCopy(0));
     else this.#backOff(0);
   }
 
