@@ -55,3 +55,10 @@ Going back to the rota as it was before the first parcel with no receipt undoes 
 
 That was our first version, and a test with calls of 12 KB showed its flaw: a cut also loses receipts. The source whose parcel had arrived then got its turn again.
 The rota now goes back to the first parcel that the next call's answer does not list.
+
+## Why the courier's tests fail on shared cores
+
+Three copies of the tests under the race detector, on four cores, give each about one core for 30 to 50 nodes. Four tests then failed, with elections every few seconds or regions that never formed. All four passed with the cores to themselves.
+
+Two of them failed again under the profiler. The race detector took over 60% of the time, and TLS handshakes 21%, mostly between peers.
+A node makes new connections to compare digests, and each second to ask every peer that it does not hear for news. So, by reading, nodes that are starved add to their own load. This is not mended, and the suite still gives these tests cores of their own.
