@@ -22,6 +22,7 @@ type account struct {
 	keys, readers  []charter.Key                  // those that may spend, and those that may only read
 	revoked        map[charter.KeyHash]revokedKey // by an order, and so for good
 	frozen, closed bool
+	thawedAt       charter.Time // by the last order to that effect
 	mustRecover    bool
 	budget         uint16
 	limit          certificate.Limit

@@ -114,7 +114,7 @@ func (d *deep) misfilesPurse(a account) bool {
 		d.view.RecallHeard(a.row.ID) > a.purse.highestStamp
 }
 
-// checkInherited demands of a line that stops a new purse that registrars had so stopped another of the same member's.
+// checkInherited demands of a line that stops or thaws a purse that registrars had done so to another of the same member's.
 func (d *deep) checkInherited(p *ledger.Posting) {
 	a, last := d.account(p.Account), d.account(charter.AccountID(p.Index))
 	if a == nil || last == nil || a.purse == nil || a == last || a.row.Home != last.row.Home {
@@ -122,7 +122,12 @@ func (d *deep) checkInherited(p *ledger.Posting) {
 		return
 	}
 	due := ledger.Posting{Account: p.Account, Time: p.Time, Kind: p.Kind, Counterparty: a.row.Home, Index: uint64(last.row.ID), Memo: ledger.InheritedMemo}
+	if p.Kind == ledger.Thawed {
+		due.Memo = ledger.ThawedWithMemo
+	}
 	switch {
+	case sameLine(p, due) && p.Kind == ledger.Thawed && a.frozen && !last.frozen && last.thawedAt == p.Time:
+		a.frozen = false
 	case sameLine(p, due) && p.Kind == ledger.Frozen && last.frozen:
 		a.frozen = true
 	case sameLine(p, due) && p.Kind == ledger.Closed && last.closed:

@@ -186,6 +186,7 @@ func (d *deep) freeze(r *ruling, freeze order.Freeze) {
 	} else {
 		d.checkReplaces(r, uint64(freeze.Account), freeze.Replaces)
 		d.forbid(r, a.mustRecover, "a stop had left the account only revoked keys")
+		a.thawedAt = r.receipt.Time
 	}
 	a.passBriefings()
 	switch {

@@ -397,6 +397,10 @@
 // From level 3 the purses of one address share their ids, and the current one may cancel what a
 // retired one sent, by a key that both have had.
 //
+// From level 3 a retired purse that home names again takes over a freeze or closure too. A freeze of
+// a retired purse also freezes the current one, and a thaw of the current one also thaws the retired
+// ones. A thaw or closure of a retired purse concerns that one alone.
+//
 // A purse of level 1 has no anchor. Each region tells its peers where its level 1 records end, and
 // such a purse takes any key that those records list. Until it is told, it takes any key that home
 // lists in that generation. Afterwards it takes only linked keys. Home retires it at its next load,

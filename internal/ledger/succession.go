@@ -203,24 +203,10 @@ func (l *Ledger) makeCurrent(purse *Account) {
 	purse.freezeLost, purse.doubtedFreeze, purse.doubtedAtLoss = last.freezeLost, last.doubtedFreeze, last.doubtedAtLoss
 	purse.freezeRetold = last.freezeRetold
 	l.moveAllowance(last, purse)
-	if len(purse.Keys) == 0 {
+	if l.inheritsStops(purse) {
 		l.inheritStops(last, purse)
 	}
 	l.retire(last)
-}
-
-// InheritedMemo is on the line that freezes or closes a new purse, because registrars had done so to the one before.
-const InheritedMemo = "as was the purse that this one replaces"
-
-func (l *Ledger) inheritStops(last, purse *Account) {
-	inherit := func(state *bool, was bool, kind PostingKind) {
-		if was && !*state {
-			*state = true
-			l.post(Posting{Account: purse.ID, Kind: kind, Counterparty: purse.Home, Index: uint64(last.ID), Memo: InheritedMemo})
-		}
-	}
-	inherit(&purse.Frozen, last.Frozen, Frozen)
-	inherit(&purse.Closed, last.Closed, Closed)
 }
 
 // retire takes a purse's keys, but not for good: the word that retires it may be a thief's.

@@ -106,6 +106,11 @@ var families = []*family{
 		more: "add add-by-oldest add-by-oldest swap revoke recover dismiss load allow ask spend:2 cure:1 rollback:2" + twoLosses,
 	},
 	{
+		name: "barred", found: ledgertest.New, regions: 2, opening: "swap " + abroad,
+		few:  "bar unbar bar-first refound load ask settle reopened:1 mint:own-purse",
+		more: "bar bar unbar refound refound load ask spend:2 settle settle backup control:1 exports:1 reopened:1 reopened:2 rollback:1 cure:1 runbook",
+	},
+	{
 		name: "newcomer", found: ledgertest.New, regions: 2, opening: "backup",
 		few:  "load swap ask spend:1 settle backup reopened:1 reopened:2 thief:1",
 		more: "load load load add swap recover freeze thaw allow ask spend:1 spend:2 purse whole rollback:1 rollback:2 thief:2" + twoLosses,

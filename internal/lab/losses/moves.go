@@ -37,6 +37,12 @@ var moves = map[string]func(*world) bool{
 	"freeze":        func(w *world) bool { return w.freeze("freeze", true) },
 	"thaw":          func(w *world) bool { return w.freeze("thaw", false) },
 	"dismiss":       (*world).dismissRegistrars,
+	"refound":       (*world).refound,
+	"revoke-newest": (*world).revokeNewest,
+	// The holder's registrars'.
+	"bar":       func(w *world) bool { return w.bar("bar", w.purse(), true) },
+	"unbar":     func(w *world) bool { return w.bar("unbar", w.purse(), false) },
+	"bar-first": (*world).barFirst,
 	// The thief's. Each of his tricks also makes a word of home's and a load, as in "forge:founder" and "mint:founder".
 	"forge-recall":     (*world).forgeRecall,
 	"forge-freeze":     (*world).forgeFreeze,
@@ -97,6 +103,7 @@ func (w *world) do(move string) (possible bool) {
 		demand(false, "there is no such move", move)
 	}
 	w.judgeThief()
+	w.judgeBar()
 	return possible
 }
 

@@ -13,6 +13,7 @@ import (
 
 // judge panics with the first clause that a recovered network breaks.
 func (w *world) judge() {
+	w.liftBar()
 	w.judgeMoney()
 	w.judgeSale()
 	w.judgeSpending()

@@ -44,6 +44,7 @@ func TestSearchAfterALoadSpentTwice(t *testing.T)        { search(t, "spent") }
 func TestSearchWaivedRefunds(t *testing.T)               { search(t, "spared") }
 func TestSearchKeysAndFreezes(t *testing.T)              { search(t, "keys") }
 func TestSearchWhatARevivedKeyDoes(t *testing.T)         { search(t, "revived") }
+func TestSearchFreezesOfReplacedPurses(t *testing.T)     { search(t, "barred") }
 func TestSearchPursesNewerThanTheBackup(t *testing.T)    { search(t, "newcomer") }
 func TestSearchAllowances(t *testing.T)                  { search(t, "allowance") }
 func TestSearchCaps(t *testing.T)                        { search(t, "caps") }
