@@ -123,3 +123,22 @@ func TestTheLastOfManyRecallsAtSeaLeavesOnlyTheLastLoad(t *testing.T) {
 	s.has(s.ada.In(s.holm), 7)
 	s.passesTheDeepAudit()
 }
+
+func TestAKeylessPurseIsReplacedThoughItsFoundersAreTheSame(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	for round := range 2 {
+		other := with(s.ada, s.Secret("other phone", round))
+		s.accepted(s.ada.Order(order.AddKey{Key: other.Secret.Key()}))
+		s.Settle()
+		s.accepted(other.In(s.holm).Order(order.RevokeKey{Key: s.ada.Secret.Key()}))
+		s.accepted(s.ada.Order(order.RevokeKey{Key: other.Secret.Key()}))
+		for range 2 { // The first comes back.
+			s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
+			s.Settle()
+		}
+		s.accepted(s.ada.In(s.holm).Pay(s.cai, 10))
+	}
+	s.has(s.ada, 80)
+	s.passesTheDeepAudit()
+}
