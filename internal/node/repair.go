@@ -43,11 +43,12 @@ type liveRegion struct {
 }
 
 func (n *Node) liveRegion() liveRegion {
-	return liveRegion{n.runner, repair.Peers{Life: n.life, Send: n.runner.Call}, n}
+	return liveRegion{n.runner, repair.Peers{Life: n.life, Send: n.runner.Fetch}, n}
 }
 
 func (r liveRegion) Inventory(peer consensus.NodeID) *replica.Inventory {
-	ctx, cancel := context.WithTimeout(r.node.life, time.Second)
-	defer cancel()
-	return r.node.ask(ctx, peer, peerRequest{Inventory: true}).Inventory
+	replied, _ := r.node.askBy(r.node.life, peer, peerRequest{Inventory: true}, func(request []byte) ([]byte, error) {
+		return r.Fetch(r.node.life, peer, request, time.Second)
+	})
+	return replied.Inventory
 }

@@ -76,12 +76,16 @@ func (n *Node) ask(ctx context.Context, peer consensus.NodeID, asked peerRequest
 	return replied
 }
 
-func (n *Node) tryAsk(ctx context.Context, peer consensus.NodeID, asked peerRequest) (replied peerReply, err error) {
+func (n *Node) tryAsk(ctx context.Context, peer consensus.NodeID, asked peerRequest) (peerReply, error) {
+	return n.askBy(ctx, peer, asked, func(request []byte) ([]byte, error) { return n.runner.Call(ctx, peer, request) })
+}
+
+func (n *Node) askBy(ctx context.Context, peer consensus.NodeID, asked peerRequest, call func([]byte) ([]byte, error)) (replied peerReply, err error) {
 	if peer == consensus.NodeID(n.ID()) {
 		return n.reply(ctx, asked), nil
 	}
 	request, _ := json.Marshal(asked)
-	response, err := n.runner.Call(ctx, peer, request)
+	response, err := call(request)
 	if err != nil {
 		return peerReply{}, err
 	}

@@ -73,6 +73,9 @@ func (s *Store) BeginCopy(peers Peers, ids []uint64) (*Copy, error) {
 // BeginsCopy reports whether a request for ServeTransfer is the first of a Copy.
 func BeginsCopy(request []byte) bool { return len(request) > 0 && request[0] == askOffer }
 
+// StillCopying returns a request for ServeTransfer that only keeps the asker's snapshot from expiring. It names none, so the answer is an error.
+func StillCopying() []byte { return rowsRequest{from: []byte{0}, to: []byte{1}}.encode() }
+
 // Position is where the store will be once the copy is installed.
 func (c *Copy) Position() Position { return c.head.position }
 

@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/fair"
@@ -36,9 +38,19 @@ type socket struct {
 	reader *bufio.Reader
 	corked bool
 	held   []byte
+	// patience, unless zero, is how long a write may go without sending a byte.
+	patience time.Duration
+	// arrived, unless nil, is called whenever bytes have been read.
+	arrived func()
 }
 
-func (s *socket) Read(into []byte) (int, error) { return s.reader.Read(into) }
+func (s *socket) Read(into []byte) (int, error) {
+	read, err := s.reader.Read(into)
+	if read > 0 && s.arrived != nil {
+		s.arrived()
+	}
+	return read, err
+}
 
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.corked {
@@ -46,6 +58,20 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.held = append(s.held, data...)
 	return len(data), nil
+}
+
+// flush sends what was held.
+func (s *socket) flush() error {
+	for left := s.held; ; {
+		if s.patience > 0 {
+			s.SetWriteDeadline(time.Now().Add(s.patience))
+		}
+		sent, err := s.Conn.Write(left)
+		if sent == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		left = left[sent:]
+	}
 }
 
 // newConn returns a Conn that is closed when ctx ends.
@@ -69,6 +95,13 @@ func (c *Conn) SetTimeout(d time.Duration) {
 
 // ReadFrame returns the next frame, which is the caller's to keep.
 func (c *Conn) ReadFrame() ([]byte, error) { return c.readFrame(MaxFrameBytes) }
+
+// WatchFrame is ReadFrame, and calls arrived as each few bytes come.
+func (c *Conn) WatchFrame(arrived func()) ([]byte, error) {
+	c.socket.arrived = arrived
+	defer func() { c.socket.arrived = nil }()
+	return c.ReadFrame()
+}
 
 func (c *Conn) readFrame(maxBytes uint32) ([]byte, error) {
 	header, err := c.reader.Peek(lengthBytes)
@@ -113,7 +146,7 @@ func (c *Conn) write(data []byte) (err error) {
 		_, err = c.tls.Write(data[:step])
 		s.corked, data = false, data[step:]
 		if err == nil {
-			_, err = s.Conn.Write(s.held)
+			err = s.flush()
 		}
 	}
 	return err

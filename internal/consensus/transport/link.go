@@ -77,6 +77,7 @@ var errHungUp = errors.New("it hung up: it is stopping, or its charter does not 
 // one write leaves in the next.
 func (t *Transport) pump(l *link, conn *Conn) error {
 	defer conn.Close()
+	conn.socket.patience = writeTimeout
 	closed := make(chan error, 1)
 	t.running.Go(func() {
 		// The peer sends nothing this way, so TLS has nothing to answer.
@@ -91,7 +92,6 @@ func (t *Transport) pump(l *link, conn *Conn) error {
 		case <-l.filled:
 		}
 		pages = l.queue.take(pages)
-		conn.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
 		for _, p := range pages {
 			if err := conn.write(p.frames); err != nil {
 				return err

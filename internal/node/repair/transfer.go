@@ -9,14 +9,15 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 const (
 	// donorBytesPerSecond is what a node reads for all its peers together: half of a slow disk.
 	donorBytesPerSecond = 48 << 20
 	donorBurstBytes     = 1 << 20
-	// transferTimeout is ample for a part of 4 MiB, from a donor that serves two peers on 100 Mbit/s.
-	transferTimeout = 5 * time.Second
+	// transferSilence is how long a donor may send nothing. A part takes as long as the link needs.
+	transferSilence = 5 * time.Second
 	// SnapshotLife is the least time for which a donor keeps a snapshot that nobody asks for.
 	SnapshotLife = 30 * time.Second
 )
@@ -31,15 +32,34 @@ func IsTransfer(request []byte) bool { return len(request) > 0 && request[0] == 
 type Peers struct {
 	// Life ends all requests.
 	Life context.Context
-	// Send is [consensus.Runner.Call].
-	Send func(ctx context.Context, peer consensus.NodeID, request []byte) ([]byte, error)
+	// Send is [consensus.Runner.Fetch].
+	Send func(ctx context.Context, peer consensus.NodeID, request []byte, silence time.Duration) ([]byte, error)
 }
 
 // Ask returns the answer of a peer's Donor.
 func (p Peers) Ask(peer consensus.NodeID, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(p.Life, transferTimeout)
+	ctx, cancel := context.WithCancel(p.Life)
+	var reminding sync.WaitGroup
+	defer reminding.Wait()
 	defer cancel()
-	return p.Send(ctx, peer, append([]byte{transferTag}, request...))
+	reminding.Go(func() { p.remind(ctx, peer) })
+	return p.send(ctx, peer, request)
+}
+
+func (p Peers) send(ctx context.Context, peer consensus.NodeID, request []byte) ([]byte, error) {
+	return p.Send(ctx, peer, append([]byte{transferTag}, request...), transferSilence)
+}
+
+// remind keeps a donor's snapshot alive while one reply takes longer than its life.
+func (p Peers) remind(ctx context.Context, peer consensus.NodeID) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(SnapshotLife / 6):
+			_, _ = p.send(ctx, peer, store.StillCopying()) // The next may get through.
+		}
+	}
 }
 
 // Together runs jobs at once, and waits for them all.
