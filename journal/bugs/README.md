@@ -394,6 +394,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
@@ -419,6 +420,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
+- [A keyless purse was never replaced](a-keyless-purse-was-never-replaced.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
@@ -447,9 +449,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
+- [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
+- [An emptied node never healed on a slow link](an-emptied-node-never-healed-on-a-slow-link.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An emptied node never started if `relay_through` named a region that had joined later](an-emptied-node-refused-its-own-hub.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
@@ -555,6 +559,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
+- [A revived purse escaped a freeze](a-revived-purse-escaped-a-freeze.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
