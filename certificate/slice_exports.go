@@ -28,16 +28,6 @@ func (s *Slice) ExportsIn(run Interval) iter.Seq2[uint64, *Export] {
 	}
 }
 
-// ExportAt returns the export with an index, which must be one of the slice's.
-func (s *Slice) ExportAt(index uint64) (export Export) {
-	t, row := &s.exports, int(index-s.header.Records.First)
-	if at, detailed := slices.BinarySearch(t.detailedAt, row); detailed {
-		return t.detailed[at]
-	}
-	t.fill(&export, row)
-	return export
-}
-
 // DetailedIn returns some of a run's exports. Each of the others is a payment with at most a memo.
 func (s *Slice) DetailedIn(run Interval) []Export {
 	from, _ := slices.BinarySearch(s.exports.detailedAt, int(run.First-s.header.Records.First))

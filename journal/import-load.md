@@ -1,6 +1,6 @@
 # Where a flood's load falls, and its garbage
 
-**[Taken out](unreleased-work.md) before a release:** all that this entry kept.
+**[Taken out](unreleased-work.md) before a release:** all that this entry kept, but for the backup feed's fewer copies and two small savings of garbage.
 
 **The problem.** `flood --phones` drained in 86 to 90 s, against a target of 90 and then 60. The pooled flood took 25.9 s with a worst window of 37 ms, against 20 s and 25 ms.
 Three rounds had left [a flat profile](fewer-entries.md#where-a-certificates-time-goes). **A certificate's processor time is still not halved.** We cut its garbage, and changed when and on which node the work is done.

@@ -1,6 +1,6 @@
 # The tail of a member's wait
 
-**[Taken out](unreleased-work.md) before a release:** all that this entry kept.
+**[Taken out](unreleased-work.md) before a release:** all that this entry kept, but for the backup feed's fewer copies.
 
 > **Since this was written:** see [the worst ten seconds of a whole flood](worst-window.md).
 

@@ -1,6 +1,6 @@
 # The worst ten seconds of a whole flood
 
-**[Taken out](unreleased-work.md) before a release:** all that this entry kept.
+**[Taken out](unreleased-work.md) before a release:** all that this entry kept, but for a base's one frame.
 
 **The problem.** Short floods with phones gave 81 to 100 ms in the worst window, and whole ones 181 and 277. Nobody had traced a whole one.
 

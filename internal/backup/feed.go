@@ -44,8 +44,6 @@ type verdict struct {
 	Base *Summary     `json:"base,omitempty"`
 	// Whole tells a follower that is Lacking that the node has every volume.
 	Whole bool `json:"whole,omitempty"`
-	// Leads says that the node has the most to do, and that all the others could serve in its place.
-	Leads bool `json:"leads,omitempty"`
 }
 
 type outcome string
@@ -98,7 +96,7 @@ func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err 
 // WriteLog answers a request for the log. If the request's head is beyond the log, the node must first
 // have passed a barrier, or a node that is merely behind would contradict the follower.
 // Once it has written anything, only a write can fail.
-func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time, leads bool) error {
+func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time) error {
 	v, err := f.judge(asked, log)
 	if err != nil || v.Outcome != caughtUp {
 		return v.write(to, err)
@@ -108,7 +106,6 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 		err = f.writeRun(to, asked, excerpt)
 	}
 	v.AsOf, v.Whole = now, asked.Lacking && f.isWhole()
-	v.Leads = leads
 	if excerpt.Last.Index < log.End() {
 		v.Outcome, v.AsOf = more, charter.Time(excerpt.Time)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 )
 
@@ -31,9 +30,7 @@ func (f *Follower) Run(ctx context.Context, nodes []Node, log *slog.Logger) {
 		if ctx.Err() != nil {
 			break
 		}
-		if polls.note(err) && f.polledLeader {
-			polls.leaveLeader()
-		}
+		polls.note(err)
 		next := polls.notBefore
 		if err == nil && pace != AtOnce {
 			next = began.Add(pollInterval)
@@ -53,9 +50,6 @@ func (f *Follower) Run(ctx context.Context, nodes []Node, log *slog.Logger) {
 		if !running && time.Now().After(bases.notBefore) {
 			if job := f.DueBase(); job != nil {
 				running = true
-				if following != "" { // A region imports at the pace of its busiest node.
-					bases.passOver(polls.leader, polls.node())
-				}
 				go func(from Node) { job.Run(from); ran <- job }(bases.node())
 			}
 		}
@@ -83,27 +77,9 @@ type rota struct {
 
 	turn, failures        int
 	notBefore, complained time.Time
-	leader                Node // the last that said it was
 }
 
 func (r *rota) node() Node { return r.nodes[r.turn] }
-
-// leaveLeader leaves each leader only once, since the other nodes may be out of this machine's reach.
-func (r *rota) leaveLeader() {
-	if r.node() != r.leader {
-		r.leader = r.node()
-		r.passOver(r.leader)
-	}
-}
-
-// passOver moves on from some nodes, unless the last attempt failed and so each must have its turn.
-func (r *rota) passOver(busy ...Node) {
-	for range busy {
-		if r.failures == 0 && slices.Contains(busy, r.node()) {
-			r.turn = (r.turn + 1) % len(r.nodes)
-		}
-	}
-}
 
 func (r *rota) note(err error) (succeeded bool) {
 	if err == nil {

@@ -56,8 +56,6 @@ type Follower struct {
 	earlier []History
 	// suspect is the path of the last file that failed a check.
 	suspect string
-	// polledLeader is what the last verdict on the log said.
-	polledLeader bool
 }
 
 // OpenFollower takes a directory that is new, empty or a follower's, and locks it.
@@ -112,7 +110,6 @@ const (
 
 // Poll asks a node for the entries that the copy lacks, and makes them durable. After an error, ask another node.
 func (f *Follower) Poll(from Node) (pace Pace, err error) {
-	f.polledLeader = false
 	defer func() {
 		if err != nil {
 			f.reported = 0
@@ -139,7 +136,6 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 	if err != nil {
 		return Soon, err
 	}
-	f.polledLeader = v.Leads
 	if f.copy == nil || v.Outcome != caughtUp && v.Outcome != more {
 		return AtOnce, f.heed(v)
 	}

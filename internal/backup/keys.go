@@ -3,7 +3,6 @@ package backup
 import (
 	"bufio"
 	"bytes"
-	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -48,13 +47,6 @@ func (k Key) Recipients() Recipients {
 		return nil
 	}
 	return Recipients{k.identity.Recipient()}
-}
-
-// Derive returns a secret for another purpose, which tells nothing of the key.
-func (k Key) Derive(purpose string) string {
-	mac := hmac.New(sha256.New, []byte(k.identity.String()))
-	mac.Write([]byte(purpose))
-	return string(mac.Sum(nil))
 }
 
 // Decrypt opens what was encrypted to the key's public half.

@@ -59,7 +59,7 @@ func (c statementCommand) write(s *session, member *actor) (err error) {
 		err = s.writeCamt(out, member, query)
 	default:
 		var unasked error
-		written := writeJournal(out, s.charter.Currency, s.addressOf(member), datedBefore(query.Until, lines), s.ownExports(member, &unasked), !c.NoOpening)
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked), !c.NoOpening)
 		err = cmp.Or(err, unasked)
 		if err == nil && query.From != 0 && !c.NoOpening {
 			fmt.Fprintln(s.stderr, "hint:", importHint)
@@ -146,20 +146,6 @@ func writeCSV(w io.Writer, currency charter.Currency, lines iter.Seq[client.Line
 }
 
 func dateOf(t charter.Time) string { return t.UTC().Local().Format(time.DateOnly) }
-
-// datedBefore gives lines from a false future the last moment of their period, if that has an end.
-func datedBefore(until charter.Time, lines iter.Seq[client.Line]) iter.Seq[client.Line] {
-	return func(yield func(client.Line) bool) {
-		for line := range lines {
-			if until != 0 {
-				line.Time = min(line.Time, until-1)
-			}
-			if !yield(line) {
-				return
-			}
-		}
-	}
-}
 
 // A dateRun is some lines in a row, up to and with last, that a journal gives one date.
 type dateRun struct {

@@ -123,7 +123,7 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		report(skipped, nil)
 		return
 	}
-	release, err := a.intake.admit(a.ctx, len(slice), piece.Parcel.Records)
+	release, err := a.intake.admit(a.ctx, len(slice))
 	if err != nil {
 		return
 	}

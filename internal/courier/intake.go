@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/certificate"
 )
 
 const (
@@ -17,10 +16,6 @@ const (
 	inFlightBytes = 2 << 20
 	// leastWeight keeps lone certificates in flight to 128.
 	leastWeight = inFlightBytes / 128
-	// fullSlicesInFlight fill the leader's window, and one entry more. To open and screen
-	// a whole request at once would take both of a node's cores for 30 ms: see journal/import-load.md.
-	fullSlicesInFlight = 6
-	recordWeight       = inFlightBytes / fullSlicesInFlight / certificate.MaxRecords
 	// rememberedParcels is enough for the largest flood, in a few megabytes.
 	rememberedParcels = 1 << 15
 )
@@ -57,8 +52,8 @@ func (in *intake) unpack(node Node, parcel *cargo.Parcel) ([]byte, cargo.Deliver
 }
 
 // admit waits for room for one more slice in flight.
-func (in *intake) admit(ctx context.Context, bytes int, records certificate.Interval) (release func(), err error) {
-	weight := int64(max(bytes, leastWeight, recordWeight*int(records.Len())))
+func (in *intake) admit(ctx context.Context, bytes int) (release func(), err error) {
+	weight := int64(max(bytes, leastWeight))
 	return func() { in.inFlight.Release(weight) }, in.inFlight.Acquire(ctx, weight)
 }
 

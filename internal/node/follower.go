@@ -143,7 +143,7 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 	if n.Lagging() {
 		return replica.ErrBusy
 	}
-	return feed.WriteLog(to, asked, log, n.Now(), n.Leads() && n.attendance.cover.Load() == nil)
+	return feed.WriteLog(to, asked, log, n.Now())
 }
 
 // FeedBase writes the follower what BackupIncrement would, encrypted.

@@ -26,15 +26,11 @@ func (r *reader) Archived(number uint64) []byte {
 	if row == nil {
 		return nil
 	}
-	return r.blobAt(placeOfSlice(row))
-}
-
-func placeOfSlice(row []byte) place {
 	fields := wire.NewReader(row)
 	fields.Take(sha256.Size)
 	at := place(fields.Uvarint())
 	sound(fields, "the place of a slice")
-	return at
+	return r.blobAt(at)
 }
 
 // What the ledger shelves is a blob too, and its row has only the place.

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Between returns the numbers of an account's first and last postings stamped
@@ -41,19 +39,4 @@ func (v *View) Between(account charter.AccountID, from, to charter.Time) (first,
 		last = searchStrides(true)
 	}
 	return first, last
-}
-
-// unlessOutOfReach runs a query, and returns the volume for want of which it stopped, if it did.
-func unlessOutOfReach(query func()) (absent *volume.OutOfReach) {
-	defer func() {
-		cause := recover()
-		failed, _ := cause.(failure)
-		if found, ok := errors.AsType[volume.OutOfReach](failed.error); ok {
-			absent = &found
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
-	query()
-	return nil
 }

@@ -17,7 +17,6 @@
 //	'M' account      the top of the index of an account's history
 //	'P' number       in a snapshot only: a full page of the open volume
 //	'S' number       a checkpoint of 256 accounts' balances, as the last closed volume left them
-//	'T' time         the place in the history log at which the region's time went back to that
 //	'U' key          a note of usage, which is the caller's and no part of the ledger
 //	'V' number       the label of a closed volume
 //

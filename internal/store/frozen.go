@@ -18,7 +18,6 @@ type frozenBooks struct {
 	store  *Store
 	frozen *frozenRows
 	ids    *idindex.Version // the files that the rows name
-	idSalt idindex.Salt
 
 	knownAccount charter.AccountID
 	knownChain   *chain
@@ -39,7 +38,6 @@ func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
 			keysOf: f.keys, chainOf: f.chain, pageOf: f.lookUp,
 		}
 		f.ids = s.books.ids.Pin()
-		f.idSalt = *s.books.ids.Salt()
 		if s.users.Add(1); look != nil {
 			look(s.books)
 		}

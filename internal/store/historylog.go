@@ -58,7 +58,7 @@ func (c *cause) append(to []byte) []byte {
 	} else {
 		to = append(append(to, orderCauseTag), c.order[:]...)
 	}
-	return append(wire.AppendUvarints(to, uint64(c.time), uint64(len(c.memo))), c.memo...)
+	return wire.AppendBytes(binary.AppendUvarint(to, uint64(c.time)), c.memo)
 }
 
 func readCause(r *wire.Reader) (c cause) {

@@ -27,11 +27,6 @@ func (s *Store) Install(from io.Reader) (Position, error) {
 
 // Unpack opens a new store of whichever region a snapshot is of, and installs that.
 func Unpack(config Config, from io.Reader) (*Store, SnapshotInfo, error) {
-	return UnpackIncrement(config, from, nil)
-}
-
-// UnpackIncrement is Unpack for an increment that is without some volumes. The store then lacks those.
-func UnpackIncrement(config Config, from io.Reader, without Held) (*Store, SnapshotInfo, error) {
 	var begun bytes.Buffer
 	peek := snapshotReader{from: io.TeeReader(from, &begun)}
 	errSeen := errors.New("the head has been read")
@@ -43,7 +38,7 @@ func UnpackIncrement(config Config, from io.Reader, without Held) (*Store, Snaps
 	if err != nil {
 		return nil, SnapshotInfo{}, err
 	}
-	r := &snapshotReader{from: io.MultiReader(&begun, from), without: without}
+	r := &snapshotReader{from: io.MultiReader(&begun, from)}
 	if _, err := s.install(r); err != nil {
 		return nil, SnapshotInfo{}, errors.Join(err, s.Close())
 	}

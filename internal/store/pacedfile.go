@@ -15,7 +15,7 @@ const (
 )
 
 // A pacedFile reads the device and not the page cache, a burst at a time. It asks for each burst
-// before it waits for its turn, so that no read has to wait for the device: see package pagecache.
+// before it waits for its turn, so that no read has to wait for the device.
 type pacedFile struct {
 	vfs.File
 	ctx  context.Context

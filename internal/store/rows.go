@@ -22,7 +22,6 @@ const (
 	historyIndexSpace = 'M'
 	pageSpace         = 'P'
 	balanceSpace      = 'S'
-	setBackSpace      = 'T'
 	usageSpace        = 'U'
 	labelSpace        = 'V'
 	spacesEnd         = labelSpace + 1

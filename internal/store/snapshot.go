@@ -198,7 +198,6 @@ func (r *snapshotReader) info() SnapshotInfo {
 
 type snapshotReader struct {
 	from     io.Reader
-	without  Held // the volumes that an increment leaves out
 	read     int64
 	frame    []byte
 	checksum uint32
@@ -255,10 +254,6 @@ func (r *snapshotReader) eachFile(take func(chunked.File, io.Reader) error) erro
 // eachVolume follows eachFile, and does the same for the closed volumes that are there.
 func (r *snapshotReader) eachVolume(take func(chunked.File, io.Reader) error) error {
 	for _, label := range r.labels {
-		if r.without[label.Root] {
-			r.lacks = append(r.lacks, label.Number)
-			continue
-		}
 		err := r.fill(1)
 		switch {
 		case err != nil:

@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A View is the whole ledger at one commit, and holds up nothing. It answers
@@ -74,8 +75,16 @@ func (v *View) Postings(account charter.AccountID) uint64 { return v.books.chain
 
 // Before returns up to limit postings numbered below seq, newest first. A seq
 // of zero means from the end.
-func (v *View) Before(account charter.AccountID, seq uint64, limit int) []ledger.Posting {
-	return slices.Collect(v.books.backFrom(account, seq-1, limit))
+func (v *View) Before(account charter.AccountID, seq uint64, limit int) (page []ledger.Posting) {
+	if limit <= 0 {
+		return nil
+	}
+	for posting := range v.books.backFrom(account, seq-1) {
+		if page = append(page, posting); len(page) == limit {
+			break
+		}
+	}
+	return page
 }
 
 // After returns up to limit postings numbered above seq, oldest first.
@@ -92,27 +101,19 @@ func (v *View) After(account charter.AccountID, seq uint64, limit int) []ledger.
 
 // History yields every posting and receipt, in the order they were written.
 func (v *View) History() iter.Seq[ledger.Event] {
-	return v.HistoryAfter(Cut{Place: uint64(historyStart)}, nil)
-}
-
-// postingCounts keep low account numbers, which are most, out of a map.
-type postingCounts struct {
-	low  []uint64
-	high map[charter.AccountID]uint64
-}
-
-// lowAccounts take at most 8 MiB.
-const lowAccounts = 1 << 20
-
-// add counts one more of an account's postings, and returns its number.
-func (c *postingCounts) add(account charter.AccountID) uint64 {
-	if account >= lowAccounts {
-		c.high[account]++
-		return c.high[account]
+	return func(yield func(ledger.Event) bool) {
+		counts := map[charter.AccountID]uint64{}
+		for record := range v.books.play(volume.Beginning.End) {
+			var event ledger.Event
+			if !record.isReceipt {
+				counts[record.link.Account]++
+				event.Posting = v.books.complete(&record.link, counts[record.link.Account])
+			} else {
+				event.Receipt, event.Order = v.books.restore(&record.stored)
+			}
+			if !yield(event) {
+				return
+			}
+		}
 	}
-	if missing := int(account) + 1 - len(c.low); missing > 0 {
-		c.low = append(c.low, make([]uint64, missing)...)
-	}
-	c.low[account]++
-	return c.low[account]
 }

@@ -3,9 +3,7 @@ package raftlog
 import (
 	"encoding/binary"
 	"io"
-	"slices"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -134,8 +132,6 @@ func (l *Log) lackingOutline() *segment {
 	return nil
 }
 
-var spareContents = sync.Pool{New: func() any { return new([]byte) }}
-
 // outlineNext tries each segment once. The file is not synced, and a failure costs only a longer start.
 func (l *Log) outlineNext() {
 	l.mu.Lock()
@@ -147,13 +143,11 @@ func (l *Log) outlineNext() {
 	if s == nil {
 		return
 	}
-	contents := spareContents.Get().(*[]byte)
-	defer spareContents.Put(contents)
-	*contents = slices.Grow((*contents)[:0], int(s.end))[:s.end]
-	if readAt(l.options.FS, l.path(s.number), *contents, 0) != nil {
+	contents := make([]byte, s.end)
+	if readAt(l.options.FS, l.path(s.number), contents, 0) != nil {
 		return
 	}
-	o, ok := outlineOf(*contents, s)
+	o, ok := outlineOf(contents, s)
 	if !ok {
 		return
 	}

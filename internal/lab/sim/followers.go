@@ -141,7 +141,7 @@ func (n followed) Log(asked backups.Request) ([]byte, error) {
 		return nil, err
 	}
 	var answer bytes.Buffer
-	err = feed.WriteLog(&answer, asked, log, charter.Time(epoch+n.region.now), false)
+	err = feed.WriteLog(&answer, asked, log, charter.Time(epoch+n.region.now))
 	return n.carry(answer.Bytes()), err
 }
 
