@@ -8,7 +8,10 @@ func TestConnectionsGrowWithCoresAsFarAsMemoryAndFilesAllow(t *testing.T) {
 		memoryMiB, files int64
 		want             int
 	}{
-		{1, 512, 1024, 16384},
+		{1, 512, 1024, 256},
+		{1, 512, 8192, 5192},
+		{1, 512, 65536, 16384},
+		{1, 512, 0, 16384},
 		{2, 8192, 65536, 16384},
 		{4, 2048, 65536, 24576},
 		{4, 4096, 65536, 32768},

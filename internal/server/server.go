@@ -55,6 +55,9 @@ func Open(config Config) (*Server, error) {
 	budgetMemory(settings)
 	config.Node.Processor = processor()
 	connections := connectionsFor(schedule.Cores(), memoryMiB(settings), fileLimit())
+	if connections < leastConnections {
+		config.Log.Warn("the limit on open files leaves room for few connections: raise LimitNOFILE", "limit", fileLimit(), "connections", connections)
+	}
 	threads := shareCores()
 	if !settings.Rehearsal {
 		DropUnsoundWitnesses(&config.Node)
