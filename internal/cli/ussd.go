@@ -36,7 +36,7 @@ func (s *session) gateway() (*ussd.Gateway, error) {
 		regions[region.ID] = connected
 	}
 	return &ussd.Gateway{
-		Dir: s.path("ussd"), Charter: s.charter, Log: slog.New(slog.NewTextHandler(s.stderr, nil)),
+		Dir: s.path("ussd"), Charter: s.charter, Log: s.serviceLog(slog.LevelInfo, false),
 		Connect: func(region charter.RegionID, secret *charter.Secret) ussd.Ledger { return regions[region].As(secret) },
 	}, nil
 }

@@ -29,7 +29,7 @@ func (c webhooksCommand) Run(s *session, member *actor) error {
 	fmt.Fprintf(s.stderr, "The shop checks each webhook with the secret in %s\n", secretFile)
 	forwarder := webhook.Forwarder{
 		Ledger: member.Client, Account: member.account, Address: address, Endpoint: endpoint,
-		Dir: filepath.Join(dir, "sent"), Log: slog.New(slog.NewTextHandler(s.stderr, nil)),
+		Dir: filepath.Join(dir, "sent"), Log: s.serviceLog(slog.LevelInfo, false),
 	}
 	return forwarder.Run(s.ctx)
 }

@@ -432,6 +432,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
 - [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
+- [A node hung when its log was not read](a-node-hung-when-its-log-was-not-read.md)
+- [Under a low limit on files, idle phones took them all](idle-phones-took-every-file-under-a-low-limit.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)

@@ -40,7 +40,7 @@ var floors = [][]string{
 	{"order"},
 	{"charter"},
 	{"internal/httpd", "internal/sheet"},
-	{"internal/limit/schedule", "internal/broadcast", "internal/cadence", "internal/device", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/durable", "internal/format", "internal/version"},
+	{"internal/limit/schedule", "internal/broadcast", "internal/cadence", "internal/logqueue", "internal/device", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/durable", "internal/format", "internal/version"},
 	{"internal/osfile", "internal/lab/evidence"},
 }
 
