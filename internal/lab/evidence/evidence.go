@@ -30,8 +30,8 @@ func Logs(t testing.TB, dir string) {
 	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil: // Running nodes delete files.
-		case entry.IsDir() && entry.Name() == "data":
-			return fs.SkipDir // A store's *.log files are not text.
+		case entry.IsDir() && (entry.Name() == "data" || entry.Name() == "log"):
+			return fs.SkipDir // The *.log files of a store, or of a follower's copy, are not text.
 		case entry.Type().IsRegular() && filepath.Ext(path) == ".log":
 			name, _ := filepath.Rel(dir, path)
 			if err := keep(t, name, path); err != nil {
