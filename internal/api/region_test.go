@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
@@ -58,14 +60,19 @@ type region struct {
 
 func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
 
-// seats bounds the tests that run at once. The race detector makes poor use of more cores, and
+// seats bounds the regions that run at once. The race detector makes poor use of more cores, and
 // nodes that starve drop feeds and idle connections which a test is counting on.
-var seats = make(chan struct{}, 4)
+var seats = semaphore.NewWeighted(seatCount)
 
-func takeSeat(t *testing.T) {
+const seatCount = 4
+
+func takeSeats(t *testing.T, regions int) {
 	t.Parallel() // Most of a test is the wait for an election.
-	seats <- struct{}{}
-	t.Cleanup(func() { <-seats })
+	taken := int64(min(regions, seatCount))
+	if err := seats.Acquire(t.Context(), taken); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { seats.Release(taken) })
 }
 
 // A seated test has its parent's seat, and runs in its turn.
@@ -74,7 +81,7 @@ type seated struct{ *testing.T }
 // startRegions runs the first few of a charter's regions.
 func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 	if test, ok := t.(*testing.T); ok {
-		takeSeat(test)
+		takeSeats(test, running)
 	}
 	network := nodetest.Network(t, chartered)
 	certificate := selfSigned(t, network.Charter)

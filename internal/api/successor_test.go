@@ -33,7 +33,7 @@ func (r *region) nameSuccessors() (amendments [][]byte) {
 
 // A starved machine may put its question only once the successor votes. That proves nothing, so the story is then told again.
 func TestASuccessorIsNotReadyUntilItVotes(t *testing.T) {
-	takeSeat(t)
+	takeSeats(t, 1)
 	regionTimeout := nodetest.Patience(t)
 	inTime := false
 	for !inTime {
