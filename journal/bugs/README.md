@@ -400,6 +400,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
+- [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 **Fixed**
