@@ -62,7 +62,7 @@ var (
 	// a year and its month, since no amount has four digits after a comma and then a hyphen and a digit.
 	restOfAmount = regexp.MustCompile(`^(\p{Nd}{1,3}(\P{Nd}|$)|\p{Nd}{4}([^-]|-\P{Nd}|-?$))`)
 	// endOfAmount matches decimals, or a currency's code, which nothing more can follow.
-	endOfAmount = regexp.MustCompile(`([.,\x{66b}]\p{Nd}{1,2}|\pL)$`)
+	endOfAmount = regexp.MustCompile(`([.,]\p{Nd}{1,2}|\pL)$`)
 )
 
 // checkAmountIsWhole fails if a comma within an amount may have made its rest

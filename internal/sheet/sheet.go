@@ -19,9 +19,6 @@ type Table struct {
 	Required int
 	// Names reports whether a cell is a sound value for the first column.
 	Names func(cell string) bool
-	// StandsAlone, if set, reports whether a cell cannot be the rest of an amount, though it begins with a digit.
-	// Only [Table.ReadHeaded] asks, and only of a row that has as many cells as the header.
-	StandsAlone func(cell string) bool
 }
 
 // A Row is one record of such a file.
@@ -54,7 +51,7 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 		return nil, nil, err
 	}
 	separator := t.separatorOf(string(text))
-	records, err := splitRecords(string(text), separator, '#', math.MaxInt)
+	records, err := splitRecords(string(text), separator, math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -93,7 +90,7 @@ func (t Table) separatorOf(text string) rune {
 	const sample = 100
 	best, most := ',', 0
 	for _, separator := range separators {
-		records, _ := splitRecords(text, separator, '#', sample) // The error comes again if this one is chosen.
+		records, _ := splitRecords(text, separator, sample) // The error comes again if this one is chosen.
 		score := 0
 		for _, record := range records {
 			if slices.ContainsFunc(record.Cells, t.isName) {
@@ -131,14 +128,11 @@ func (t Table) checkNoCommentIsARow(text string, separator rune) error {
 	return nil
 }
 
-// noComments is the comment mark of a file in which every line counts.
-const noComments = 0
-
 // splitRecords returns the records that hold anything, up to a limit, or those before an error.
-func splitRecords(text string, separator, commentMark rune, limit int) (records []Row, err error) {
+func splitRecords(text string, separator rune, limit int) (records []Row, err error) {
 	lines := strings.Split(text, "\n")
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, commentMark, -1
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
 	reader.TrimLeadingSpace = separator != '\t'
 	for len(records) < limit {
 		cells, err := reader.Read()
