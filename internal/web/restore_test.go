@@ -117,6 +117,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a new key repeats no removal":           aNewKeyRepeatsNoRemoval,
 		"what the wallet only saw is remembered": whatTheWalletOnlySawIsRemembered,
 		"a forgotten freeze is listed":           aForgottenFreezeIsListed,
+		"closings outlast it":                    closingsOutlastARestore,
 		"a random day":                           aRandomDay,
 	}
 	w := must(newWorld())(t)

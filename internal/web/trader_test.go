@@ -78,6 +78,36 @@ func TestEachSaleIsInOneClosing(t *testing.T) {
 	}
 }
 
+func closingsOutlastARestore(t *testing.T, w *world, backup, restore func()) {
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	closeDay := func(sales, title string) {
+		till.open(bram.origin + "/till#close")
+		till.see("Close it now", sales)
+		till.press("Close it now")
+		till.see(title)
+	}
+	w.pays(ada, bram, 12_40, "kept")
+	closeDay("1 payment 12.40", "Closing 1")
+	backup()
+	w.pays(ada, bram, 3_00, "forgotten")
+	closeDay("1 payment 3.00", "Closing 2")
+	ada.open("about:blank")
+	restore()
+
+	till.press("Download")
+	till.see("A restore has forgotten")
+	ada.review(bram.address, "5", "takes the forgotten line's number")
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	closeDay("1 payment 5.00", "Closing 3")
+	till.open(bram.origin + "/till#closing?number=1")
+	till.see("Closing 1")
+	if rows := till.download(); !slices.Equal(column(rows, "takings"), []string{"0.00", "12.40"}) { // His first money is no sale.
+		t.Errorf("the first closing has %q", rows)
+	}
+}
+
 func TestASaleThatAwaitsABoatIsListedUntilItArrives(t *testing.T) {
 	w := rough(t)
 	cai, bram := w.enrol(t, w.holm, "Cai"), w.enrol(t, w.skerry, "Bram")

@@ -241,6 +241,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
+- [A restore spoiled a till's closings](a-restore-spoiled-a-tills-closings.md)
 - [A resumed payroll was called refused on a retry](a-resumed-payroll-was-called-refused-on-a-retry.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)

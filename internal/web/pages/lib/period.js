@@ -62,11 +62,13 @@ export async function lineAt(account, { seq, history }) {
   return lines[0];
 }
 
+/** @param {any} account @param {Bounds} bounds @returns {Promise<Line | undefined>} */
+export const lastLine = async (account, bounds) => (await ask(account, { ...bounds, limit: 1 })).lines[0];
+
 /** The balances before and after the lines of a period, which may have none. @param {any} account @param {Bounds} bounds @param {Line[]} lines */
 export async function balances(account, { until, before, history }, lines) {
   if (lines.length) return { opening: lines[0].balance - lines[0].amount, closing: lines[lines.length - 1].balance };
-  const page = await ask(account, { until, before, history, limit: 1 });
-  const balance = page.lines[0]?.balance ?? 0;
+  const balance = (await lastLine(account, { until, before, history }))?.balance ?? 0;
   return { opening: balance, closing: balance };
 }
 

@@ -5,7 +5,7 @@
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { form, heading, note } from "/lib/parts.js";
-import { mostLines, mostShown } from "/lib/period.js";
+import { lastLine, mostLines, mostShown } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { count, moment } from "/lib/words.js";
 import { download } from "/till/csv.js";
@@ -15,7 +15,7 @@ import { readReport, totalsList } from "/till/report.js";
  * @typedef {object} Closing
  * @property {import("/lib/period.js").Bounds & { before: number }} bounds
  * @property {number} since
- * @property {number} time
+ * @property {number} time later than its lines, and earlier than any that follow a restore
  * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
  */
 
@@ -25,18 +25,27 @@ const shelfName = ({ day }) => `closings/${day.account.address}`;
 /** @param {any} till @returns {Promise<Closing[]>} */
 const closingsOf = async (till) => (await till.network.shelf.get(shelfName(till))) ?? [];
 
+/**
+ * Bounds the lines up to a closing that a restore has kept. They keep their numbers, and those of forgotten lines go to later ones.
+ *
+ * @param {Closing} closing
+ * @param {string | undefined} history
+ */
+const survivorsOf = ({ bounds, time }, history) => ({ before: bounds.before, until: Math.ceil(time), history });
+
 /** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
 export async function closeDay(till, _, signal) {
   const { day, network } = till;
   const earlier = await closingsOf(till);
   const last = earlier.at(-1);
   const { seq, history } = await day.account.ask("");
-  const time = day.account.region.clock.now();
+  const now = day.account.region.clock.now();
   const since = last?.time ?? day.midnight;
-  // A restore gives lines' numbers to others, and then only the time says where the last closing was.
   const continues = last && last.bounds.history === history;
-  const bounds = { ...(continues ? { after: last.bounds.before - 1 } : { from: since }), before: seq + 1, history };
-  const { totals, whole } = await readReport(day, bounds, signal);
+  const after = continues ? last.bounds.before - 1 : last && (await lastLine(day.account, survivorsOf(last, history)))?.seq;
+  const bounds = { ...(last ? { after } : { from: since }), before: seq + 1, history };
+  const { totals, whole, lines } = await readReport(day, bounds, signal);
+  const time = Math.max(now, since, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
     const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all, { bounds, since, time, totals: whole ? totals : undefined }] : all);
     await network.shelf.update(shelfName(till), add); // If another tab was first, its closing is the one to show.
@@ -63,7 +72,12 @@ export async function closing(till, { number }) {
   const closed = (await closingsOf(till))[Number(number) - 1];
   if (!closed) throw new Error("This device has no such closing.");
   const { bounds, since, time, totals } = closed;
-  const save = async () => download(await readReport(till.day, bounds), `closing-${number}`);
+  async function save() {
+    const { history } = await till.day.account.ask("");
+    const report = await readReport(till.day, history === bounds.history ? bounds : { ...bounds, ...survivorsOf(closed, history) });
+    if (history !== bounds.history && JSON.stringify(report.totals) !== JSON.stringify(totals)) throw new Error("A restore has forgotten some of this closing's lines. Download its days from Past sales instead.");
+    download(report, `closing-${number}`);
+  }
   return [
     heading(`Closing ${number}`, "#close"),
     h(
