@@ -67,10 +67,6 @@ func (f *Forwarder) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !f.announced {
-		f.Log.Info("forwarding", "account", f.Address, "after", after.Seq)
-		f.announced = true
-	}
 	feeding, cancel := context.WithTimeout(ctx, longestPause)
 	defer cancel()
 	for line, err := range f.Ledger.FeedFrom(feeding, f.Account, after) {
@@ -90,6 +86,10 @@ func (f *Forwarder) catchUp(ctx context.Context) (place client.Cursor, err error
 		var page client.HistoryPage
 		if place, page, err = f.resume(ctx); err != nil {
 			return place, err
+		}
+		if !f.announced {
+			f.Log.Info("forwarding", "account", f.Address, "after", place.Seq)
+			f.announced = true
 		}
 		for _, line := range page.Lines {
 			next, err := f.sent.add(eventOf(f.Address, line))
