@@ -73,9 +73,7 @@ func newWorldOf(program string) (*world, error) {
 	level := charter.NewestLevel
 	if program != "" {
 		regions = regions[:2] // Its charter may be recorded.
-		if level, err = localnet.LevelOf(ctx, program); err != nil {
-			return nil, err
-		}
+		level = charter.Level1
 	}
 	for i := range regions {
 		regions[i].Absent = i >= 2
