@@ -7,11 +7,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 124 | 0 | 4 |
-| Wrong answers | 220 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 119 | 6 | 0 |
-| Security | 81 | 2 | 0 |
-| Under load | 23 | 0 | 0 |
+| Money or keys lost, doubled or taken | 126 | 3 | 4 |
+| Wrong answers | 221 | 0 | 1 |
+| Crashes, hangs, and what stays stuck | 122 | 8 | 0 |
+| Security | 82 | 2 | 0 |
+| Under load | 22 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -19,6 +19,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
+- [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
+- [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 
 **Limits**
 
@@ -29,8 +31,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [Two cancelled refunds left a sale paid twice](two-cancelled-refunds-left-a-sale-paid-twice.md)
-- [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -70,6 +70,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
+- [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
@@ -145,6 +146,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 - [On a recent Linux, the scrub still read the page cache](the-scrub-missed-large-folios.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
+- [Two cancelled refunds left a sale paid twice](two-cancelled-refunds-left-a-sale-paid-twice.md)
 - [Two histories of one stream are both credited across a gap](two-histories-are-credited-across-a-gap.md)
 - [Two histories were both credited when the first came under retired keys](two-histories-were-credited-across-a-change-of-keys.md)
 - [A thief buried his revocation under two keys with one hash](two-keys-with-one-hash-buried-a-revocation.md)
@@ -158,19 +160,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Wrong answers
 
-**Open**
-
-- [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
-- [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
-
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 
 **Fixed**
 
-- [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
-- [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
@@ -238,6 +233,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
+- [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
@@ -245,6 +241,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A resumed payroll was called refused on a retry](a-resumed-payroll-was-called-refused-on-a-retry.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
+- [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
@@ -396,12 +393,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
+- [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 **Fixed**
@@ -433,9 +430,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One lost volume stopped all trade with a neighbour](a-lost-volume-stopped-all-trade-with-a-neighbour.md)
 - [A relay that lied swallowed others' cargo](a-lying-relay-swallowed-cargo.md)
 - [A new cap did not return a held export that was late or recalled](a-new-cap-kept-what-could-never-be-credited.md)
-- [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A node hung when its log was not read](a-node-hung-when-its-log-was-not-read.md)
-- [Under a low limit on files, idle phones took them all](idle-phones-took-every-file-under-a-low-limit.md)
+- [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
@@ -478,6 +474,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
+- [Under a low limit on files, idle phones took them all](idle-phones-took-every-file-under-a-low-limit.md)
 - [Imports that waited in a lost volume held up all others](imports-in-a-lost-volume-held-up-others.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
 - [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)

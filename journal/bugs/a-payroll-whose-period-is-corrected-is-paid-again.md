@@ -1,6 +1,6 @@
 # A payroll whose period is corrected is paid again
 
-- Kind: wrong answer
+- Kind: lost data
 - State: open
 - Test: `payroll.TestAFileIsNotPaidAgainWithItsPeriodCorrected`
 

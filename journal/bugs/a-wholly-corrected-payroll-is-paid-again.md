@@ -1,6 +1,6 @@
 # A payroll whose every sum and memo is corrected is paid again
 
-- Kind: wrong answer
+- Kind: lost data
 - State: open
 - Test: `payroll.TestAFileIsNotPaidAgainWithEverySumAndMemoCorrected`
 
