@@ -46,6 +46,7 @@ var advised = map[string]advice{
 	"cap_reached":            {today, "Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
 	"clock_wrong":            {today, "Set the clock of the node that is named."},
 	"follower_copy_damaged":  {today, "Make a backup now. Then read `journalctl -u islandline-follower` on the follower's machine, and check its drive."},
+	"follower_refused":       {today, "Run `islandline backup allow` again. If nobody has restored the region, it may have gone back: tell the trustees."},
 	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},
 	"key_missing":            {today, "Restart the node. If the alarm stays, rotate its keys again."},
 	"ledger_replaced":        {today, "Give the kept ledger to the trustees, and test the machine's memory."},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -15,14 +16,21 @@ import (
 // maxBaseRequest has room to describe 4 TiB of volumes.
 const maxBaseRequest = 16 << 20
 
+// maxGrant has room for 30 backup keys, of 2 KB each.
+const maxGrant = 64 << 10
+
 func (s *Server) addFollowerRoutes() {
 	serve(s, route{pattern: "GET /v1/copied", name: "copied", summary: "Ask whether all that was acknowledged has reached the backup follower"},
 		func(ctx context.Context, _ *struct{}) (client.Copied, error) { return s.node.AwaitCopied(ctx) })
-	serve(s, s.operating("POST /v1/backup/follower", "allowFollower", "Say which key may follow the log, and to whom that is encrypted"), s.allowFollower)
+	allowing := s.operating("POST /v1/backup/follower", "allowFollower", "Say which key may follow the log, and to whom that is encrypted")
+	allowing.maxBody = maxGrant
+	serve(s, allowing, s.allowFollower)
 	serve(s, s.operating("POST /v1/backup/made", "noteBackup", "Say that a backup has just been made"),
 		func(ctx context.Context, _ *struct{}) (done, error) { return done{}, s.node.NoteBackup(ctx) })
 	serve(s, s.operating("POST /v1/backup/accept", "acceptContradiction", "Certify again, without what only the follower holds"), s.acceptContradiction)
 
+	s.handle(route{pattern: "POST /v1/follower/grant", name: "exchangeGrant", summary: "Show the follower's sealed grant, and fetch the newest",
+		access: member, takes: binaryType, gives: binaryType}, s.exchangeGrant)
 	s.handle(route{pattern: "POST /v1/follower/log", name: "followLog", summary: "Fetch the follower's next entries, encrypted",
 		access: member, takes: binaryType, gives: binaryType}, forFollower(s, smallBody, s.feedLog))
 	s.handle(route{pattern: "POST /v1/follower/base", name: "followBase", summary: "Stream the follower a new base, encrypted",
@@ -56,6 +64,21 @@ func (s *Server) checkFollower(ctx context.Context) error {
 	}
 	return refuse(client.CodeForbidden, "no serving operator of %s has allowed this key to follow its log", s.region().Name).
 		hint(`an operator runs "islandline backup allow"`)
+}
+
+// exchangeGrant checks the key last, since the grant may be what allows it.
+func (s *Server) exchangeGrant(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	kept, err := s.readBody(w, r, maxGrant+smallBody)
+	if err != nil {
+		return err
+	}
+	newest, err := s.node.ExchangeGrant(ctx, bearer(ctx), kept)
+	if err := cmp.Or(err, s.checkFollower(ctx)); err != nil {
+		return err
+	}
+	w.Header()["Content-Type"] = binaryHeader
+	_, _ = w.Write(newest) // The follower asks again.
+	return nil
 }
 
 func (s *Server) feedLog(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {

@@ -80,6 +80,7 @@ type backupSource interface {
 	NoteBackup(ctx context.Context) error
 	BackupStatus() *client.BackupStatus
 	AllowFollower(ctx context.Context, grant client.FollowerGrant) error
+	ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error)
 	IsFollower(key charter.Key) bool
 	FeedBase(ctx context.Context, to io.Writer, asked backup.Request) error
 	FeedLog(ctx context.Context, to io.Writer, asked backup.Request) error

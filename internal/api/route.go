@@ -34,6 +34,8 @@ type route struct {
 	local bool
 	// showsBalance is set if the route needs no pass, but tells the bearer of one her balance.
 	showsBalance bool
+	// maxBody, for a route added by serve, is set if it takes more than a small body.
+	maxBody int64
 	// For a route added by handle: a value of the JSON type, or a content type.
 	takes, gives any
 }
@@ -99,7 +101,7 @@ type output struct {
 // limiter is left before the answer is written, so a slow reader holds no turn.
 func serve[In, Out any](s *Server, route route, answer func(context.Context, *In) (Out, error)) {
 	operation := route.operation()
-	operation.MaxBodyBytes = smallBody
+	operation.MaxBodyBytes = max(route.maxBody, smallBody)
 	contentType, gives := jsonType, any(*new(Out))
 	if _, opaque := gives.([]byte); opaque {
 		contentType, gives = binaryType, binaryType

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -30,9 +29,10 @@ func NewKey() ([]byte, error) {
 	return fmt.Appendf(nil, "# No backup can be restored without this key. Keep copies, apart from the backups.\n%s\n", identity), nil
 }
 
-// ParseKey reads what NewKey returned.
+// ParseKey reads what NewKey returned, or the same typed from paper, in any case and with any spaces.
 func ParseKey(text []byte) (Key, error) {
-	identities, err := age.ParseIdentities(bytes.NewReader(text))
+	tidy := strings.NewReplacer("\ufeff", "", " ", "", "\t", "", "\r", "").Replace(strings.ToUpper(string(text)))
+	identities, err := age.ParseIdentities(strings.NewReader(tidy))
 	if err == nil && len(identities) == 1 {
 		if identity, ok := identities[0].(*age.HybridIdentity); ok {
 			return Key{identity}, nil

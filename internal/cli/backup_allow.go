@@ -25,10 +25,11 @@ func (c allowFollowerCommand) Run(s *session) error {
 	if err := by.Ready(s.patience()); err != nil {
 		return err
 	}
+	// It is numbered by the time, so that it also replaces a grant which the nodes have forgotten and a follower still keeps.
 	grant.Number = 1
 	for _, node := range askNodes(s.ctx, by.Client) {
 		if node.Backups != nil {
-			grant.Number = max(grant.Number, node.Backups.GrantNumber+1)
+			grant.Number = max(grant.Number, node.Backups.GrantNumber+1, uint64(node.Time))
 		} else if node.Full {
 			return failf("node %d runs a release that cannot feed a follower, so none was allowed", node.Node).hinting("upgrade every node first")
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -45,11 +46,14 @@ func (c followBackupCommand) Run(s *session) error {
 	if err != nil {
 		return failf("cannot keep a copy in %s: %v", c.Into, err)
 	}
+	log := nodeCommand{}.logger(s).With("region", by.region.Name)
+	grant := readKeptGrant(s.path(fmt.Sprintf(grantForm, by.region.Name)), log)
+	patience := new(pollPatience)
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, &followedNode{s, by.Pin(i).Once(), site, pollPatience})
+		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience})
 	}
-	follower.Run(s.ctx, nodes, nodeCommand{}.logger(s).With("region", by.region.Name))
+	follower.Run(s.ctx, nodes, log)
 	return follower.Close()
 }
 
@@ -97,40 +101,72 @@ func (s *session) follower() (*actor, error) {
 	return s.actor(key, charter.Address{Region: region.ID})
 }
 
-// pollPatience is how long a node may leave the follower unanswered before another is asked.
-// A sound one answers within half a second, and one run then crosses a link of 2 Mbit/s in a second.
-const pollPatience, maxPollPatience = 2 * time.Second, 32 * time.Second
-
-type followedNode struct {
-	session *session
-	pinned  *client.Client
-	site    string
-	// patience doubles at each timeout, since one entry may be many times a usual run.
-	patience time.Duration
+// A pollPatience is how long a node may leave the follower unanswered before another is asked. A sound one answers
+// within half a second, and one run then crosses a link of 2 Mbit/s in a second. But one entry may be many times
+// a usual run, so it doubles each time that every node has failed, and some by its timeout.
+type pollPatience struct {
+	failures, doublings int
+	timedOut            bool
 }
 
-func (n *followedNode) Log(asked backup.Request) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience)
+func (p *pollPatience) timeout() time.Duration { return 2 * time.Second << min(p.doublings, 4) }
+
+func (p *pollPatience) note(err error, timedOut bool) {
+	if p.failures, p.timedOut = p.failures+1, p.timedOut || timedOut; err == nil {
+		*p = pollPatience{}
+	} else if p.failures >= charter.RegionSize && p.timedOut {
+		*p = pollPatience{doublings: p.doublings + 1}
+	}
+}
+
+// grantInterval is how soon the follower learns of a new grant that changes nothing for it.
+const grantInterval = time.Second
+
+type followedNode struct {
+	session  *session
+	pinned   *client.Client
+	site     string
+	grant    *keptGrant
+	patience *pollPatience
+	// The grants were last exchanged for a poll at this time, and under these recipients.
+	exchanged time.Time
+	keyID     string
+}
+
+func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
+	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
-	asked.Site = n.site
-	request, _ := json.Marshal(asked)
-	answer, err := n.pinned.FollowLog(ctx, request)
+	if asked.KeyID != n.keyID || time.Since(n.exchanged) > grantInterval {
+		n.exchanged, n.keyID = time.Now(), asked.KeyID
+		err = n.grant.exchange(ctx, n.pinned)
+	}
 	if err == nil {
-		n.patience = pollPatience
-	} else if ctx.Err() != nil {
-		n.patience = min(2*n.patience, maxPollPatience)
+		asked.Site = n.site
+		request, _ := json.Marshal(asked)
+		answer, err = n.pinned.FollowLog(ctx, request)
+	}
+	if n.patience.note(err, ctx.Err() != nil); err != nil {
+		n.exchanged = time.Time{}
 	}
 	return answer, err
 }
 
 func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 	request, _ := json.Marshal(asked)
-	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) { return n.pinned.FollowBase(ctx, request) })
+	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) {
+		if err := n.grant.exchange(ctx, n.pinned); err != nil {
+			return nil, err
+		}
+		return n.pinned.FollowBase(ctx, request)
+	})
 }
 
 func (n *followedNode) Contradict(entry consensus.Cursor) error {
-	ctx, cancel := context.WithTimeout(n.session.ctx, pollPatience)
+	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
+	if err := n.grant.exchange(ctx, n.pinned); err != nil {
+		return err
+	}
 	request, _ := json.Marshal(entry)
 	return n.pinned.Contradict(ctx, request)
 }

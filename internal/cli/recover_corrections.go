@@ -23,7 +23,7 @@ func (r *recovery) finish() error {
 		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
 	}
 	if !slices.ContainsFunc(r.nodes, following) {
-		// The follower's grant is kept in the homes, whose copies may be older than it.
+		// A follower brings its grant back, but not one that was made while it was away.
 		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Run "islandline backup allow" again, and start the follower.`)
 	}
 	if err := r.correct(true); err != nil {

@@ -41,7 +41,8 @@ func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, 
 func (n *Node) BackupStatus() *client.BackupStatus {
 	notes := n.backupNotes.read()
 	age, _ := n.backupAge()
-	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: notes.Grant.Number, Follower: n.followerStatus()}
+	newestGrant := max(notes.Grant.Number, n.following.shownGrant.Load())
+	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: newestGrant, Follower: n.followerStatus()}
 }
 
 // backupOverdue spares a region that may have come from level 1 just now, where no backup was noted.
@@ -59,7 +60,11 @@ func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 	if n.backupOverdue() {
 		raise("backup_overdue", "no backup is known to have been made in the last %.0f hours: run `islandline backup make`, and see why the timer did not", maxBackupAge.Hours())
 	}
+	shown := n.following.shownGrant.Load()
 	grant, _ := n.follower()
+	if shown > grant.Number {
+		raise("follower_refused", "the region has forgotten its backup follower's grant, whose signer is no operator by its charter: run `islandline backup allow` again")
+	}
 	switch follower := n.followerStatus(); {
 	case follower == nil:
 	case n.following.latest().Damaged:

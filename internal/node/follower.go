@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -44,6 +46,9 @@ type followerProgress struct {
 // following is a node's side of its region's backup follower.
 type following struct {
 	advanced broadcast.Signal
+	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
+	// shownGrant is the number of the last grant that the follower showed, and that this node did not have.
+	shownGrant atomic.Uint64
 
 	mu       sync.Mutex
 	progress followerProgress

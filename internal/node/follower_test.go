@@ -211,3 +211,36 @@ func TestADamagedCopyIsAnAlarmAndNothingIsCopiedUntilItIsMended(t *testing.T) {
 	})
 	f.stepUntil("the alarm ends", func() bool { return !warns(n, "follower_copy_damaged", "") && n.BackupStatus().Follower.Index > 0 })
 }
+
+func TestAFollowerBringsBackItsGrantAndNoOlderOne(t *testing.T) {
+	f := newFollowed(t)
+	n, ctx, successor := f.Nodes[1], t.Context(), charter.NewSecret().Key()
+	first := n.BackupStatus().Follower.Key
+	nodetest.CatchUp(t, n)
+	sealed, err := n.ExchangeGrant(ctx, first, nil)
+	if f.ok(err); len(sealed) == 0 || bytes.Contains(sealed, []byte("age1")) {
+		t.Fatalf("the follower is given %q", sealed)
+	}
+	f.StopAll()
+	for _, config := range f.Configs {
+		f.ok(os.RemoveAll(filepath.Join(config.HomeDir, "backups.json")))
+	}
+	f.StartAll()
+	n = f.Nodes[1]
+	nodetest.CatchUp(t, n)
+	show := func(key charter.Key) {
+		_, err := n.ExchangeGrant(ctx, key, sealed)
+		f.ok(err)
+	}
+	if show(successor); n.BackupStatus().Follower != nil {
+		t.Error("another key brought the grant back")
+	}
+	if show(first); !n.IsFollower(first) {
+		t.Error("the follower is still refused")
+	}
+	grant := client.FollowerGrant{Number: 2, Follower: successor, Recipients: f.dir.Key.Recipients().String()}
+	f.ok(n.AllowFollower(ctx, grant.Sign(f.Network.Regions[1].Operator, f.Network.Charter.Network, 1)))
+	if show(first); n.IsFollower(first) || warns(n, "follower_refused", "") {
+		t.Error("a follower that was replaced came back, or raised an alarm")
+	}
+}
