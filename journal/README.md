@@ -170,6 +170,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [Tests in shards](test-shards.md) | Why each shard has cores of its own, and why `make test` takes nine minutes |
 | [Races in the browser tests](browser-test-races.md) | Helpers that wait for the last action's screen, and what a slow page provoked |
+| [Hunting tests that fail now and then](flaky-tests.md) | What failed under contention, why, and one failure that was not traced |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
 | [The search over losses](loss-search.md) | A judge of recovery that shares no rule with it, and what it found |

@@ -1,0 +1,30 @@
+# Hunting tests that fail now and then
+
+Three submissions were refused, each for another test. Most of those failures left nothing to trace them by.
+So a failed test now prints its nodes' status and logs, and the tests were repeated under contention: two or three suites at once on four cores.
+For part of that time, node processes were also paused at random for 150 to 500 ms, to provoke elections.
+
+## What failed, and why
+
+| Failure | Cause | Cure |
+|---|---|---|
+| A till's reload hung | [The test's debugger was attached to the service worker](bugs/a-tests-reload-hung-as-the-edition-changed.md) | Attach to no worker |
+| One simulated seed in about 6,400 | [A bug in consensus](bugs/a-run-went-on-after-a-crash-had-cut-its-mark-short.md) | Fixed in the product |
+| `api` regions could not finish an election in two minutes | Four tests ran up to twelve regions under the race detector, on about 1.1 cores | At most four regions run at once. With 1.8 cores, the 33 heaviest tests then passed, the slowest in 34 s |
+| A bare request was answered busy | An election | It is asked again if the node was unfit or its term changed |
+| In `resealed`, one node stopped just after its region was founded | **Not traced.** That run kept no logs | None. It did not come again in 192 foundings, or in later runs of the scripts |
+
+For the last, the other nodes' status shows that the node had started and sent its share. A port that was taken would fit.
+`demo.txtar` did give up the claim on its ports while its demo was stopped, and now holds it.
+A child process between fork and exec also holds a port that its parent has just probed, but for 28 ms at most in 606 such cases, which is too short.
+
+## What was tried and dropped
+
+- Lowering the priority of the repeated suites starved the tests under the race detector so badly that every region lost its leader. That says nothing about any one test.
+- Making every node of `nodetest.Region.Nodes` patient was dropped. Couriers and servers take those nodes through an interface, so the product would have been tested with retries that it does not have. Only `Region.Any` is patient.
+
+## What needed no change
+
+Outside the courier, the `Close` or `Shutdown` of the node, the consensus runner, its transport and the HTTP server each wait for their listeners. That was read, not run.
+
+Under `make test` the stories of losses and the adversary use fixed seeds. Only the simulation, the drills, the property tests, one consensus test and `killed.txtar` draw from the commit.
