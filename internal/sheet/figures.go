@@ -9,7 +9,7 @@ import (
 
 var (
 	// anyFigure matches what may be an amount, or as well an invoice's number.
-	anyFigure = regexp.MustCompile(`^(\p{Lu}{3}|\p{Sc})?\pZ?\p{Nd}[\p{Nd}\pZ.,'’]*(\p{Lu}{3}|\p{Sc}|/?-)?$`)
+	anyFigure = regexp.MustCompile(`^((\p{Lu}{3}|\pL{1,3}\.|\pL{0,3}\p{Sc})?\pZ?\p{Nd}|\pL{1,3}\pZ?\p{Nd}+[.,])[\p{Nd}\pZ.,'’]*(\pL{1,3}\.?|\p{Sc}|/?[-=])?$`)
 	// decimalFigure matches what is written as money or hours are.
 	decimalFigure = regexp.MustCompile(`^[-+]?(\pL{1,3}\.?|\p{Sc})?\pZ?\p{Nd}+([\pZ.,'’]\p{Nd}{3})*[.,]\p{Nd}{1,2}\pZ?(\pL{1,3}|\p{Sc})?$`)
 )
