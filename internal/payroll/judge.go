@@ -112,7 +112,7 @@ func (c *comparison) add(run *earlierRun) {
 }
 
 // onlyOverlaps holds for April's payroll and a May's that has some of April's overtime:
-// their periods partly differ, and each has a dated row that the other lacks.
+// their periods partly differ, and most dated rows of each are not in the other.
 func (c *comparison) onlyOverlaps(run *earlierRun, then dating) bool {
 	inBoth := 0
 	for _, paid := range run.payments {
@@ -120,7 +120,7 @@ func (c *comparison) onlyOverlaps(run *earlierRun, then dating) bool {
 			inBoth++
 		}
 	}
-	return inBoth < min(then.dated, c.dating.dated) && c.dating.partlyDiffers(then)
+	return 2*inBoth < min(then.dated, c.dating.dated) && c.dating.partlyDiffers(then)
 }
 
 func (c *comparison) isDated(memo string) bool { return len(c.memos.of(memo).periods) > 0 }

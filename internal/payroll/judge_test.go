@@ -175,6 +175,7 @@ func TestOnePeriodInCommonDoesNotMakeAStandingRowPaid(t *testing.T) {
 	checkSequels(t, []sequel{
 		{"ann,1,April;bo,2,Nets", "ann,1,May;cy,3,Overtime April;bo,2,Nets", "similar due similar"},
 		{"ann,1,April;cy,3,Advance May;bo,2,Nets", "ann,1,May;bo,2,Nets", "similar similar"},
+		{"ann,1,May;di,4,May;cy,3,Overtime April;bo,2,Nets", "ann,1,May;di,4,May;cy,5,Overtime May;bo,2,Nets", "paid paid similar paid"},
 		{"ann,1,April for Jan;bo,2,Nets", "ann,1,May for Jan;bo,2,Nets", "similar similar"},
 	})
 }
