@@ -49,7 +49,7 @@ func (c *call) balance() (Screen, error) {
 	}
 	lines := []string{"Balance " + c.money(account.Balance), account.Address}
 	switch limit := account.Limit; {
-	case c.Last.inDoubt():
+	case c.Last.mayBePaid():
 		lines = append(lines, c.Last.outcome())
 	case account.State != "open":
 		lines = append(lines, "The account is "+account.State+".")
@@ -67,7 +67,7 @@ func (c *call) balance() (Screen, error) {
 func (c *call) lastPayments() (Screen, error) {
 	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
 	var rows []string
-	if c.Last.inDoubt() {
+	if c.Last.mayBePaid() {
 		rows = append(rows, c.Last.outcome())
 	}
 	for _, line := range page.Lines {

@@ -25,6 +25,8 @@ type offer struct {
 	Amount  charter.Amount `json:"amount"`
 	Memo    string         `json:"memo,omitempty"`
 	Words   string         `json:"words"` // the amount and the payee
+	// Unsure is set if it repeats a payment that a restore forgot.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // offerLife outlasts any operator's session.
@@ -35,7 +37,9 @@ func (o *offer) standsAt(step digest) bool {
 }
 
 func (o *offer) question() Screen {
-	if o.Yes != "1" {
+	if o.Unsure {
+		return ask("You MAY HAVE PAID "+o.Words+".", o.Yes+" Pay it again", "2 Cancel")
+	} else if o.Yes != "1" {
 		return ask("You have JUST PAID "+o.Words+".", o.Yes+" Pay it again", "2 Cancel")
 	}
 	return ask("Pay "+o.Words+"?", "1 Pay", "2 Cancel")
@@ -85,8 +89,8 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 		return "", mistake(alreadyAnswered)
 	}
 	// Another key, so that a thumb that knows the way does not pay twice.
-	if last := c.Last; last.isRecent() && last.Paid && last.To == next.To && last.Amount == amount {
-		next.Yes = "9"
+	if last := c.Last; last.isRecent() && (last.Paid || last.Forgotten) && last.To == next.To && last.Amount == amount {
+		next.Yes, next.Unsure = "9", last.Forgotten
 	}
 	c.Offer, c.dialled.Spent = next, true
 	return next.question(), c.save()

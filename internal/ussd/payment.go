@@ -16,11 +16,12 @@ import (
 // ended, before it offers another. So a phone has at most one in doubt, and none is made by surprise.
 type payment struct {
 	offer
-	Accepted digest    `json:"accepted"`
-	Signed   []byte    `json:"signed"`
-	Outcome  string    `json:"outcome,omitempty"` // empty while it is in doubt
-	Paid     bool      `json:"paid,omitempty"`
-	Ended    time.Time `json:"ended,omitzero"`
+	Accepted  digest    `json:"accepted"`
+	Signed    []byte    `json:"signed"`
+	Outcome   string    `json:"outcome,omitempty"` // empty while it is in doubt
+	Paid      bool      `json:"paid,omitempty"`
+	Forgotten bool      `json:"forgotten,omitempty"` // by a restore, so it may have been paid
+	Ended     time.Time `json:"ended,omitzero"`
 }
 
 const (
@@ -34,6 +35,8 @@ const (
 
 func (p *payment) inDoubt() bool  { return p != nil && p.Outcome == "" }
 func (p *payment) isRecent() bool { return p != nil && isWithin(recently, p.Ended) }
+
+func (p *payment) mayBePaid() bool { return p.inDoubt() || p.isRecent() && p.Forgotten }
 
 func (p *payment) outcome() string {
 	return cmp.Or(p.Outcome, "Not confirmed yet: "+p.Words+". It may be paid.")
@@ -163,6 +166,7 @@ func (c *call) review() error {
 
 // forgotten ends a payment of which a restored ledger knows nothing. Another region may have it all the same.
 func (c *call) forgotten() error {
+	c.Last.Forgotten = true
 	return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
 }
 

@@ -121,5 +121,6 @@ func TestAfterARestoreOnlyWhatTheLedgerHasIsCalledPaid(t *testing.T) {
 	}
 	paid.repeat().sees("^END Ask the office")
 	m.dial("2580").sees("Last: Ask the office")
-	m.offer("5").sees("^CON Pay 5.00")
+	m.dial("2580", "3").sees("Ask the office")
+	m.offer("5").sees("^CON You MAY HAVE PAID 5.00")
 }
