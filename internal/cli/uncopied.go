@@ -76,11 +76,11 @@ func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, r
 			return
 		}
 	}
-	if receipt.Replayed {
-		return // It may be older than those that are kept.
-	}
 	kept, _ := s.readUncopied()
 	for _, earlier := range kept {
+		if receipt.Replayed && earlier.Generation >= signed.Generation {
+			continue // A replay may be the older of the two.
+		}
 		if earlier.path != path && (supersedes(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
 			earlier.forget()
 		}
@@ -191,7 +191,7 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 				return err
 			}
 		}
-		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted. If it is submitted from another directory, then delete %s", draft.Out, kept.path)
+		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted. Submit it from here. If it is no longer needed, delete %s", draft.Out, kept.path)
 	}
 	keys, err := s.candidates()
 	if err != nil {

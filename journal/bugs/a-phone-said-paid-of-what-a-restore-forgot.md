@@ -16,6 +16,8 @@ The gateway repeated the outcome that it had saved.
 
 A payment of an earlier generation is looked up first. If the ledger lacks it, she is told to ask the office, since another region may have it.
 
+That first dropped the warning before the same payment, and a second tester paid another region twice. The offer now says that it may have been paid, and takes 9.
+
 ## What it cost
 
 One more read for each screen, for up to an hour. The gateway needs the new charter, as after any amendment.

@@ -16,6 +16,8 @@ One period in common made two payrolls the same period.
 
 If their periods are not all the same, and each has a dated row that the other lacks, an unchanged undated row is similar. So the run stops and asks.
 
+At first one changed dated row was enough, and a second tester had a paid row offered again. Now most must differ. If two months each name the other, the row is still called paid.
+
 ## What it cost
 
 One more question, which an edited file of the same period may get too.

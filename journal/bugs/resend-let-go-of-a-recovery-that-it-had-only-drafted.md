@@ -18,4 +18,5 @@ The record stays until a recovery of that account is submitted. `resend` fails u
 
 ## What it cost
 
-If the draft is submitted from another directory, the record must be deleted by hand. `resend` says so.
+The draft must be submitted from the directory that has the record. A second tester found that a replayed receipt did not end the record there; now it does.
+If the restore forgot the account itself, the record must be deleted by hand. `resend` names the file.
