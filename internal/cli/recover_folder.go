@@ -85,7 +85,11 @@ func (n machineNote) leavesOut(id charter.NodeID) bool {
 
 // isOf reports whether the machine was restored from a backup, without just some nodes.
 func (n machineNote) isOf(backupEnd consensus.Cursor, without []charter.NodeID) bool {
-	return n.Backup == backupEnd &&
+	same := n.Backup == backupEnd
+	if n.Backup == (consensus.Cursor{}) { // The note is of release 0.2.0.
+		same = n.From.ClusterID == backupEnd.ClusterID && n.From.Term == backupEnd.Term && n.From.Index == backupEnd.Index
+	}
+	return same &&
 		!slices.ContainsFunc(without, func(id charter.NodeID) bool { return !n.leavesOut(id) }) &&
 		!slices.ContainsFunc(n.Founding.Absent, func(id consensus.NodeID) bool { return !slices.Contains(without, charter.NodeID(id)) })
 }

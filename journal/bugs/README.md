@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 126 | 3 | 4 |
-| Wrong answers | 221 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 122 | 8 | 0 |
+| Money or keys lost, doubled or taken | 128 | 3 | 4 |
+| Wrong answers | 222 | 0 | 1 |
+| Crashes, hangs, and what stays stuck | 124 | 8 | 0 |
 | Security | 82 | 2 | 0 |
 | Under load | 22 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -31,9 +31,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A restore or a rollback forgot the follower's grant](a-restore-or-rollback-forgot-the-followers-grant.md)
-- [Two cancelled refunds left a sale paid twice](two-cancelled-refunds-left-a-sale-paid-twice.md)
-- [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -68,7 +65,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
+- [Repeating a recovery that the last release began moved the live ledger](a-repeated-recovery-of-the-last-release-moved-the-live-ledger.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
+- [A restore or a rollback forgot the follower's grant](a-restore-or-rollback-forgot-the-followers-grant.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
@@ -170,8 +169,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
-- [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
-- [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
