@@ -231,13 +231,23 @@ func (r *region) outwait(what string, try func() (unavailable bool)) {
 }
 
 // turnsAway demands a code that a client would go on trying to get past. So the call must
-// make one attempt, and it is made again only if that is busy or unknown.
+// make one attempt, and it is made again only if that is busy or unknown while a node is unfit, or the leader changes.
 func (r *region) turnsAway(want client.Code, attempt func() (client.Receipt, error)) {
 	r.t.Helper()
 	var err error
+	steadyTerm := func() (term uint64) {
+		for _, n := range r.Nodes {
+			if !n.Consensus().Ready || n.Lagging() {
+				return 0
+			}
+			term = max(term, n.Consensus().Term)
+		}
+		return term
+	}
 	nodetest.Eventually(r.t, "a verdict", func(context.Context) bool {
+		term := steadyTerm()
 		_, err = attempt()
-		return !errors.Is(err, client.ErrBusy) && !errors.Is(err, client.ErrUnknown)
+		return !errors.Is(err, client.ErrBusy) && !errors.Is(err, client.ErrUnknown) || term != 0 && term == steadyTerm()
 	})
 	refused(client.Receipt{}, err)(r.t, want)
 }
