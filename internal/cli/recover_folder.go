@@ -94,6 +94,11 @@ func (n machineNote) isOf(backupEnd consensus.Cursor, without []charter.NodeID) 
 		!slices.ContainsFunc(n.Founding.Absent, func(id consensus.NodeID) bool { return !slices.Contains(without, charter.NodeID(id)) })
 }
 
+// lacks reports whether a backup may hold entries that the machine was restored without. One of a later term may, though it is shorter.
+func (n machineNote) lacks(backupEnd consensus.Cursor) bool {
+	return backupEnd.ClusterID != n.From.ClusterID || backupEnd.Term > n.From.Term || backupEnd.Index > n.From.Index
+}
+
 // leaveOut goes by most of the restored machines, since one that died may have left a note of an earlier plan.
 func (notes machineNotes) leaveOut(id charter.NodeID) bool {
 	var lead int

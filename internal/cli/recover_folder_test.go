@@ -14,3 +14,12 @@ func TestANoteThatNamesNoBackupIsKnownByWhereItsRestoreEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAShorterBackupOfALaterTermIsNotPassedOver(t *testing.T) {
+	note := machineNote{From: consensus.Place{ClusterID: 7, Term: 2, Index: 40}}
+	for term, lacks := range map[uint64]bool{2: false, 3: true} {
+		if got := note.lacks(consensus.Cursor{ClusterID: 7, Term: term, Index: 38}); got != lacks {
+			t.Errorf("restored to entry 40 of term 2, it lacks entry 38 of term %d: %v", term, got)
+		}
+	}
+}

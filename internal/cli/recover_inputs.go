@@ -41,7 +41,7 @@ func (r *recovery) checkMachines(notes machineNotes, best *nodeAnswer) error {
 		return nil // It was made since the restore.
 	}
 	for _, note := range founders {
-		if end.ClusterID != note.From.ClusterID || end.Index > note.From.Index {
+		if note.lacks(end) {
 			return needf("machines", "%s reaches entry %d of lineage %v, but node %d was restored to entry %d of lineage %v.\n"+
 				"To recover from it, stop every node, and run this with it on each machine. To go on without what it holds, name the backup that the machines were given.",
 				r.flags.Backup, end.Index, end.ClusterID, note.Node, note.From.Index, note.From.ClusterID)
