@@ -944,3 +944,12 @@ A second reader checked each of these.
 | Change | Verdict |
 |---|---|
 | `TestAScrubReadsTheDeviceThoughTheFileIsCached` | Stricter. With the old `Evict` it fails at all three sizes. It still demands only that some of the file comes from the device |
+
+## Two timing hazards in the courier's tests
+
+A tester found both by reading. Only their author has checked the changes.
+
+| Test | Change |
+|---|---|
+| `TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel` | It counts each parcel's first import, since a node that is behind may rightly be sent one again. All eight must still come, by turns |
+| `TestNothingPaidAfterAPauseComesInOnALinkThatIsStillClosing` | Each node keeps what it has heard, under a lock. One node could overwrite what another had heard |

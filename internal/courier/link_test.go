@@ -1,11 +1,11 @@
 package courier
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -246,21 +246,28 @@ func TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing(t *testing.T) {
 // A slowToPause node hears of a pause only when it is told to catch up, as one that is behind would.
 type slowToPause struct {
 	Node
-	heard *atomic.Pointer[ledger.Pauses]
+	mu    sync.Mutex
+	heard ledger.Pauses
 }
 
-func (n slowToPause) CatchUp(ctx context.Context) error {
-	defer func() { n.heard.Store(new(n.Node.Pauses())) }()
-	return n.Node.CatchUp(ctx)
+func (n *slowToPause) CatchUp(ctx context.Context) error {
+	err := n.Node.CatchUp(ctx)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.heard = n.Node.Pauses()
+	return err
 }
 
-func (n slowToPause) Pauses() ledger.Pauses { return *cmp.Or(n.heard.Load(), new(ledger.Pauses)) }
+func (n *slowToPause) Pauses() ledger.Pauses {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.heard
+}
 
 func TestNothingPaidAfterAPauseComesInOnALinkThatIsStillClosing(t *testing.T) {
 	home, away := pair(t)
 	away.setPaused(false)
-	var heard atomic.Pointer[ledger.Pauses]
-	away.reopenCouriers(func(n Node) Node { return slowToPause{n, &heard} })
+	away.reopenCouriers(func(n Node) Node { return &slowToPause{Node: n} })
 	home.setPaused(false)
 	home.export(away.ID, 1, noMemo)
 	home.awaitSettled()

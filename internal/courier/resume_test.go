@@ -62,10 +62,14 @@ func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.
 	relay, east, network := islands[0], islands[1], islands[0].Network
 	var mu sync.Mutex
 	var sources []charter.RegionID
+	seen := make(map[cargo.Span]bool)
 	note := func(parcel cargo.Span) {
 		mu.Lock()
 		defer mu.Unlock()
-		sources = append(sources, parcel.Stream.Source)
+		if !seen[parcel] { // An answer from a node that is behind brings a parcel again, in the same turn.
+			seen[parcel] = true
+			sources = append(sources, parcel.Stream.Source)
+		}
 	}
 	// Node 1 has the terminal whoever leads, so no election starts the turns afresh.
 	first := func(charter.NodeID) charter.NodeID { return 1 }
