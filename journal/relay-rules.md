@@ -56,6 +56,10 @@ Going back to the rota as it was before the first parcel with no receipt undoes 
 That was our first version, and a test with calls of 12 KB showed its flaw: a cut also loses receipts. The source whose parcel had arrived then got its turn again.
 The rota now goes back to the first parcel that the next call's answer does not list.
 
+That let one parcel hold the link for ever, if it was longer than a call and the peer lost its beginning each time.
+We weighed going back only to a parcel that the peer has begun, and did not build it: with calls of one and a half parcels, the same source would be cut off and charged in each.
+So a parcel of which the peer has nothing gets its turn back once, and the second time stays charged.
+
 ## Why the courier's tests fail on shared cores
 
 Three copies of the tests under the race detector, on four cores, give each about one core for 30 to 50 nodes. Four tests then failed, with elections every few seconds or regions that never formed. All four passed with the cores to themselves.

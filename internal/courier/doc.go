@@ -175,7 +175,8 @@
 // On each link, a relay's own cargo gets half of the bytes, and its sources share the rest equally.
 // A source starts with eight parcels in flight, and earns one more for each that is taken. It drops
 // to one when a parcel is skipped, so its junk delays nobody else. Turns outlast a call: the next
-// begins with the first parcel that did not arrive.
+// begins with the first parcel that did not arrive. If the peer twice keeps nothing of that
+// parcel, its turn is spent.
 //
 // # Link messages
 //

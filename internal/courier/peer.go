@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/cadence"
@@ -45,7 +46,8 @@ type peer struct {
 	patience    time.Duration
 	unreceipted []sealed
 	rota        rota
-	openTurns   []turn // of the last call
+	openTurns   []turn     // of the last call
+	restarted   cargo.Span // the last parcel to get its turn back though the peer had none of it
 	last        lastCall
 	toldEpoch   uint32 // of the last whole statement that it was sent
 	hungUp      bool   // the last call ended for want of anything to send

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"maps"
+	"slices"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
@@ -35,6 +36,8 @@ type turn struct {
 }
 
 // resumeRota goes by a call's first answer, since a cut also loses the receipts of parcels that did arrive.
+// A parcel of which the peer has kept nothing gets its turn back only once. It may be longer than
+// any call, and would then hold up all the others for ever.
 func (s *session) resumeRota(first answer) {
 	arrived := cargo.Spans{}
 	arrived.Add(first.have...)
@@ -42,11 +45,25 @@ func (s *session) resumeRota(first answer) {
 		arrived.Add(held.Span)
 	}
 	for _, cutOff := range s.peer.openTurns {
-		if !arrived.Covers(cutOff.parcel) {
-			s.rota = cutOff.before.clone()
-			return
+		if arrived.Covers(cutOff.parcel) {
+			continue
 		}
+		begun := func(parcel sealed) bool { return parcel.Span == cutOff.parcel && first.begun.begins(parcel.frame) }
+		if !slices.ContainsFunc(s.peer.unreceipted, begun) {
+			if startTogether(cutOff.parcel, s.peer.restarted) {
+				s.peer.restarted = cargo.Span{}
+				continue
+			}
+			s.peer.restarted = cutOff.parcel
+		}
+		s.rota = cutOff.before.clone()
+		return
 	}
+}
+
+// startTogether leaves out the ends, since a parcel that is sealed again may have more records or fewer.
+func startTogether(a, b cargo.Span) bool {
+	return a.Stream == b.Stream && a.Records.First == b.Records.First
 }
 
 // keepRota is due when a call ends.

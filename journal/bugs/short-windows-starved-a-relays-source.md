@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `courier.TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel`
+- Test: `courier.TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel`, `courier.TestAParcelThatNeverArrivesDoesNotKeepItsTurn`
 
 ## How it showed
 
@@ -17,6 +17,10 @@ The turns among destinations, and between control and exports, were forgotten in
 
 All those turns are one rota, which the next call takes up [at the first parcel that did not arrive](../relay-rules.md#turns-in-short-calls).
 
+That fix brought a bug, which another model acting as a tester found. A held parcel was longer than a window, and the destination was switched off between windows, so it lost the parcel's beginning.
+The parcel was then first in every call, and only one of the relay's own six payments crossed. Now a parcel of which the peer has kept nothing gets its turn back only once.
+
 ## What it cost
 
-A small copy of the rota for each parcel in flight. A new leader or a restart still begins afresh.
+A small copy of the rota for each parcel in flight. A new leader or a restart still begins afresh, so a relay that is switched off between short windows can still starve a source.
+A parcel that is longer than every window never reaches a peer that is switched off between them, and takes up to two windows at each of its turns.
