@@ -91,7 +91,7 @@ func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.
 	}
 
 	window(true, relay, east)
-	nodetest.Eventually(t, "an empty hold", func(context.Context) bool { return relay.couriers[1].spool.Bytes() == 0 })
+	east.awaitBalance(purse + 2*parcels*records) // The hold may not empty yet, since a cut can lose a receipt.
 	mu.Lock()
 	defer mu.Unlock()
 	for round := range slices.Chunk(sources, 2) { // Turns go by bytes, so either may be first in a round.
