@@ -32,7 +32,8 @@ var plan = []rule{
 	{pkg: "internal/api", race: true, cores: 4, each: 55},
 	// Each of these starts several regions. Four at once have too little to spare: on a slow host, their handshakes time out and begin again.
 	{pkg: "internal/courier", race: true, cores: 4, each: 36, flags: []string{"-test.parallel=2"}},
-	{pkg: "internal/node", race: true, cores: 4, each: 60},
+	// Likewise, four regions on less than two cores never end their elections.
+	{pkg: "internal/node", race: true, cores: 4, each: 40, flags: []string{"-test.parallel=2"}},
 	{pkg: "internal/store", cores: 2},
 	{pkg: "internal/ledger", cores: 2},
 	{pkg: "internal/lab/mutants", cores: 2},
