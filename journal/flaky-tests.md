@@ -14,6 +14,7 @@ For part of that time, node processes were also paused at random for 150 to 500 
 | On a machine with a load of 300 to 700, `node` regions never ended their elections | Four ran at once under the race detector, on under two cores | Two run at once. That only leaves more room: a starved region still does not settle |
 | On that machine, two tests of budgets, two scripts and four browser tests failed | Their regions answered busy or not at all, and one budget refilled while its test crawled | None |
 | A bare request was answered busy | An election | It is asked again if the node was unfit or its term changed |
+| Two stories across a restore were told that their region was not answering | Most likely, twelve stories used one browser at once, where other tests allow six | They take the same seats |
 | In `resealed`, one node stopped just after its region was founded | **Not traced.** That run kept no logs | None. It did not come again in 192 foundings, or in later runs of the scripts |
 
 For the last, the other nodes' status shows that the node had started and sent its share. A port that was taken would fit.

@@ -104,6 +104,13 @@ type meeting struct {
 	over    chan struct{}
 }
 
+// await lends a story's seat to another until the meeting is over.
+func (m *meeting) await() {
+	<-seats
+	<-m.over
+	seats <- struct{}{}
+}
+
 // The stories share a world and its one restore, since no other test could share a world that forgets.
 func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	stories := map[string]story{
@@ -137,7 +144,9 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 			defer atBackup()
 			defer atRestore()
 			t.Run(name, func(t *testing.T) {
-				tell(t, w, func() { atBackup(); <-backup.over }, func() { atRestore(); <-restore.over })
+				seats <- struct{}{}
+				defer func() { <-seats }()
+				tell(t, w, func() { atBackup(); backup.await() }, func() { atRestore(); restore.await() })
 			})
 		})
 	}
