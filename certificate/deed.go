@@ -23,8 +23,6 @@ type Deed struct {
 	Founders []charter.Key
 	// Links are the signed orders that have given the account a spending key since, oldest first.
 	Links [][]byte
-	// Serial counts the purses that home has replaced at level 3, so that the same founders can found another.
-	Serial uint32
 }
 
 // Anchor returns that of the purse which the deed founds for an account.
@@ -32,22 +30,15 @@ func (d Deed) Anchor(home charter.Address) charter.Anchor {
 	if len(d.Founders) == 0 {
 		return charter.Anchor{}
 	}
-	text := appendKeys(appendAddress([]byte("islandline purse\n"), home), d.Founders)
-	if d.Serial != 0 {
-		text = appendNumbers(text, uint64(d.Serial))
-	}
-	sum := sha256.Sum256(text)
+	sum := sha256.Sum256(appendKeys(appendAddress([]byte("islandline purse\n"), home), d.Founders))
 	return charter.Anchor(sum[:])
 }
 
-func (d Deed) empty() bool { return len(d.Founders)+len(d.Links) == 0 && d.Serial == 0 }
-
-// serialUnit is what each step of a deed's serial adds to the count of its founders.
-const serialUnit = 32
+func (d Deed) empty() bool { return len(d.Founders)+len(d.Links) == 0 }
 
 // appendDeed writes a founder who is among the record's own keys as one more than her place there.
 func appendDeed(b []byte, d Deed, listed []charter.Key) []byte {
-	b = appendNumbers(b, uint64(d.Serial)*serialUnit+uint64(len(d.Founders)))
+	b = appendNumbers(b, uint64(len(d.Founders)))
 	for _, founder := range d.Founders {
 		place := placeAmong(listed, founder)
 		if b = appendNumbers(b, place); place == 0 {
@@ -66,12 +57,7 @@ func placeAmong(listed []charter.Key, key charter.Key) uint64 {
 }
 
 func readDeed(r *wire.Reader, listed []charter.Key) (d Deed) {
-	head := readAtMost(r, math.MaxUint32*serialUnit+MaxKeys, "a deed's serial")
-	if head%serialUnit > MaxKeys {
-		r.Fail("too many founders")
-	}
-	d.Serial = uint32(head / serialUnit)
-	for range head % serialUnit {
+	for range r.Count(MaxKeys) {
 		var founder charter.Key
 		place := readAtMost(r, uint64(len(listed)), "a founder's place")
 		if place == 0 {

@@ -105,9 +105,6 @@
 // order. A purse of level 1 has no founders, and its anchor is zero. The links are at most 8 signed
 // orders, oldest first, each of at most 384 bytes.
 //
-// From level 3 a deed has a serial, which fits 32 bits. The count of the first list is raised by 32
-// times the serial. Unless it is zero, `serial:n` also ends the text that the anchor hashes.
-//
 // # Control records
 //
 // A leaf is one byte and the fields below. Of two standing allowances or visitor changes for one

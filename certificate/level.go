@@ -19,7 +19,7 @@ func (s *Slice) Level() charter.Level {
 
 // Level returns the lowest level whose programs can read the export.
 func (e *Export) Level() charter.Level {
-	return max(levelOf(e.Purpose == Adjustment || e.Purse != nil), e.Deed().level())
+	return levelOf(e.Purpose == Adjustment || e.Purse != nil)
 }
 
 // Level returns the lowest level whose programs can read the record.
@@ -29,17 +29,10 @@ func (Recall) Level() charter.Level { return charter.Level2 }
 func (Switched) Level() charter.Level { return charter.Level2 }
 
 // Level returns the lowest level whose programs can read the record.
-func (v VisitorChange) Level() charter.Level { return max(levelOf(v.anchored()), v.Deed.level()) }
+func (v VisitorChange) Level() charter.Level { return levelOf(v.anchored()) }
 
 // Level returns the lowest level whose programs can read the record.
 func (o Outcome) Level() charter.Level { return levelOf(o.anchored()) }
-
-func (d Deed) level() charter.Level {
-	if d.Serial != 0 {
-		return charter.Level3
-	}
-	return charter.Level1
-}
 
 func levelOf(switched bool) charter.Level {
 	if switched {

@@ -49,7 +49,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
 | [A recall is a register](recall-register.md) | Why home may repeat a recall for ever, and what that costs |
 | [A purse is named by its founding keys](purse-anchors.md) | Why a thief of a region's keys cannot spend a true purse |
-| [Freezes across purses](freezes-across-purses.md) | How one freeze follows a visitor whose purse is replaced, and why a deed has a serial |
+| [Freezes across purses](freezes-across-purses.md) | How one freeze follows a visitor whose purse is replaced, and why a deed has no serial |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 

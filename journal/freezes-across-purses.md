@@ -16,5 +16,13 @@ One thaw frees as many purses as an order's list may hold. A second frees more.
 
 ## Serials
 
-A home that founds a purse anew [needs another anchor](bugs/a-keyless-purse-was-never-replaced.md). To repeat a founder would need no new format, but fails with sixteen keys.
-So a deed has a serial. It shares a number with the count of founders, so every earlier deed keeps its bytes.
+A second phone revoked the first at the purse, and the first revoked the second at home. Every load then came back as `no_key`, since home founded the next purse with the same key, and so named the same purse.
+A model acting as a tester reported that, because the ledger's document promised a new purse.
+
+We gave each deed a serial, which the anchor hashed. That was a wrong guess, and was undone before any release.
+Another tester showed that the key which had been revoked at the purse then paid from its successor, and that the old purse's money was swept home to it.
+The serial had widened an older hole.
+
+A purse admits its founders for good, so it refuses them all only if all are revoked. Nobody can tell which phone is the thief's, and a new purse of the same founders could serve only a revoked key.
+So the key stays barred, and the document now says so. No money is stuck: loads come back, home can recall the purse, and a new key founds another.
+`ledger.TestAKeyRevokedAtThePurseCannotFoundAnotherAlone` shows all three, and fails with the serial.

@@ -394,6 +394,9 @@
 // keys, and sends home whatever it holds or receives. The allowance passes to the new purse, and so
 // does a freeze or closure by the holding region. Home founds a new purse when it needs a ninth
 // link, when a load comes back for lack of a key, and when it has forgotten the old purse.
+// The same founders name the same purse again. So if all were revoked there, loads come back until
+// the account has a new key.
+//
 // From level 3 the purses of one address share their ids, and the current one may cancel what a
 // retired one sent, by a key that both have had.
 //

@@ -124,21 +124,38 @@ func TestTheLastOfManyRecallsAtSeaLeavesOnlyTheLastLoad(t *testing.T) {
 	s.passesTheDeepAudit()
 }
 
-func TestAKeylessPurseIsReplacedThoughItsFoundersAreTheSame(t *testing.T) {
+func TestAKeyRevokedAtThePurseCannotFoundAnotherAlone(t *testing.T) {
 	s := tell(t)
-	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
-	for round := range 2 {
-		other := with(s.ada, s.Secret("other phone", round))
-		s.accepted(s.ada.Order(order.AddKey{Key: other.Secret.Key()}))
-		s.Settle()
-		s.accepted(other.In(s.holm).Order(order.RevokeKey{Key: s.ada.Secret.Key()}))
-		s.accepted(s.ada.Order(order.RevokeKey{Key: other.Secret.Key()}))
-		for range 2 { // The first comes back.
+	loadTwice := func() {
+		for range 2 { // The first comes back, and home founds the purse anew.
 			s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
 			s.Settle()
 		}
-		s.accepted(s.ada.In(s.holm).Pay(s.cai, 10))
 	}
-	s.has(s.ada, 80)
+	second, third := with(s.ada, s.Secret("second phone")), with(s.ada, s.Secret("third phone"))
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
+	s.accepted(s.ada.Order(order.AddKey{Key: second.Secret.Key()}))
+	s.Settle()
+	s.accepted(second.In(s.holm).Order(order.RevokeKey{Key: s.ada.Secret.Key()}))
+	s.accepted(s.ada.Order(order.RevokeKey{Key: second.Secret.Key()}))
+	loadTwice()
+	if s.paysAtHolm(s.ada) {
+		t.Fatal("the revoked key pays")
+	}
+	s.has(s.ada, 60)
+
+	s.accepted(s.ada.Order(order.SendHome{Region: 2}))
+	s.Settle()
+	s.has(s.ada, 100)
+
+	s.accepted(s.ada.Order(order.AddKey{Key: third.Secret.Key()}))
+	loadTwice()
+	s.accepted(third.In(s.holm).Pay(s.cai, 10))
 	s.passesTheDeepAudit()
+}
+
+// paysAtHolm has a member's key try to pay from her current purse.
+func (s *story) paysAtHolm(m ledgertest.Member) bool {
+	receipt, _, err := s.holm.Submit(s.holm.Sign(m.In(s.holm).Account, order.Pay{To: s.cai.Address(), Amount: 1}, m.Secret))
+	return err == nil && receipt.Refusal == ledger.Accepted
 }

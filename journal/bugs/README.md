@@ -423,7 +423,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
-- [A keyless purse was never replaced](a-keyless-purse-was-never-replaced.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)

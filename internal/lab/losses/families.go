@@ -108,7 +108,7 @@ var families = []*family{
 	{
 		name: "barred", found: ledgertest.New, regions: 2, opening: "swap " + abroad,
 		few:  "bar unbar bar-first refound load ask settle reopened:1 mint:own-purse",
-		more: "bar bar unbar refound refound add drop revoke-newest load ask spend:2 settle settle backup control:1 exports:1 reopened:1 reopened:2 rollback:1 cure:1 runbook",
+		more: "bar bar unbar refound refound load ask spend:2 settle settle backup control:1 exports:1 reopened:1 reopened:2 rollback:1 cure:1 runbook",
 	},
 	{
 		name: "newcomer", found: ledgertest.New, regions: 2, opening: "backup",
