@@ -101,6 +101,16 @@ func (s *Signed) SameButForAccount(other *Signed) bool {
 		bytes.Equal(ours[kindAt+1:], theirs[kindAt+1:])
 }
 
+// OutlastsPurse reports whether an order's effect stands once its travel purse is replaced, so that the next
+// purse must not carry it out again. That is so of those that move money, or ask for it back.
+func OutlastsPurse(body Body) bool {
+	switch body.(type) {
+	case Pay, PayMany, Refund, LoadPurse, SendHome, Cancel:
+		return true
+	}
+	return false
+}
+
 // Fingerprint is a hash that two orders share exactly when they are the Same.
 func (s *Signed) Fingerprint() [sha256.Size]byte {
 	substance := slices.Clone(s.substance())

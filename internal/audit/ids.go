@@ -45,7 +45,8 @@ func (d *deep) firstPurse(id charter.AccountID) charter.AccountID {
 // nameOf goes by the time to tell whether purses shared their ids yet, since a member's order has no other place among the levels.
 func (d *deep) nameOf(signed *order.Signed, receipt ledger.Receipt) orderName {
 	name := orderName{account: signed.Account, id: signed.ID}
-	if d.level3.Taken && receipt.Time > d.level3.Time && (d.level3.Time != 0 || d.level3.Official == 0) { // A restore activates at no time.
+	activated := d.level3.Taken && receipt.Time > d.level3.Time && (d.level3.Time != 0 || d.level3.Official == 0) // A restore activates at no time.
+	if activated && order.OutlastsPurse(signed.Body) {
 		name.account = d.firstPurse(signed.Account)
 	}
 	if signed.Account == charter.Treasury {

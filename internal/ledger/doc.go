@@ -397,7 +397,8 @@
 // The same founders name the same purse again. So if all were revoked there, loads come back until
 // the account has a new key.
 //
-// From level 3 the purses of one address share their ids, and the current one may cancel what a
+// From level 3 the purses of one address share the ids of the orders that move money or cancel
+// an export. Each purse decides any other order anew. The current one may cancel what a
 // retired one sent, by a key that both have had.
 //
 // From level 3 a retired purse that home names again takes over a freeze or closure too. A freeze of

@@ -60,12 +60,14 @@ func (v View) answeredForAccount(signed *order.Signed) (r Receipt, known, same b
 	return r, known, original != nil && original.Same(signed)
 }
 
-// decisionsUnder is [Reader.Decisions], with those of a purse's forerunners if it has none of its own.
+// decisionsUnder is [Reader.Decisions], with the lasting ones of a purse's forerunners if it has none of its own.
 func (v View) decisionsUnder(account charter.AccountID, id order.ID, bytes int) []Decision {
 	if own := v.Decisions(account, id, bytes); len(own) > 0 {
 		return own
 	}
-	return v.decisionsOfOtherPurses(account, id, bytes)
+	return slices.DeleteFunc(v.decisionsOfOtherPurses(account, id, bytes), func(d Decision) bool {
+		return d.Order != nil && !order.OutlastsPurse(d.Order.Body)
+	})
 }
 
 // DecisionOf returns the decision on this very order, with its first signers, and the purse that first gave it.

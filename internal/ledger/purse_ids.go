@@ -8,7 +8,8 @@ import (
 )
 
 // Home may replace a purse between an order and its retry, which is then signed for
-// another account. So from level 3 all the purses of one address share their ids.
+// another account. So from level 3 all the purses of one address share the ids of the orders
+// whose effect outlasts a purse. Any other, such as a revocation, is decided anew by each.
 
 // purseIDTable has, under an address's first purse and an id, the later purse that used it.
 const purseIDTable Table = 85
@@ -21,7 +22,7 @@ func purseIDKey(purse *Account, id order.ID) []byte {
 }
 
 func (l *Ledger) notePurseID(o *order.Order) {
-	if !l.sharesIDs(o.Account) {
+	if !l.sharesID(o) {
 		return
 	}
 	if purse := l.accounts.get(o.Account); purse.ID != purse.FirstPurse() {
@@ -29,13 +30,13 @@ func (l *Ledger) notePurseID(o *order.Order) {
 	}
 }
 
-func (l *Ledger) sharesIDs(account charter.AccountID) bool {
-	return l.Level() >= charter.Level3 && l.visitors.Has(l.Slot(account))
+func (l *Ledger) sharesID(o *order.Order) bool {
+	return l.Level() >= charter.Level3 && l.visitors.Has(l.Slot(o.Account)) && order.OutlastsPurse(o.Body)
 }
 
 // usedByAnotherPurse reads no receipt, so its answer does not depend on which volumes are at hand.
 func (l *Ledger) usedByAnotherPurse(o *order.Order) bool {
-	return l.sharesIDs(o.Account) && slices.ContainsFunc(l.view.pursesThatMayHaveUsed(l.accounts.get(o.Account), o.ID),
+	return l.sharesID(o) && slices.ContainsFunc(l.view.pursesThatMayHaveUsed(l.accounts.get(o.Account), o.ID),
 		func(other charter.AccountID) bool { return l.books.Used(other, o.ID) })
 }
 
@@ -75,7 +76,7 @@ func (v View) decisionsOfOtherPurses(account charter.AccountID, id order.ID, byt
 
 // answeredForAnotherPurse is [View.Answered] for an id that the order's own account has not used.
 func (v View) answeredForAnotherPurse(signed *order.Signed) (r Receipt, known, same bool) {
-	if v.Level() < charter.Level3 {
+	if v.Level() < charter.Level3 || !order.OutlastsPurse(signed.Body) {
 		return Receipt{}, false, false
 	}
 	for _, decided := range v.decisionsOfOtherPurses(signed.Account, signed.ID, len(signed.Content())) {

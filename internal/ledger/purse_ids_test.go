@@ -115,3 +115,39 @@ func TestAReplacedPurseOutlastsAllItsOwnersOldKeys(t *testing.T) {
 		t.Error("her only key cannot read the old purse")
 	}
 }
+
+func TestARevocationIsCarriedOutAnewForTheNextPurse(t *testing.T) {
+	s := tell(t)
+	id, stolen := order.ID{7}, with(s.ada, s.Secret("stolen phone"))
+	s.accepted(s.ada.Order(order.AddKey{Key: stolen.Secret.Key()}))
+	revoke := func(by ledgertest.Member) {
+		t.Helper()
+		s.Now++
+		revocation := s.holm.Sign(by.In(s.holm).Account, order.RevokeKey{Key: stolen.Secret.Key()}).Order
+		revocation.ID = id
+		signed, _ := revocation.Sign(by.Secret)
+		_, answered, _ := s.holm.View.Answered(signed)
+		if _, shown := s.holm.View.DecisionFor(by.Secret.Key(), signed.Account, id); shown || answered {
+			t.Fatal("the purse has a receipt for a revocation that it never made")
+		}
+		if receipt, replayed, err := s.holm.Submit(signed); err != nil || replayed || receipt.Refusal != ledger.Accepted {
+			t.Fatalf("the revocation gets %+v, replayed %t, %v", receipt, replayed, err)
+		}
+	}
+	s.outliveRevoker(revoke)
+	revoke(s.ada)
+	if s.paysAtHolm(stolen) {
+		t.Error("the revoked key pays")
+	}
+	s.passesTheDeepAudit()
+}
+
+// outliveRevoker has a second phone revoke a key at Ada's purse. She then retires that phone, and home replaces the purse.
+func (s *story) outliveRevoker(revoke func(by ledgertest.Member)) {
+	second := with(s.ada, s.Secret("second phone"))
+	s.accepted(s.ada.Order(order.AddKey{Key: second.Secret.Key()}))
+	s.newPurse()
+	revoke(second)
+	s.accepted(s.ada.Order(order.RevokeKey{Key: second.Secret.Key()}))
+	s.newPurse()
+}
