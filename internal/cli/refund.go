@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
@@ -13,8 +16,12 @@ type refundCommand struct {
 }
 
 func (c refundCommand) Run(s *session, member *actor) error {
+	payee, err := s.firstGiver(member, c.Spend.Order.ID)
+	if err != nil {
+		return err
+	}
 	query := client.HistoryQuery{Before: c.Line.Seq + 1, History: c.Line.History, NewestFirst: true, Limit: 1}
-	found, err := member.History(s.patience(), member.account, query)
+	found, err := member.History(s.patience(), payee.account, query)
 	if err != nil {
 		return err
 	}
@@ -28,5 +35,49 @@ func (c refundCommand) Run(s *session, member *actor) error {
 			return err
 		}
 	}
+	if payee.account != member.account {
+		status, err := member.Status(s.patience())
+		if err != nil {
+			return err
+		}
+		if status.Level < charter.Level3 { // The new purse would refund its own line of that number.
+			member = payee
+		}
+	}
 	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), payment.Counterparty)
+}
+
+// firstGiver returns the actor for the account that has paid under an id, in whose history a retry's line is numbered.
+// That is the given one, unless it is a purse and one that it has replaced did so.
+func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
+	if id == nil {
+		return by, nil
+	}
+	if account, err := by.Account(s.patience(), by.account); err != nil || account.Home == "" {
+		return by, err
+	}
+	decided, err := by.Order(s.patience(), by.account, *id)
+	if client.CodeOf(err) == client.CodeNotFound || decided.Refusal != "" {
+		return by, nil
+	} else if err != nil {
+		return nil, err
+	}
+	replaced, _, err := s.replacedPurses(by)
+	if err != nil {
+		return nil, err
+	}
+	for _, purse := range append([]charter.AccountID{by.account}, replaced...) {
+		query := client.HistoryQuery{From: decided.Time, Until: decided.Time + 1, Limit: client.MaxPage}
+		page, err := by.History(s.patience(), purse, query)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(page.Lines, func(line client.Line) bool { return line.Order == *id && line.Amount <= 0 }) {
+			giver := *by
+			giver.account = purse
+			return &giver, nil
+		}
+	}
+	return nil, unknownf("an order was applied under that id at %s, and no history that this key may read shows whom it paid. Nothing new was sent.", when(decided.Time)).
+		hinting("if the purse has been replaced, ask with a key that the old one had")
 }
