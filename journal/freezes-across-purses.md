@@ -21,7 +21,7 @@ A model acting as a tester reported that, because the ledger's document promised
 
 We gave each deed a serial, which the anchor hashed. That was a wrong guess, and was undone before any release.
 Another tester showed that the key which had been revoked at the purse then paid from its successor, and that the old purse's money was swept home to it.
-The serial had widened an older hole.
+The serial had widened [an older hole](bugs/a-replaced-purse-forgets-a-revocation.md).
 
 A purse admits its founders for good, so it refuses them all only if all are revoked. Nobody can tell which phone is the thief's, and a new purse of the same founders could serve only a revoked key.
 So the key stays barred, and the document now says so. No money is stuck: loads come back, home can recall the purse, and a new key founds another.

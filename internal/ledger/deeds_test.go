@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -25,5 +26,20 @@ func TestAPurseFollowsARecoveryThoughARegistrarHasSinceRetired(t *testing.T) {
 	s.Settle()
 	if purse, _ := s.holm.Account(recovered.In(s.holm).Account); !purse.MayRead(nil, recovered.Secret.Key()) {
 		t.Error("her new key is not the purse's")
+	}
+}
+
+func TestARevocationAtAPurseOutlastsThePurseAndItsSigner(t *testing.T) {
+	if knownbug.StillFails(t, "a-replaced-purse-forgets-a-revocation", "the revoked key pays from the next purse") {
+		return
+	}
+	s := tell(t)
+	stolen := with(s.ada, s.Secret("stolen phone"))
+	s.accepted(s.ada.Order(order.AddKey{Key: stolen.Secret.Key()}))
+	s.outliveRevoker(func(by ledgertest.Member) {
+		s.accepted(by.In(s.holm).Order(order.RevokeKey{Key: stolen.Secret.Key()}))
+	})
+	if s.paysAtHolm(stolen) {
+		t.Error("the revoked key pays from the next purse")
 	}
 }

@@ -537,6 +537,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**
