@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -66,4 +68,21 @@ func TestAFreezeOfAReplacedPurseReachesItsSuccessor(t *testing.T) {
 	s.accepted(s.holm.AsRegistrars(order.Freeze{Account: first.Account})) // It cannot show that it knows of the successor's last freeze.
 	s.refused(second.Pay(s.cai, 5), ledger.AccountFrozen)
 	s.passesTheDeepAudit()
+}
+
+func TestAThawDoesNotEndALaterFreezeOfAReplacedPurse(t *testing.T) {
+	if knownbug.StillFails(t, "an-old-thaw-ends-a-freeze-of-a-replaced-purse", "the old thaw has ended the new freeze") {
+		return
+	}
+	s := tell(t)
+	first, second, _ := s.outgrowPurse(func(ledgertest.Member) {})
+	s.freezeAtHolm(second)
+	thaw := s.holm.Sign(charter.Treasury, s.holm.View.Replacing(order.Freeze{Account: second.Account}), s.Regions[2].Registrars[0])
+	s.freezeAtHolm(first)
+	if _, _, err := s.holm.Submit(thaw); err != nil {
+		t.Fatal(err)
+	}
+	if purse, _ := s.holm.View.Account(second.Account); !purse.Frozen {
+		t.Error("the old thaw has ended the new freeze")
+	}
 }

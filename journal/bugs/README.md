@@ -538,6 +538,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
+- [An old thaw ends a freeze that named a replaced purse](an-old-thaw-ends-a-freeze-of-a-replaced-purse.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**
