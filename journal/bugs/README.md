@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 128 | 3 | 4 |
-| Wrong answers | 222 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 124 | 8 | 0 |
-| Security | 82 | 2 | 0 |
+| Wrong answers | 224 | 0 | 1 |
+| Crashes, hangs, and what stays stuck | 123 | 8 | 0 |
+| Security | 82 | 4 | 0 |
 | Under load | 22 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
