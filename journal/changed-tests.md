@@ -953,3 +953,8 @@ A tester found both by reading. Only their author has checked the changes.
 |---|---|
 | `TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel` | It counts each parcel's first import, since a node that is behind may rightly be sent one again. All eight must still come, by turns. It awaits the 8,000 credits in place of an empty hold: in 2 of 30 loaded runs all were credited and the hold stayed, probably for a lost receipt |
 | `TestNothingPaidAfterAPauseComesInOnALinkThatIsStillClosing` | Each node keeps what it has heard, under a lock. One node could overwrite what another had heard |
+
+## The simulation learns of shared thaws
+
+From level 3 a thaw of the current purse [thaws the retired ones](freezes-across-purses.md). Seed 20029 then failed, since the witness knew of thaws only by their orders.
+It now takes such a thaw too, and demands that the order just before it thawed another purse of the same visitor. Only its author has checked this.

@@ -14,6 +14,7 @@ type rules struct {
 	*region
 	revoked        map[heldKey]bool
 	frozen, closed map[charter.AccountID]bool
+	lastOrder      order.Body // that was accepted
 	refunded       map[payment]charter.Amount
 	// undo is what to take back if an export returns.
 	undo   map[exportID]func()
@@ -43,6 +44,7 @@ func (r *rules) followOrder(view *store.View, signed *order.Signed) {
 	if r.revoked[heldKey{signed.Account, signed.Signers[0].Key}] {
 		r.fail("r%d takes %+v from a revoked key", r.id, signed.Order)
 	}
+	r.lastOrder = signed.Body
 	switch body := signed.Body.(type) {
 	case order.AddKey:
 		delete(r.revoked, heldKey{signed.Account, body.Key})
@@ -93,11 +95,23 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
 	case line.Amount < 0 && r.frozen[line.Account] && line.Kind != ledger.Corrected, line.Kind == ledger.Received && r.closed[line.Account]:
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
+	case line.Kind == ledger.Thawed && line.Memo == ledger.ThawedWithMemo && r.frozen[line.Account]:
+		r.followSharedThaw(view, line)
 	case line.Kind == ledger.Exported:
 		r.followExport(view, id)
 	case line.Kind == ledger.Returned && r.undo[id] != nil:
 		r.undo[id]()
 	}
+}
+
+// followSharedThaw demands that a registrar has just thawed another purse of the same visitor, at level 3.
+func (r *rules) followSharedThaw(view *store.View, line ledger.Posting) {
+	thaw, isFreeze := r.lastOrder.(order.Freeze)
+	other, _ := view.Account(thaw.Account)
+	if !isFreeze || thaw.Frozen || !other.Visitor() || other.Home != r.purseHomes[line.Account] || view.Level() < charter.Level3 {
+		r.fail("in r%d, a purse is thawed by no order: %+v", r.id, line)
+	}
+	r.frozen[line.Account] = false
 }
 
 func (r *rules) notePurse(view *store.View, id charter.AccountID) {
