@@ -957,4 +957,5 @@ A tester found both by reading. Only their author has checked the changes.
 ## The simulation learns of shared thaws
 
 From level 3 a thaw of the current purse [thaws the retired ones](freezes-across-purses.md). Seed 20029 then failed, since the witness knew of thaws only by their orders.
-It now takes such a thaw too, and demands that the order just before it thawed another purse of the same visitor. Only its author has checked this.
+It now takes such a thaw too, and demands that the same proposal thawed the visitor's current purse. A model that read the first version asked for both conditions.
+The same reader found the courier's test of turns looser, since it no longer awaits an empty hold. Why the hold stayed full under load is not established.

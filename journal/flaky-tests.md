@@ -13,6 +13,8 @@ For part of that time, node processes were also paused at random for 150 to 500 
 | `api` regions could not finish an election in two minutes | Four tests ran up to twelve regions under the race detector, on about 1.1 cores | At most four regions run at once. With 1.8 cores, the 33 heaviest tests then passed, the slowest in 34 s |
 | On a machine with a load of 300 to 700, `node` regions never ended their elections | Four ran at once under the race detector, on under two cores | Two run at once. That only leaves more room: a starved region still does not settle |
 | On that machine, two tests of budgets, six scripts, three courier tests and eight browser tests failed | Where the logs were read, regions answered busy or not at all, and one budget seems to have refilled while its test crawled. **Not each was traced** | None |
+| `overview` found four of five nodes ready | One `status` met an election | The four bare calls of `status` in scripts now wait for health, as the others did |
+| The upgrade drill left one read unanswered for 6 s | Fifteen nodes had 2.1 cores of a slow host, and the drill called itself starved. The region still ran only 5bbbacc2, and had held twenty elections in a minute. Payments starve reads in an overloaded region, which is an open bug | The drills have eight cores, not three, with the same load and limits. Scripts have more room too |
 | A bare request was answered busy | An election | It is asked again if the node was unfit or its term changed |
 | Two stories across a restore were told that their region was not answering | Most likely, twelve stories used one browser at once, where other tests allow six | They take the same seats |
 | In `resealed`, one node stopped just after its region was founded | **Not traced.** That run kept no logs | None. It did not come again in 192 foundings, or in later runs of the scripts |

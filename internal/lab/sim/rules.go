@@ -14,7 +14,7 @@ type rules struct {
 	*region
 	revoked        map[heldKey]bool
 	frozen, closed map[charter.AccountID]bool
-	lastOrder      order.Body // that was accepted
+	lastOrder      order.Body // of the proposal that is being followed, if it was accepted
 	refunded       map[payment]charter.Amount
 	// undo is what to take back if an export returns.
 	undo   map[exportID]func()
@@ -104,11 +104,11 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	}
 }
 
-// followSharedThaw demands that a registrar has just thawed another purse of the same visitor, at level 3.
+// followSharedThaw demands that a registrar has just thawed the same visitor's current purse, at level 3.
 func (r *rules) followSharedThaw(view *store.View, line ledger.Posting) {
 	thaw, isFreeze := r.lastOrder.(order.Freeze)
-	other, _ := view.Account(thaw.Account)
-	if !isFreeze || thaw.Frozen || !other.Visitor() || other.Home != r.purseHomes[line.Account] || view.Level() < charter.Level3 {
+	current, _ := view.Visitor(r.purseHomes[line.Account])
+	if !isFreeze || thaw.Frozen || thaw.Account != current || line.Index != uint64(current) || view.Level() < charter.Level3 {
 		r.fail("in r%d, a purse is thawed by no order: %+v", r.id, line)
 	}
 	r.frozen[line.Account] = false

@@ -140,6 +140,7 @@ func (w *witness) apply(entry consensus.Entry) {
 				w.followOrder(view, orders, answers[0], fence)
 			}
 			w.followHistory(view)
+			w.rules.lastOrder = nil
 			w.rules.checkCaps(view)
 			if w.region.forked != nil {
 				w.rules.followHalts(view)

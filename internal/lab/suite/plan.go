@@ -28,7 +28,8 @@ var plan = []rule{
 	{pkg: "internal/lab/losses", background: true},
 	{pkg: "internal/web", cores: 4, each: 26},
 	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
-	{pkg: "internal/lab/drill", cores: 3, each: 6},
+	// An upgrade or a storm loads fifteen nodes, which three cores of a slow host cannot carry.
+	{pkg: "internal/lab/drill", cores: 8, each: 6, flags: []string{"-test.parallel=3"}},
 	{pkg: "internal/api", race: true, cores: 4, each: 55},
 	// Each of these starts several regions. Four at once have too little to spare: on a slow host, their handshakes time out and begin again.
 	{pkg: "internal/courier", race: true, cores: 4, each: 36, flags: []string{"-test.parallel=2"}},
@@ -37,7 +38,7 @@ var plan = []rule{
 	{pkg: "internal/store", cores: 2},
 	{pkg: "internal/ledger", cores: 2},
 	{pkg: "internal/lab/mutants", cores: 2},
-	{pkg: "internal/cli", cores: 4, each: 30, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
+	{pkg: "internal/cli", cores: 5, each: 30, flags: []string{"-test.parallel=3"}, subtests: map[string]string{"TestScripts": "testdata/scripts/*.txtar"}},
 	{pkg: "internal/localnet", race: true, cores: 3},
 	{pkg: "internal/migrate", cores: 4},
 	{pkg: "internal/audit", cores: 2},
