@@ -15,6 +15,7 @@ For part of that time, node processes were also paused at random for 150 to 500 
 | On that machine, two tests of budgets, six scripts, three courier tests and eight browser tests failed | Where the logs were read, regions answered busy or not at all, and one budget seems to have refilled while its test crawled. **Not each was traced** | None |
 | `overview` found four of five nodes ready | One `status` met an election | The four bare calls of `status` in scripts now wait for health, as the others did |
 | The upgrade drill left one read unanswered for 6 s | Fifteen nodes had 2.1 cores of a slow host, and the drill called itself starved. The region still ran only 5bbbacc2, and had held twenty elections in a minute. Payments starve reads in an overloaded region, which is an open bug | The drills have eight cores, not three, with the same load and limits. Scripts have more room too |
+| In the same run the small network's drill collapsed, with 93,758 unanswered and no money lost | Twenty nodes shared three such cores. They fell behind, held elections without end, and did not recover while the load went on | The same eight cores. The collapse itself is not fixed |
 | A bare request was answered busy | An election | It is asked again if the node was unfit or its term changed |
 | Two stories across a restore were told that their region was not answering | Most likely, twelve stories used one browser at once, where other tests allow six | They take the same seats |
 | In `resealed`, one node stopped just after its region was founded | **Not traced.** That run kept no logs | None. It did not come again in 192 foundings, or in later runs of the scripts |
