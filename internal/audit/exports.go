@@ -63,7 +63,7 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount)
 	default:
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
-		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, p.Time)
+		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, d.dayOfTopUp(p.Time))
 	}
 	due.Payer = p.Account
 	if !allowed || payer.frozen || !sameLine(p, d.exported(to, p.Index, due, order.ID{}, p.Time)) {

@@ -20,17 +20,32 @@ type debit struct {
 	date   charter.Time
 }
 
-func (b debit) isOutdated(now charter.Time) bool { return now < b.date || b.date+day <= now }
-
-// exceedsLimit reports whether an account's limit leaves no room for an amount.
-func (a *account) exceedsLimit(amount charter.Amount, now charter.Time) bool {
-	daily := a.limit.At(now)
-	return daily != 0 && amount+a.debited(now) > daily
+// today says which debits count.
+type today struct {
+	now    charter.Time
+	level3 bool
 }
 
-func (a *account) debited(now charter.Time) (sum charter.Amount) {
+func (d *deep) today(now charter.Time) today { return today{now, d.past3} }
+
+// dayOfTopUp goes by the date for one that lies between the same two orders as the activation.
+func (d *deep) dayOfTopUp(now charter.Time) today {
+	return today{now, d.past3 || d.isAtActivation3() && now >= d.level3.Time}
+}
+
+func (t today) leavesOut(b debit) bool {
+	return b.date+day <= t.now || b.date > t.now && !(t.level3 && b.date <= t.now+day)
+}
+
+// exceedsLimit reports whether an account's limit leaves no room for an amount.
+func (a *account) exceedsLimit(amount charter.Amount, t today) bool {
+	daily := a.limit.At(t.now)
+	return daily != 0 && amount+a.debited(t) > daily
+}
+
+func (a *account) debited(t today) (sum charter.Amount) {
 	for _, b := range a.debits {
-		if !b.isOutdated(now) {
+		if !t.leavesOut(b) {
 			sum += b.amount
 		}
 	}
@@ -38,22 +53,29 @@ func (a *account) debited(now charter.Time) (sum charter.Amount) {
 }
 
 // spend counts an amount against an account's limit, and reports whether that had room.
-func (a *account) spend(amount charter.Amount, now charter.Time) bool {
-	if a.limit.At(now) == 0 {
+func (a *account) spend(amount charter.Amount, t today) bool {
+	if a.limit.At(t.now) == 0 {
 		return true
 	}
-	fits := !a.exceedsLimit(amount, now)
-	a.debit(amount, now)
+	fits := !a.exceedsLimit(amount, t)
+	a.debit(amount, t)
 	return fits
 }
 
-func (a *account) debit(amount charter.Amount, now charter.Time) {
-	a.debits = slices.DeleteFunc(a.debits, func(b debit) bool { return b.isOutdated(now) })
-	if n := len(a.debits); n > 0 && a.debits[n-1].date/hour == now/hour {
-		a.debits[n-1] = debit{a.debits[n-1].amount + amount, now}
-	} else {
-		a.debits = append(a.debits, debit{amount, now})
+func (a *account) debit(amount charter.Amount, t today) {
+	const remembered = 32 // from level 3, even if they no longer count
+	latest := debit{amount, t.now}
+	a.debits = slices.DeleteFunc(a.debits, func(b debit) bool {
+		forgotten, sameHour := !t.level3 && t.leavesOut(b), b.date/hour == t.now/hour
+		if sameHour && !forgotten {
+			latest = debit{amount + b.amount, max(b.date, t.now)}
+		}
+		return forgotten || sameHour
+	})
+	if oldest := slices.IndexFunc(a.debits, t.leavesOut); oldest >= 0 && len(a.debits) >= remembered {
+		a.debits = slices.Delete(a.debits, oldest, oldest+1)
 	}
+	a.debits = append(a.debits, latest)
 }
 
 func (d *deep) setLimit(r *ruling, set order.SetLimit) {

@@ -203,3 +203,52 @@ func TestALimitWaitsForTheActivationAndReachesPursesAfterTheSwitch(t *testing.T)
 	n.gets(n.ada.In(n.holm).Pay(n.cai, 101), ledger.OverDailyLimit)
 	n.isSound()
 }
+
+func TestALimitIsNotSpentTwiceWhenClocksArePutRight(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead          charter.Time
+		before, during charter.Amount
+	}{
+		"within the hour":     {anHour / 10, 99, 1},
+		"paid while fast":     {5 * anHour, 1, 99},
+		"after the day's end": {400 * 24 * anHour, 99, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := limitAda(t)
+			n.Now += anHour - n.Now%anHour
+			n.gets(n.ada.Pay(n.ben, c.before), ledger.Accepted)
+			n.Now += c.ahead
+			n.gets(n.ada.Pay(n.ben, c.during), ledger.Accepted)
+			n.Now -= c.ahead
+			n.gets(n.ada.Pay(n.ben, 2), ledger.OverDailyLimit)
+			n.Now += 30 * anHour
+			n.gets(n.ada.Pay(n.ben, 100), ledger.Accepted)
+			n.isSound()
+		})
+	}
+}
+
+func TestAReaderWhoseDateIsBehindAPaymentSeesItCounted(t *testing.T) {
+	n := limitAda(t)
+	paid := n.ada.Pay(n.ben, 70)
+	account, _ := n.skerry.View.Account(n.ada.Account)
+	if left := n.skerry.View.LeftToday(&account, paid.Time-2); left != 30 {
+		t.Errorf("%d of 100 is left after 70", left)
+	}
+}
+
+func TestTheDeepAuditPlacesTheActivationAmongPaymentsWhateverTheirDates(t *testing.T) {
+	n := &limited{T: t, Network: ledgertest.NewAtLevel2(1)}
+	n.skerry = n.Ledgers[0]
+	n.ada, n.ben = n.skerry.Member("ada", 1000), n.skerry.Member("ben", 0)
+	n.gets(n.ada.Order(order.SetLimit{Daily: 100}), ledger.Accepted)
+	n.Now += 9 * anHour
+	for range 2 {
+		n.gets(n.ada.Pay(n.ben, 100), ledger.Accepted)
+		n.Now -= 3 * anHour
+	}
+	n.skerry.Activate()
+	n.Now -= anHour
+	n.gets(n.ada.Pay(n.ben, 100), ledger.OverDailyLimit)
+	n.isSound()
+}

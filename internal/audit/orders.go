@@ -36,6 +36,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 
 // checkOrder holds an order to its receipt, and to the lines just before that.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
+	d.past3 = d.past3 || d.isAtActivation3()
 	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
 	d.noteHistory(signed, receipt)
@@ -132,7 +133,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.forbid(r, r.Generation > home.Generation, "it names a generation that has not begun")
 	}
 	if cost, spends := costOf(r.Body); spends {
-		d.forbid(r, !r.by.spend(cost, r.receipt.Time), "it was over the account's daily limit")
+		d.forbid(r, !r.by.spend(cost, d.today(r.receipt.Time)), "it was over the account's daily limit")
 	}
 	switch body := r.Body.(type) {
 	case order.Pay:

@@ -31,7 +31,7 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return cost > r.by.balance, spends
 	case ledger.OverDailyLimit:
 		cost, spends := costOf(r.Body)
-		return spends && r.by.exceedsLimit(cost, r.receipt.Time), true
+		return spends && r.by.exceedsLimit(cost, d.today(r.receipt.Time)), true
 	case ledger.NeedsApproval:
 		return d.needsApproval(r), true
 	case ledger.AlreadyRun:
@@ -95,3 +95,6 @@ func (d *deep) hasExpired(r *ruling) bool {
 func (d *deep) atLevel3() bool {
 	return d.level3.Taken && d.official > d.level3.Official
 }
+
+// isAtActivation3 reports whether level 3 was activated between the last order and the next.
+func (d *deep) isAtActivation3() bool { return d.level3.Taken && d.history == d.history3 }

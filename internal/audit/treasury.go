@@ -31,13 +31,13 @@ func (d *deep) takenAlone(signed *order.Signed) charter.Amount {
 }
 
 func (d *deep) needsApproval(r *ruling) bool {
-	return r.alone > 0 && (r.ID.IsDraft() || r.alone+r.by.debited(r.receipt.Time) > d.inForce.TreasuryLimit)
+	return r.alone > 0 && (r.ID.IsDraft() || r.alone+r.by.debited(d.today(r.receipt.Time)) > d.inForce.TreasuryLimit)
 }
 
 func (d *deep) spendAlone(r *ruling) {
 	d.forbid(r, d.needsApproval(r), "it needed a second officer")
 	if r.alone > 0 {
-		r.by.debit(r.alone, r.receipt.Time)
+		r.by.debit(r.alone, d.today(r.receipt.Time))
 	}
 }
 

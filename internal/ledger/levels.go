@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -28,6 +29,8 @@ var ErrNotActivated error = NotActivated(charter.Level2)
 type Levels struct {
 	Activation, Switch   Step // to level 2
 	Activation3, Switch3 Step
+	// History3 is the hash of the orders before Activation3. It places that among members' orders, whatever the clocks said.
+	History3 certificate.Hash
 }
 
 // A Step is the place in a region's history at which its rules changed.
@@ -44,6 +47,7 @@ func (v *Levels) code(c *coder) {
 	if c.more(v.Activation3.Taken) {
 		v.Activation3.code(c)
 		v.Switch3.code(c)
+		c.fixed(v.History3[:])
 	}
 }
 
@@ -107,7 +111,9 @@ func (l *Ledger) Activate(now charter.Time, level charter.Level) {
 	if level >= charter.Level2 {
 		l.take(&l.levels.Activation)
 	}
-	if level >= charter.Level3 && l.take(&l.levels.Activation3) {
+	if level >= charter.Level3 && l.Level() < charter.Level3 {
+		l.levels.History3 = l.summary.History
+		l.take(&l.levels.Activation3)
 		l.noteRivalledSales()
 	}
 }

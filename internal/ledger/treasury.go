@@ -20,12 +20,12 @@ const MaxProposals = 1024
 // LacksApproval reports whether an entitled order must be refused for want of a second officer.
 func (l *Ledger) LacksApproval(now charter.Time, signed *order.Signed) bool {
 	cost := l.costAlone(signed)
-	return cost != 0 && (signed.ID.IsDraft() || cost > l.view.LeftAlone(l.charter, now))
+	return cost != 0 && (signed.ID.IsDraft() || cost > l.view.leftOf(l.charter.TreasuryLimit, charter.Treasury, l.countedAt(now)))
 }
 
 // LeftAlone returns how much more one officer may spend from the treasury, if the charter has a limit.
 func (v View) LeftAlone(inForce *charter.Charter, now charter.Time) charter.Amount {
-	return v.leftOf(inForce.TreasuryLimit, charter.Treasury, now)
+	return v.leftOf(inForce.TreasuryLimit, charter.Treasury, dayAround(now))
 }
 
 // costAlone returns what an order counts against the treasury's limit.

@@ -38,6 +38,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
+- [A daily limit was spent twice after clocks were put right](a-daily-limit-was-spent-twice-after-clocks-went-back.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
