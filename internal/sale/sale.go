@@ -93,18 +93,26 @@ func (s Sale) tail() uint64 {
 	return reference<<8 | (reference+uint64(s.Amount))%modulus
 }
 
+// length ends the code of an amount that the modulus divides, since only such an amount keeps its check when the point slips.
+func (s Sale) length() string {
+	if s.Amount%modulus != 0 {
+		return ""
+	}
+	return string(alphabet[len(fmt.Sprint(int64(s.Amount)))])
+}
+
 // Code returns the short code, which a buyer types beside the amount.
 func (s Sale) Code(c *charter.Charter) string {
 	var digits [8]byte
 	for i := range digits {
 		digits[i] = alphabet[s.tail()>>(35-5*i)&31]
 	}
-	return fmt.Sprintf("%s-%s-%s", c.FormatAddress(s.To), digits[:4], digits[4:])
+	return fmt.Sprintf("%s-%s-%s%s", c.FormatAddress(s.To), digits[:4], digits[4:], s.length())
 }
 
 var (
 	separators = regexp.MustCompile(`[\s-]+`)
-	shortCode  = regexp.MustCompile(`^([a-z0-9]+-\d+-\w{4})-(\w{4})-?(\w{4})$`)
+	shortCode  = regexp.MustCompile(`^([a-z0-9]+-\d+-\w{4})-(\w{4})-?(\w{4})-?(\w?)$`)
 	lookalikes = strings.NewReplacer("o", "0", "i", "1", "l", "1")
 )
 
@@ -130,7 +138,7 @@ func ParseCode(c *charter.Charter, text string, amount charter.Amount) (s Sale, 
 	}
 	s.Amount = amount
 	binary.BigEndian.PutUint32(s.Reference[:], uint32(tail>>8))
-	if s.To, err = c.ParseAddress(parts[1]); err != nil || s.tail() != tail {
+	if s.To, err = c.ParseAddress(parts[1]); err != nil || s.tail() != tail || s.length() != lookalikes.Replace(parts[4]) {
 		return Sale{}, cmp.Or(err, ErrMismatch)
 	}
 	return s, nil

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -50,6 +51,38 @@ func TestTheWalletTheTillAndGoProgramsAgreeOnASale(t *testing.T) {
 		device.see("It was not paid again")
 	}
 	ada.has(87_60)
+}
+
+func TestAWalletCatchesASlippedPointAtEveryPrice(t *testing.T) {
+	w := calm(t)
+	ada, till := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram").till()
+	till.charge("2.51", "Bait")
+	code := till.await(`return document.querySelector(".short").innerText`)
+	must(sale.ParseCode(w.Charter, code, 2_51))(t)
+	for amount, want := range map[int]string{2_51: "taken", 25_10: "refused", 251_00: "refused"} {
+		got := ada.await(`return import("/lib/short-code.js").then((m) => m.readShortCode(%s, +%s).sale && "taken").catch(() => "refused")`, code, strconv.Itoa(amount))
+		if got != want {
+			t.Errorf("the code of 2.51 with %d is %s", amount, got)
+		}
+	}
+}
+
+// The first release saved a sale's order with only the words of its screen, under an id that names no sale.
+func TestASaleThatTheFirstWalletSavedIsNotOfferedAgain(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	link := bram.till().charge("12", "Fish")
+	ada.open(strings.Replace(link, "sale=", "unread=", 1))
+	ada.press("Pay 12.00")
+	ada.see("Paid 12.00")
+	ada.await(`const { Shelf } = await import("/lib/shelf.js"), shelf = await Shelf.open((await indexedDB.databases())[0].name);
+		for (const { id, address } of await shelf.under("order/"))
+			await shelf.update("order/" + address + "/" + id, (entry) => (delete entry.about.payee, entry));
+		return "saved"`)
+	ada.open(link)
+	ada.see("Paid 12.00")
+	ada.lacks("Check and pay")
+	ada.has(88_00)
 }
 
 func TestAStrangerCannotUseUpASalesID(t *testing.T) {

@@ -40,6 +40,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A daily limit was spent twice after clocks were put right](a-daily-limit-was-spent-twice-after-clocks-went-back.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
+- [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
@@ -94,6 +95,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
+- [A short code took ten times the price](a-short-code-took-a-slipped-point.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
 - [A mark that was left behind proved an old disk, after its node went on by a vouch](a-stale-mark-outlives-a-vouch.md)
 - [A thaw gave an account back to the thief who had buried his revocation](a-thaw-revived-a-buried-revocation.md)

@@ -19,7 +19,7 @@ export function requestOf(charter: Charter, wallet: string, to: string, amount: 
   text(`${item} #${sale}`);
   const query = new URLSearchParams({ to, amount: formatAmount(charter, amount), memo: `#${sale}`, sale, ...(item && { item }) });
   const reference = parseInt(sale, 16);
-  const tail = base32(reference * 256 + ((reference + (amount % 251)) % 251), 8);
+  const tail = base32(reference * 256 + ((reference + (amount % 251)) % 251), 8) + (amount % 251 ? "" : base32(String(amount).length, 1));
   return { sale, amount, link: `${wallet}#pay?${query.toString()}`, code: `${to}-${tail.slice(0, 4)}-${tail.slice(4)}` };
 }
 

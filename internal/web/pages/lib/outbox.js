@@ -12,6 +12,7 @@ import { attempt, leavesDoubt, outcome } from "/lib/attempt.js";
 import { Backoff } from "/lib/backoff.js";
 import { longExpired, signOrder } from "/lib/orders.js";
 import { declined, patience } from "/lib/region.js";
+import { saleOfFirstRelease } from "/lib/sale-digest.js";
 import { sleep } from "/lib/wait.js";
 
 // Long enough to ride out a change of leader on a bad network, and short enough that the buyer is still at the stall.
@@ -70,7 +71,9 @@ export class Outbox extends EventTarget {
 
   /** The entries for a sale as they are on the disk, with those that other tabs have made since this one opened. */
   async savedFor(sale) {
-    return (await this.#network.shelf.under(this.#prefix)).filter(({ about }) => about.sale === sale);
+    const entries = await this.#network.shelf.under(this.#prefix);
+    for (const { about } of entries) about.sale ??= await saleOfFirstRelease(this.#network, about);
+    return entries.filter(({ about }) => about.sale === sale);
   }
 
   /**

@@ -9,6 +9,9 @@ const modulus = 251;
 /** @param {number} reference @param {number} amount */
 const checkOf = (reference, amount) => (reference + (amount % modulus)) % modulus;
 
+/** Ends the code of an amount that the modulus divides, since only such an amount keeps its check when the point slips. @param {number} amount */
+const lengthOf = (amount) => (amount % modulus ? "" : alphabet[String(amount).length]);
+
 /** The memo of a sale that is paid by its short code, which does not say what the sale is for. @param {string} sale */
 export const bareMemo = (sale) => `#${sale}`;
 
@@ -25,18 +28,19 @@ export function shortCode(address, amount, sale) {
   const reference = parseInt(sale, 16);
   const digits = (reference * 256 + checkOf(reference, amount)).toString(32).padStart(8, "0");
   const tail = Array.from(digits, (digit) => alphabet[parseInt(digit, 32)]).join("");
-  return `${address}-${tail.slice(0, 4)}-${tail.slice(4)}`;
+  return `${address}-${tail.slice(0, 4)}-${tail.slice(4)}${lengthOf(amount)}`;
 }
 
 /** Returns undefined if the text has not the shape of a short code. @param {string} text @param {number} amount */
 export function readShortCode(text, amount) {
   const spelt = text.trim().toLowerCase().replace(/[\s-]+/g, "-");
-  const [, address, tail] = /^([a-z0-9]+-\d+-\w{4})-(\w{4}-?\w{4})$/.exec(spelt) ?? [];
+  const [, address, tail] = /^([a-z0-9]+-\d+-\w{4})-(\w{4}-?\w{4}-?\w?)$/.exec(spelt) ?? [];
   if (!address) return undefined;
-  const digits = Array.from(tail.replace("-", "").replace(/o/g, "0").replace(/[il]/g, "1"), (c) => alphabet.indexOf(c));
+  const typed = tail.replaceAll("-", "").replace(/o/g, "0").replace(/[il]/g, "1");
+  const digits = Array.from(typed.slice(0, 8), (c) => alphabet.indexOf(c));
   const number = digits.reduce((number, digit) => number * 32 + digit, 0);
   const reference = Math.floor(number / 256);
-  if (digits.includes(-1) || number % 256 !== checkOf(reference, amount))
+  if (digits.includes(-1) || number % 256 !== checkOf(reference, amount) || typed.slice(8) !== lengthOf(amount))
     throw new Error("The code and the amount do not match. Check both against the till.");
   return { address, sale: reference.toString(16).padStart(8, "0") };
 }

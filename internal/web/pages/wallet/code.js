@@ -11,11 +11,12 @@ import { usedUp } from "/lib/outbox.js";
 import { facts, figure, form, heading, note, qrImage } from "/lib/parts.js";
 import { orderScreen } from "/lib/progress.js";
 import { replace, trouble } from "/lib/router.js";
+import { saleDigest } from "/lib/sale-digest.js";
 import { memoToPay } from "/lib/short-code.js";
 import { sleep } from "/lib/wait.js";
 import { clock } from "/lib/words.js";
 import { confirm } from "/wallet/pay.js";
-import { earlierPayment, payeeOf, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, payeeOf, saleID } from "/wallet/sale.js";
 
 // Longer than an order that the phone sends, since its clock has not been checked lately.
 const codeLife = 5 * 60 * 1000;

@@ -5,11 +5,12 @@ import * as orders from "/lib/orders.js";
 import { amountField, copyButton, facts, field, figure, form, heading, note, qr } from "/lib/parts.js";
 import { alreadyPaid } from "/lib/progress.js";
 import { link, replace } from "/lib/router.js";
+import { saleDigest } from "/lib/sale-digest.js";
 import { bareMemo, memoToPay, readShortCode } from "/lib/short-code.js";
 import { poll, sleep } from "/lib/wait.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { removedScreen, unlessRemoved } from "/wallet/rights.js";
-import { earlierPayment, givenFor, payeeOf, returnedFor, saleDigest, saleID } from "/wallet/sale.js";
+import { earlierPayment, givenFor, payeeOf, returnedFor, saleID } from "/wallet/sale.js";
 
 // When the member's other island is near, this saves showing a form only to take it away.
 const nearby = 500;

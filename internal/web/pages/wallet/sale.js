@@ -10,10 +10,6 @@ import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
 import { moment } from "/lib/words.js";
 
-/** Names a sale, however its link spells the address and the amount. */
-export const saleDigest = ({ region, number }, amount, memo, reference) =>
-  sha256(JSON.stringify(["islandline sale", region.id, number, amount, memo ?? "", reference]));
-
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
 // All of them begin alike, by which the payee's ledger knows a second payment of the sale from the member's other account.
