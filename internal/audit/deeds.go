@@ -125,6 +125,10 @@ func (d *deep) checkInherited(p *ledger.Posting) {
 	if p.Kind == ledger.Thawed {
 		due.Memo = ledger.ThawedWithMemo
 	}
+	if p.Kind == ledger.Frozen && p.Memo == ledger.FrozenWithMemo && (d.past3 || d.isAtActivation3()) {
+		due.Memo = p.Memo
+		d.last[order.Subject{Kind: order.KindFreeze, Number: uint64(p.Account)}] = d.last[order.Subject{Kind: order.KindFreeze, Number: p.Index}]
+	}
 	switch {
 	case sameLine(p, due) && p.Kind == ledger.Thawed && a.frozen && !last.frozen && last.thawedAt == p.Time:
 		a.frozen = false

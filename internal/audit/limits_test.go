@@ -252,3 +252,20 @@ func TestTheDeepAuditPlacesTheActivationAmongPaymentsWhateverTheirDates(t *testi
 	n.gets(n.ada.Pay(n.ben, 100), ledger.OverDailyLimit)
 	n.isSound()
 }
+
+func TestARecoveryEndsARaiseThatAThiefAskedFor(t *testing.T) {
+	n := limitAda(t)
+	for range 2 {
+		n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 100}), ledger.Accepted)
+		n.Now += 25 * anHour
+	}
+	n.gets(n.ada.Order(order.SetLimit{}), ledger.Accepted)
+	n.Settle()
+	n.ada.Secret = n.Secret("new phone")
+	n.gets(n.skerry.AsRegistrars(order.Recover{Account: n.ada.Account, Key: n.ada.Secret.Key()}), ledger.Accepted)
+	n.Settle()
+	n.Now += 25 * anHour
+	n.gets(n.ada.Pay(n.ben, 101), ledger.OverDailyLimit)
+	n.gets(n.ada.In(n.holm).Pay(n.cai, 101), ledger.OverDailyLimit)
+	n.isSound()
+}

@@ -44,7 +44,7 @@ func (d *deep) disown(lines int, next *word) {
 				d.checkUnorderedExport(p)
 			}
 		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed, ledger.Closed:
-			if p.Memo == ledger.InheritedMemo || p.Memo == ledger.ThawedWithMemo || p.Kind == ledger.Closed {
+			if p.Memo == ledger.InheritedMemo || p.Memo == ledger.FrozenWithMemo || p.Memo == ledger.ThawedWithMemo || p.Kind == ledger.Closed {
 				d.checkInherited(p)
 			} else {
 				d.checkNewsFromHome(p, next)

@@ -176,6 +176,10 @@ func (d *deep) recoverAccount(r *ruling, recovery order.Recover) {
 	for _, region := range d.inForce.Regions {
 		delete(d.allowances, allowanceKey{recovery.Account, region.ID})
 	}
+	if d.atLevel3() && a.limit.From > r.receipt.Time {
+		a.limit.Raised, a.limit.From = 0, 0
+		d.note(r, recovery.Account, ledger.LimitSet, a.limit.Memo(d.inForce.Currency))
+	}
 	d.note(r, recovery.Account, ledger.Recovered, recovery.Key.String())
 }
 

@@ -11,6 +11,9 @@ import (
 // InheritedMemo is on the line that freezes or closes a purse, because registrars had done so to an earlier one.
 const InheritedMemo = "as was the purse that this one replaces"
 
+// FrozenWithMemo takes its place on a freeze, from level 3.
+const FrozenWithMemo = "as was another purse of the same member's"
+
 // ThawedWithMemo takes its place on a thaw.
 const ThawedWithMemo = "as was the purse that has replaced this one"
 
@@ -30,11 +33,23 @@ func (l *Ledger) inheritStops(last, purse *Account) {
 	}
 }
 
+// inheritFreeze from level 3 also passes on which freeze a thaw must name, even to a purse that is frozen already.
 func (l *Ledger) inheritFreeze(last, purse *Account) {
-	if last.Frozen && !purse.Frozen {
-		purse.Frozen = true
-		l.noteInherited(last, purse, Frozen, InheritedMemo)
+	atLevel3 := l.Level() >= charter.Level3
+	if !last.Frozen || last.ID == purse.ID || purse.Frozen && !atLevel3 {
+		return
 	}
+	purse.Frozen = true
+	if !atLevel3 {
+		l.noteInherited(last, purse, Frozen, InheritedMemo)
+		return
+	}
+	l.putLast(freezesOf(purse), l.view.Last(freezesOf(last)))
+	l.noteInherited(last, purse, Frozen, FrozenWithMemo)
+}
+
+func freezesOf(account *Account) order.Subject {
+	return order.Subject{Kind: order.KindFreeze, Number: uint64(account.ID)}
 }
 
 func (l *Ledger) noteInherited(from, purse *Account, kind PostingKind, memo string) {

@@ -5,7 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -71,9 +71,6 @@ func TestAFreezeOfAReplacedPurseReachesItsSuccessor(t *testing.T) {
 }
 
 func TestAThawDoesNotEndALaterFreezeOfAReplacedPurse(t *testing.T) {
-	if knownbug.StillFails(t, "an-old-thaw-ends-a-freeze-of-a-replaced-purse", "the old thaw has ended the new freeze") {
-		return
-	}
 	s := tell(t)
 	first, second, _ := s.outgrowPurse(func(ledgertest.Member) {})
 	s.freezeAtHolm(second)
@@ -84,5 +81,11 @@ func TestAThawDoesNotEndALaterFreezeOfAReplacedPurse(t *testing.T) {
 	}
 	if purse, _ := s.holm.View.Account(second.Account); !purse.Frozen {
 		t.Error("the old thaw has ended the new freeze")
+	}
+	if receipt := s.holm.AsRegistrars(s.holm.View.Replacing(order.Freeze{Account: second.Account})); receipt.Refusal != ledger.Accepted {
+		t.Errorf("a thaw that names the new freeze is %s", receipt.Refusal.Code())
+	}
+	if report, _ := audit.Deep(t.Context(), s.Founding, s.holm.Books); len(report.Findings) > 0 {
+		t.Errorf("the deep audit finds %v", report.Findings)
 	}
 }

@@ -33,7 +33,9 @@ func (l *Ledger) noteLast(o *order.Order) {
 	l.noteLastOf(subject, o)
 }
 
-func (l *Ledger) noteLastOf(subject order.Subject, o *order.Order) {
-	last := lastOrder(o.Digest())
+func (l *Ledger) noteLastOf(subject order.Subject, o *order.Order) { l.putLast(subject, o.Digest()) }
+
+func (l *Ledger) putLast(subject order.Subject, digest order.ID) {
+	last := lastOrder(digest)
 	l.put(lastOrderTable, key(uint64(subject.Kind), subject.Number), &last)
 }

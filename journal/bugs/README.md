@@ -541,7 +541,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
-- [An old thaw ends a freeze that named a replaced purse](an-old-thaw-ends-a-freeze-of-a-replaced-purse.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**
@@ -582,12 +581,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
+- [A thief's request to end the daily limit outlasted the recovery](a-thiefs-raise-outlasted-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
 - [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An officer's key could be the follower's](an-officers-key-could-be-the-followers.md)
+- [An old thaw ended a freeze that named a replaced purse](an-old-thaw-ends-a-freeze-of-a-replaced-purse.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)

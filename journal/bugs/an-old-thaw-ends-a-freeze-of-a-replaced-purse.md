@@ -1,7 +1,7 @@
-# An old thaw ends a freeze that named a replaced purse
+# An old thaw ended a freeze that named a replaced purse
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `ledger.TestAThawDoesNotEndALaterFreezeOfAReplacedPurse`
 
 ## How it showed
@@ -10,13 +10,12 @@ A model acting as a tester found it. A thaw of a visitor's current purse got no 
 
 ## What caused it
 
-A freeze [spreads to the current purse](../freezes-across-purses.md), but is noted as the last only of the purse that it names. So the thaw is not superseded.
+A freeze [spread to the current purse](../freezes-across-purses.md), but was noted as the last only of the purse that it named. So the thaw was not superseded.
 
-## What was tried
+## How it was fixed
 
-No fix was built. The ledger could note it for the current purse in one line. But the deep audit must do the same, and it knows only which purse is current at the end of the history.
-If that purse was frozen already, no line says where the freeze spread. So it needs a new kind of line, or one last freeze for the whole address.
+From level 3 a purse that takes over a freeze takes over its name too, and gets a line even if it was frozen already. The deep audit follows that line.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+One more line in a frozen purse's history.
