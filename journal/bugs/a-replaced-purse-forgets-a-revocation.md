@@ -14,8 +14,11 @@ Home never hears of a revocation at a purse, and goes on listing the key. The ne
 
 ## What was tried
 
-No fix was built. To take over every revocation would let a thief of home's checkpoint keys found a purse with a key of his own, and there bar hers from the purses that follow.
-A fix must tell his revocations from those of a key that was once hers, which the new deed no longer names.
+To take over every revocation would let a thief of home's checkpoint keys found a purse with a key of his own, and there bar hers from the purses that follow.
+
+One fix was built and undone: take over a revocation whose signer home names among her revoked keys. It passed this bug's test, and failed `ledger.TestALoadNeverLandsInAPurseThatNoKeyCanOpen`.
+A key that she has revoked at home may be the stolen one, whose thief revoked hers at the purse. Her own key was then barred from every later purse. The purse sees the same orders in both stories.
+Left to try: tell home of each revocation at a purse, so that one place orders them.
 
 ## Known issue
 
