@@ -174,7 +174,8 @@ func (u Urgency) Compare(other Urgency) int {
 
 // An Overview is what a node tells another region's operator or treasurer.
 type Overview struct {
-	Alarms []Alarm `json:"alarms" doc:"Each code once, with no detail"`
+	Alarms       []Alarm `json:"alarms" doc:"Each code once, with no detail"`
+	LacksHistory bool    `json:"lacks_history,omitempty" doc:"The node is without some closed volume"`
 }
 
 // Ready returns once a node can answer for the region.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -32,6 +33,8 @@ type Draft struct {
 	Waiting []Case
 	// Debtors are the regions whose purses owe something here. Their own rounds collect what can be.
 	Debtors []charter.RegionID
+	// Uncollected is what each of those purses owes.
+	Uncollected []Uncollected
 	// Uncollectable need no answer.
 	Uncollectable []Uncollectable
 	// Obstacles are why cases were not worked out, or may yet change.
@@ -177,7 +180,7 @@ func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Co
 		theirs.Missing = append(theirs.Missing, unconfirmed...)
 		d.awaitFinalDebts(owed.Cases, holder, theirs)
 	}
-	d.Debtors = homesOfDebtors(view)
+	d.Debtors, d.Uncollected = visitorsDebts(view)
 	d.booked = view.Booked()
 	for _, c := range owed.Cases {
 		d.draftCase(books, c)
@@ -269,14 +272,22 @@ func (d *Draft) awaitFinalDebts(cases []Case, holder charter.RegionID, theirs Pl
 	}
 }
 
-func homesOfDebtors(view ledger.View) (homes []charter.RegionID) {
-	for id := range view.Indexes().Debts {
+// An Uncollected is the debt of a visitor's purse, as the region that holds the purse sees it.
+type Uncollected struct {
+	Home   charter.RegionID
+	Purse  charter.Address
+	Amount charter.Amount
+}
+
+func visitorsDebts(view ledger.View) (homes []charter.RegionID, debts []Uncollected) {
+	for _, id := range slices.Sorted(maps.Keys(view.Indexes().Debts)) {
 		if debtor, _ := view.Account(id); debtor.Visitor() {
 			homes = append(homes, debtor.Home.Region)
+			debts = append(debts, Uncollected{debtor.Home.Region, charter.Address{Region: view.Region(), Account: id}, view.Debt(id)})
 		}
 	}
 	slices.Sort(homes)
-	return slices.Compact(homes)
+	return slices.Compact(homes), debts
 }
 
 // awaitsCargo reports whether an export is pending that a restart stranded, or that is an adjustment or a debtor's.

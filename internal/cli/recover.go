@@ -34,11 +34,14 @@ type recoverRegionCommand struct {
 	Wait    bool              `group:"In the office" help:"Do not exit until members can pay, and take each step as soon as it is possible."`
 	Cap     map[string]string `group:"In the office" placeholder:"REGION=AMOUNT" mapsep:"none" help:"A pair's own cap that the backup lacks, or has wrong."`
 	Rulings rulingFlags       `group:"In the office" embed:""`
+	// LostVolumes has no gain to measure. It is empty since another backup may have them. Use it once every
+	// disk and backup has been tried. See journal/bugs/recover-said-done-with-history-missing.md.
+	LostVolumes []uint64 `group:"In the office" placeholder:"NUMBER" help:"Closed volumes that no disk or backup has, so that the recovery ends without them."`
 }
 
 func (recoverRegionCommand) Help() string {
 	return `Begin in the office, with an operator's key, and run it again wherever it says. It may be interrupted and repeated. ` +
-		`It exits 6 while it needs something, and 0 once that machine's part is done. In the office that is when its region's corrections are in.`
+		`It exits 6 while it needs something, and 0 once that machine's part is done. In the office that is when its region has its history, its corrections and what other regions can collect for it.`
 }
 
 // A need is what a recovery waits for. Its stage is a word for scripts.
@@ -60,6 +63,9 @@ func (c recoverRegionCommand) Run(s *session) error {
 		return usagef("name a folder for the recovery's papers, after the backup").hinting("to try a backup while the region lives, add --rehearse")
 	case !exists(c.Backup):
 		return usagef("there is no backup at %s", c.Backup)
+	}
+	switch err = c.checkSiblings(); {
+	case err != nil:
 	case c.Home != "":
 		err = c.onMachine(s)
 	default:

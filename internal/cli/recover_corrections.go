@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -8,10 +9,11 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/durable"
 )
 
-// finish is for a region that has reopened, and has its history back.
+// finish is for a region that has reopened, and has all the history that the backup can give it.
 func (r *recovery) finish() error {
 	if err := r.learnAmendments(); err != nil {
 		return err
@@ -26,7 +28,11 @@ func (r *recovery) finish() error {
 		// A follower brings its grant back, but not one that was made while it was away.
 		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Run "islandline backup allow" again, and start the follower.`)
 	}
-	if err := r.correct(true); err != nil {
+	lacking, uncorrected := r.checkHistory(), r.correct(true)
+	if lacking != nil && uncorrected != nil {
+		fmt.Fprintln(r.stderr, "Also,", lacking)
+	}
+	if err := cmp.Or(uncorrected, lacking); err != nil {
 		return err
 	}
 	var p page
@@ -62,7 +68,7 @@ func (r *recovery) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened, drafting: r.noteRulings}
+	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened, drafting: r.noteRulings, ending: r.checkCollected}
 	for number := 1; round.Out == ""; number++ {
 		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
 			round.Out = r.folder.path("%s", name)
@@ -81,6 +87,19 @@ func (r *recovery) correct(reopened bool) error {
 		return err
 	}
 	return needf("corrections", `see to what is listed above, and run this again. A confirmation that is missing comes by link, or by "islandline courier load" and "unload" in this office. One of the trade between two other regions does not: have each run "islandline confirm -o NAME.confirmation", and put those files in the folder.`)
+}
+
+// checkCollected needs every visitor's debt to be paid, since only her home's books show whether it can collect one.
+func (r *recovery) checkCollected(round *audit.Draft) error {
+	if len(round.Uncollected) == 0 {
+		return nil
+	}
+	var p page
+	for _, debt := range round.Uncollected {
+		p.line(`  %s owes %s: have the operator of %s run "islandline corrections %[3]s -o FILE".`, r.charter.FormatAddress(debt.Purse), r.money(debt.Amount), r.regionName(debt.Home))
+	}
+	return needf("debts", "visitors' purses owe money here, which only their own regions' rounds can collect.\n%s"+
+		"Then run this again. What such a round does not collect is repaid by the purse's next load, or forgiven when the treasurer here pays the purse that much.", &p)
 }
 
 // submitCorrections needs the trustees if any draft still lacks their signatures.

@@ -13,7 +13,7 @@ import (
 
 // A recoveryFolder holds no key, and nothing that a node believes without a signature:
 //
-//	charter              the office's, for the machines and the trustees
+//	charter              the office's, or a home's if that is newer
 //	node-1.json          what that machine has done
 //	REGION/6.card, .crt  of a machine whose home is new
 //	new-nodes-6-7        the amendments that name those

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -32,9 +33,6 @@ func (r *recovery) checkMachines(notes machineNotes, best *nodeAnswer) error {
 	}
 	end, err := r.backupEnd()
 	if _, damaged := errors.AsType[backup.Gap](err); err != nil && !damaged {
-		if best != nil && best.Fence == nil {
-			return nil // The corrections take days, and need no key.
-		}
 		return err
 	}
 	if best != nil && best.Lineage == end.ClusterID.String() {
@@ -45,6 +43,28 @@ func (r *recovery) checkMachines(notes machineNotes, best *nodeAnswer) error {
 			return needf("machines", "%s reaches entry %d of lineage %v, but node %d was restored to entry %d of lineage %v.\n"+
 				"To recover from it, stop every node, and run this with it on each machine. To go on without what it holds, name the backup that the machines were given.",
 				r.flags.Backup, end.Index, end.ClusterID, note.Node, note.From.Index, note.From.ClusterID)
+		}
+	}
+	return nil
+}
+
+// checkSiblings refuses one history of a follower's copy if another goes further in its lineage.
+// Where the region has contradicted one, the choice is the trustees'.
+func (c recoverRegionCommand) checkSiblings() error {
+	path, err := filepath.Abs(c.Backup)
+	if err != nil {
+		return err
+	}
+	histories, _ := backupDir(filepath.Dir(path)).Histories() // What cannot be read is no better choice.
+	named := slices.IndexFunc(histories, func(h backup.History) bool { return h.Path == path })
+	if named < 0 || histories[named].Contradicted != nil {
+		return nil
+	}
+	own := histories[named].Reached
+	for _, other := range histories {
+		if other.Contradicted == nil && other.HasState() && other.Reached.ClusterID == own.ClusterID && other.Reached.Index > own.Index {
+			return failf("%s reaches entry %d, and %s only entry %d of the same lineage", other.Path, other.Reached.Index, c.Backup, own.Index).
+				hinting("name that one. If it cannot be restored, move it out of the copy, and keep it")
 		}
 	}
 	return nil

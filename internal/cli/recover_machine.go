@@ -67,7 +67,12 @@ func (c recoverRegionCommand) join(h *home.Home, papers *home.Papers) error {
 		return failf("this home cannot be used: %v", err).
 			hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, id)
 	}
-	return nil
+	// Founders must hold the same amendments, and no home gives one up. So the newest goes round.
+	held, err := h.Papers()
+	if err != nil || held.Current.Number <= papers.Current.Number {
+		return err
+	}
+	return held.Write(folder.path("charter"))
 }
 
 func (c recoverRegionCommand) offerCard(h *home.Home, region *charter.Region) error {

@@ -15,7 +15,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 // A recovery is one run of recover in the office.
@@ -31,8 +31,10 @@ type recovery struct {
 	// nodes are the answers at the last look.
 	nodes []nodeAnswer
 	// history is opened once a node lacks some.
-	history   *backup.Backup
-	announced string
+	history *backup.Backup
+	// triedVolumes were in a turn that failed.
+	triedVolumes []uint64
+	announced    string
 }
 
 // announce tells of a step once, though a node that is a moment behind may have it taken again.
@@ -110,7 +112,7 @@ func (r *recovery) pursue() (needed need, _ error) {
 		if err != nil && !waits {
 			return needed, err
 		}
-		sending := r.lacksHistory()
+		sending := r.hasHistoryToSend()
 		if !sending && !(waits && r.flags.Wait) {
 			return needed, nil
 		}
@@ -151,13 +153,22 @@ func (r *recovery) learnAmendments() error {
 
 // adopt takes amendments into the office's charter, and puts that in the folder.
 func (r *recovery) adopt(amendments ...[]byte) (err error) {
-	if err := r.keepAmendments(amendments...); err != nil {
+	if err := r.keepAmendments(slices.Concat(r.amendmentsOfHomes(), amendments)...); err != nil {
 		return err
 	}
 	if r.by, err = r.actor(r.by.key, charter.Address{Region: r.by.region.ID}); err != nil {
 		return err
 	}
 	return r.papers.Write(r.folder.path("charter"))
+}
+
+// amendmentsOfHomes returns those that a machine has added to the folder's charter, and the office's lacks.
+func (r *recovery) amendmentsOfHomes() [][]byte {
+	papers, err := home.ReadPapers(r.folder.path("charter"))
+	if err != nil || papers.Current.Number <= r.charter.Number || r.charter.CheckSameBranch(papers.Current) != nil {
+		return nil
+	}
+	return papers.Amendments[r.charter.Number:]
 }
 
 // ready returns the answer of the ready node that has applied most, or nil.
@@ -175,6 +186,11 @@ func (r *recovery) reopen() error {
 	for step := range maxSteps {
 		if err := r.pause(time.Duration(step) * 20 * time.Millisecond); err != nil {
 			return err
+		}
+		if len(r.amendmentsOfHomes()) > 0 {
+			if err := r.adopt(); err != nil {
+				return err
+			}
 		}
 		r.nodes = askNodes(r.ctx, r.by.Client)
 		notes, best := r.folder.notes(), r.ready()
@@ -224,33 +240,4 @@ func (r *recovery) awaitMachines(notes machineNotes) error {
 	}
 	return needf("machines", "stop the follower, and see that no old machine can start. Take the backup, its key and %s to each machine, and run this there.\n%s",
 		r.folder, strings.Join(lines, "\n"))
-}
-
-// lacksHistory reports whether the backup has a volume that the region is without.
-func (r *recovery) lacksHistory() bool {
-	best := r.ready()
-	if best == nil || !r.flags.historyComesLater() {
-		return false
-	}
-	if r.history == nil {
-		return best.LackedCount() > 0
-	}
-	return slices.ContainsFunc(r.history.Volumes, func(label volume.Label) bool {
-		return !slices.Contains(r.history.Lacks, label.Number) && lacksVolume(best.Status, label.Number)
-	})
-}
-
-// historyTurn is how long history is sent before the recovery looks again at what it waits for.
-const historyTurn = 2 * time.Second
-
-func (r *recovery) sendHistory() (err error) {
-	if r.history == nil {
-		fmt.Fprintln(r.stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
-		if r.history, err = r.flags.Key.newest(r.session, r.flags.Backup); err != nil {
-			return err
-		}
-	}
-	until := time.Now().Add(historyTurn)
-	_, _, err = r.refill(r.by, r.history, func(number uint64) bool { return time.Now().Before(until) && !slices.Contains(r.history.Lacks, number) })
-	return err
 }

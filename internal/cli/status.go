@@ -29,6 +29,10 @@ type nodeAnswer struct {
 	Error   string `json:"error,omitempty"`
 }
 
+func (node nodeAnswer) lacksHistory() bool {
+	return node.LackedCount() > 0 || node.Overview != nil && node.Overview.LacksHistory
+}
+
 type regionStatus struct {
 	Region  string       `json:"region"`
 	Healthy bool         `json:"healthy"`
@@ -146,7 +150,7 @@ func (status regionStatus) judged() regionStatus {
 		status.Verdict = "takes payments, with an ALARM raised"
 	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return !node.Full }):
 		status.Verdict = "takes payments, but its alarms CANNOT BE SEEN without the key of a serving operator or treasurer"
-	case slices.ContainsFunc(status.Nodes, func(node nodeAnswer) bool { return node.LackedCount() > 0 }):
+	case slices.ContainsFunc(status.Nodes, nodeAnswer.lacksHistory):
 		status.Verdict = "takes payments, but not every node has all of its history"
 	case replacing:
 		status.Verdict = "takes payments, and has not finished replacing a node"

@@ -20,13 +20,15 @@ const healthFile = "health.json"
 // A regionHealth is what is known of one region, which may have been out of reach for weeks.
 type regionHealth struct {
 	Region string `json:"region"`
-	// Current means that it answered just now. Otherwise the next four are from when it last did.
+	// Current means that it answered just now. Otherwise the next five are from when it last did.
 	Current  bool         `json:"current"`
 	Answered charter.Time `json:"answered,omitempty"`
 	Ready    int          `json:"nodes_ready"`
 	// AlarmsSeen is false if some node that answered did not tell of its alarms.
 	AlarmsSeen bool          `json:"alarms_seen"`
 	Alarms     []healthAlarm `json:"alarms"`
+	// Trouble is the verdict of "status" on a region that is unwell with no alarm.
+	Trouble string `json:"trouble,omitempty"`
 	// Heard is when a region that answers last had word from it, by link or by boat.
 	Heard charter.Time `json:"heard,omitempty"`
 }
@@ -37,7 +39,9 @@ type healthAlarm struct {
 	On      string         `json:"on"`
 }
 
-func (h regionHealth) healthy() bool { return h.Current && h.AlarmsSeen && len(h.Alarms) == 0 }
+func (h regionHealth) healthy() bool {
+	return h.Current && h.AlarmsSeen && len(h.Alarms) == 0 && h.Trouble == ""
+}
 
 // showAll asks every region with the key of one region's operator or treasurer.
 func (s *session) showAll() error {
@@ -54,7 +58,7 @@ func (s *session) showAll() error {
 	for i, region := range s.charter.Regions {
 		health := known[region.Name]
 		health.Region, health.Current = region.Name, false
-		if slices.ContainsFunc(answers[i], func(node nodeAnswer) bool { return node.Error == "" }) {
+		if slices.ContainsFunc(answers[i].Nodes, func(node nodeAnswer) bool { return node.Error == "" }) {
 			health = healthOf(region.Name, answers[i], now)
 		}
 		health.Heard = max(health.Heard, lastHeard(region.ID, answers))
@@ -67,8 +71,8 @@ func (s *session) showAll() error {
 	return cmp.Or(s.report(all, "%s", describeHealth(all, now)), err)
 }
 
-func (s *session) askEveryRegion(watchers []*actor) ([][]nodeAnswer, error) {
-	answers := make([][]nodeAnswer, len(s.charter.Regions))
+func (s *session) askEveryRegion(watchers []*actor) ([]regionStatus, error) {
+	answers := make([]regionStatus, len(s.charter.Regions))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for i := range s.charter.Regions {
@@ -81,12 +85,13 @@ func (s *session) askEveryRegion(watchers []*actor) ([][]nodeAnswer, error) {
 		if secret := watchers[max(own, 0)].key.Secret; secret != nil {
 			connected = connected.As(secret)
 		}
-		asking.Go(func() { answers[i] = statusOf(s.ctx, s.charter, &actor{Client: connected, region: region}).Nodes })
+		asking.Go(func() { answers[i] = statusOf(s.ctx, s.charter, &actor{Client: connected, region: region}) })
 	}
 	return answers, nil
 }
 
-func healthOf(region string, nodes []nodeAnswer, now charter.Time) regionHealth {
+func healthOf(region string, status regionStatus, now charter.Time) regionHealth {
+	nodes := status.Nodes
 	health := regionHealth{Region: region, Current: true, Answered: now, AlarmsSeen: true, Alarms: []healthAlarm{}}
 	for _, node := range nodes {
 		if node.Ready {
@@ -98,7 +103,19 @@ func healthOf(region string, nodes []nodeAnswer, now charter.Time) regionHealth 
 	for _, f := range findings(nodes, func(node nodeAnswer) []client.Alarm { return slices.Concat(out(node), alarmCodes(node)) }) {
 		health.Alarms = append(health.Alarms, healthAlarm{Code: f.Code, Urgency: f.Urgency, On: f.numbers()})
 	}
+	if overseen := status.overseen(); health.healthy() && !overseen.Healthy {
+		health.Trouble = overseen.Verdict
+	}
 	return health
+}
+
+// overseen judges a region by an overview as if that were all that there is to tell.
+func (status regionStatus) overseen() regionStatus {
+	status.Nodes = slices.Clone(status.Nodes)
+	for i, node := range status.Nodes {
+		status.Nodes[i].Full = node.Full || node.Overview != nil
+	}
+	return status.judged()
 }
 
 // alarmCodes returns a node's alarms, without their details. A stranger is told only of two.
@@ -119,11 +136,13 @@ func alarmCodes(node nodeAnswer) (codes []client.Alarm) {
 	return codes
 }
 
-func lastHeard(region charter.RegionID, answers [][]nodeAnswer) (heard charter.Time) {
-	for _, node := range slices.Concat(answers...) {
-		for _, peer := range node.Peers {
-			if peer.ID == region {
-				heard = max(heard, peer.LastHeard)
+func lastHeard(region charter.RegionID, answers []regionStatus) (heard charter.Time) {
+	for _, status := range answers {
+		for _, node := range status.Nodes {
+			for _, peer := range node.Peers {
+				if peer.ID == region {
+					heard = max(heard, peer.LastHeard)
+				}
 			}
 		}
 	}
@@ -187,7 +206,7 @@ func (h regionHealth) verdict() string {
 	if !h.AlarmsSeen {
 		parts = append(parts, "its own alarms are not shown to this key")
 	}
-	words := cmp.Or(strings.Join(parts, "; "), "no alarm")
+	words := cmp.Or(strings.Join(parts, "; "), h.Trouble, "no alarm")
 	switch {
 	case h.Answered == 0:
 		return "UNKNOWN: out of reach"

@@ -182,6 +182,12 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 	if err != nil {
 		return failf("%s\nIts amendments could not be fetched: %v", forgotten, err)
 	}
+	if recovery, is := kept.Body.(order.Recover); is {
+		if _, err := region.Payee(s.patience(), recovery.Account); client.CodeOf(err) == client.CodeNotFound {
+			kept.forget()
+			return failf("%s\nIt has forgotten that account too, so there is nothing to recover.", forgotten).hinting("open the member a new account")
+		}
+	}
 	if order.NeedsSeveralRegistrars(kept.Body) {
 		// The order stays until a recovery supersedes it, since a draft may lapse, or be voided by another restart.
 		draft := draftFlags{Out: fmt.Sprintf("recover-%s.order", kept.ID)}

@@ -21,6 +21,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
+- [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 
 **Limits**
 
@@ -168,6 +169,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
+- [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
+- [`recover` said that it was done while a visitor had her money twice](recover-said-done-with-a-debt-uncollected.md)
+- [`recover` said that it was done while no node had some of the history](recover-said-done-with-history-missing.md)
+- [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 
 **Fixed**
 
@@ -403,6 +408,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
+- [`recover` never agreed with homes that held a newer amendment](recover-never-agreed-with-homes-that-held-a-newer-amendment.md)
+- [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
+- [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)

@@ -2,6 +2,7 @@ package losses
 
 import (
 	"context"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -139,6 +140,7 @@ func (w *world) bookRound(r *ledgertest.Region, decide policy) *audit.Draft {
 	if w.liars {
 		w.tryLies(r, confirmations, draft)
 	}
+	w.judgeCollections(r, confirmations, draft)
 	for _, reconcile := range draft.Orders("a loss") {
 		w.book(r, reconcile)
 		if len(reconcile.Exports)+len(reconcile.Adjustments) > 0 { // A tired operator signs it again.
@@ -146,6 +148,14 @@ func (w *world) bookRound(r *ledgertest.Region, decide policy) *audit.Draft {
 		}
 	}
 	return draft
+}
+
+// judgeCollections demands that the region which holds a purse does not think its recovery over while home can collect what came back.
+func (w *world) judgeCollections(r *ledgertest.Region, confirmations []byte, draft *audit.Draft) {
+	if r.ID == home && slices.ContainsFunc(draft.Drafted, func(q audit.Question) bool { return q.Kind == audit.PurseDebt }) {
+		theirs := w.draft(w.region(holder), confirmations, warily)
+		demand(!theirs.Final() || len(theirs.Uncollected) > 0, "money: a recovery ends with a debt that home can collect")
+	}
 }
 
 // recoverNow follows the runbook of the network's level in the middle of a story.

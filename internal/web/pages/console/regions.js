@@ -8,10 +8,11 @@ import { span } from "/lib/words.js";
 
 /**
  * @typedef {import("/console/alarms.js").Alarm} Alarm
- * @typedef {{ node: number, ready: boolean, full?: boolean, alarms?: Alarm[], overview?: { alarms: Alarm[] },
+ * @typedef {{ node: number, ready: boolean, full?: boolean, alarms?: Alarm[], overview?: { alarms: Alarm[], lacks_history?: boolean },
+ *   lacked_volumes?: unknown[], lineage?: string, replacing?: boolean,
  *   peers?: { id: number, last_heard?: number }[], time: number }} Status
  * @typedef {{ code: string, urgency?: import("/console/alarms.js").Urgency, nodes: number[] }} Raised
- * @typedef {{ at: number, ready: number, alarmsSeen: boolean, alarms: Raised[] }} Health what a region's nodes said `at` one time
+ * @typedef {{ at: number, ready: number, alarmsSeen: boolean, alarms: Raised[], trouble?: string }} Health what a region's nodes said `at` one time
  * @typedef {{ region: any, health?: Health, current?: boolean, heard?: number }} Row `current` is undefined until it has been asked
  */
 
@@ -99,13 +100,21 @@ function healthOf(members, statuses) {
     ready: members.length - out.length,
     alarmsSeen: statuses.every(({ full, overview }) => full || overview),
     alarms: [...raised.values()].sort((a, b) => rank(a) - rank(b)),
+    trouble: troubleIn(statuses),
   };
+}
+
+/** What is wrong though no node may raise an alarm for it. */
+function troubleIn(/** @type {Status[]} */ statuses) {
+  if (new Set(statuses.map(({ lineage }) => lineage).filter(Boolean)).size > 1) return "Its nodes' lineages differ";
+  if (statuses.some((status) => status.lacked_volumes?.length || status.overview?.lacks_history)) return "Not every node has all of its history";
+  return statuses.some(({ replacing }) => replacing) ? "It has not finished replacing a node" : undefined;
 }
 
 /** Urgent alarms come first, and regions that are known to be healthy last. */
 function order(/** @type {Row} */ { health, current }) {
   if (health?.alarms.length) return rank(health.alarms[0]);
-  return current && health?.alarmsSeen ? 4 : 3;
+  return current && health?.alarmsSeen && !health.trouble ? 4 : 3;
 }
 
 /** @param {Row} row */
@@ -125,12 +134,13 @@ function line({ region, health, current, heard }) {
  * @param {Health} health
  * @param {boolean | undefined} current
  */
-function findings({ alarms, alarmsSeen }, current) {
+function findings({ alarms, alarmsSeen, trouble }, current) {
   const one = (/** @type {Raised} */ { code, urgency = "today", nodes }) =>
     h("div", badge(urgency === "now" ? "bad" : "wait", urgencies[urgency] ?? urgencies.today), ` ${code}, on node ${nodes.join(", ")}`);
   return [
     alarms.map(one),
     !alarmsSeen && h("div", "Its own alarms are not shown to this key"),
-    alarmsSeen && !alarms.length && (current ? badge("good", "No alarm") : h("div", "No alarm then")),
+    trouble && h("div", trouble),
+    alarmsSeen && !alarms.length && !trouble && (current ? badge("good", "No alarm") : h("div", "No alarm then")),
   ];
 }
