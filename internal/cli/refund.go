@@ -57,7 +57,9 @@ func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
 		return by, err
 	}
 	decided, err := by.Order(s.patience(), by.account, *id)
-	if client.CodeOf(err) == client.CodeNotFound || decided.Refusal != "" {
+	if client.CodeOf(err) == client.CodeNotFound {
+		return by, s.checkSamePurse(by, *id)
+	} else if decided.Refusal != "" {
 		return by, nil
 	} else if err != nil {
 		return nil, err
@@ -80,4 +82,26 @@ func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
 	}
 	return nil, unknownf("an order was applied under that id at %s, and no history that this key may read shows whom it paid. Nothing new was sent.", when(decided.Time)).
 		hinting("if the purse has been replaced, ask with a key that the old one had")
+}
+
+// checkSamePurse refuses an undecided id that was meant for a purse which has since been replaced. Its line's number is another payment's now.
+// The outbox shows that on the machine that first sent it, and elsewhere only the id's date can.
+func (s *session) checkSamePurse(by *actor, id order.ID) error {
+	replaced, more, err := s.replacedPurses(by)
+	if err != nil || len(replaced) == 0 && !more {
+		return err
+	}
+	first, err := by.History(s.patience(), by.account, client.HistoryQuery{Limit: 1})
+	if err != nil {
+		return err
+	}
+	box := s.readOutbox()
+	savedForAnother := slices.ContainsFunc(slices.Concat(box.abandoned, box.sending), func(saved *order.Signed) bool {
+		return saved.ID == id && saved.Region == by.region.ID && saved.Account != by.account
+	})
+	if savedForAnother || id.Date() != 0 && len(first.Lines) > 0 && charter.Time(id.Date()) < first.Lines[0].Time/1000 {
+		return usagef("that id is of a refund from a purse that has since been replaced, and the new purse numbers its lines afresh. No refund was made under it, and nothing was sent.").
+			hinting(`"islandline balance" names the old purse, and "islandline history --account" its payer. Pay the money back with "islandline pay"`)
+	}
+	return nil
 }

@@ -203,3 +203,23 @@ func TestATabLeftOpenOnARemovedKeyDoesNotThrowAwayTheNextOne(t *testing.T) {
 	ada.press("Set this device up again")
 	ada.see("Finn", "History")
 }
+
+// A wallet that looks while an old backup is up finds its payment lost. A later backup may then be restored, which has it.
+func TestAPaymentThatALaterBackupBroughtBackIsShownAsPaid(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(ada.linkToPay(bram.address))
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	screen := ada.await(`return location.href`)
+	ada.press("Close")
+	ada.see("History")
+	ada.await(`const { Shelf } = await import("/lib/shelf.js"), shelf = await Shelf.open(%s);
+		for (const { id, address } of await shelf.under("order/"))
+			await shelf.update("order/" + address + "/" + id, (entry) => ({ ...entry, state: "lost", receipt: undefined }));
+		return "saved"`, w.Charter.Network)
+	ada.open("about:blank")
+	ada.open(screen)
+	ada.see("Paid 5.00")
+	ada.lacks("Undone by a restore", "Try again")
+}

@@ -74,6 +74,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
 - [A retired purse's history was shut to its owner](a-retired-purses-history-was-shut-to-its-owner.md)
+- [A refund that was retried in a new purse paid another buyer](a-retried-refund-paid-another-buyer.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 - [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
@@ -112,6 +113,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
 - [A refund that level 1 had made void stayed void when its payment stood again](a-void-refund-stayed-void-when-its-payment-stood-again.md)
 - [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
+- [A wallet called a standing payment undone, and paid it again](a-wallet-called-a-standing-payment-undone.md)
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)

@@ -144,13 +144,16 @@ export class Outbox extends EventTarget {
     await this.#change(id, (entry) => (entry.state === "unknown" ? resumed(entry) : entry));
   }
 
-  /** Asks whether the region still has an order that was done. Throws if that cannot be learned. */
+  /** Asks whether the region still has an order that was done, or has a lost one again from a later backup. Throws if that cannot be learned. */
   async recheck(id) {
-    const { address, receipt } = this.get(id);
+    const { address, receipt, state } = this.get(id);
     const reply = await attempt(this.#account(address), this.get(id), "asking");
     if (!reply.id && reply.code !== "not_found") throw reply;
     this.#heard.add(id);
-    if (reply.id && !reply.refusal) return void this.#note(this.get(id));
+    const isDone = reply.id && !reply.refusal;
+    if (state === "lost")
+      return this.#change(id, (saved) => (isDone && saved.state === "lost" ? { ...saved, state: "done", receipt: reply, seen: false } : saved));
+    if (isDone) return void this.#note(this.get(id));
     // What had left for another island may have arrived there all the same.
     const ending = { state: receipt.export ? "forgotten" : "lost", receipt: undefined, seen: false };
     await this.#change(id, (saved) => (saved.receipt?.time === receipt.time ? { ...saved, ...ending } : saved));

@@ -54,8 +54,9 @@ class Inquiry extends EventTarget {
       if (failed(entry())) await outbox.reread(this.#id);
       if (entry().code === "not_entitled") await this.#askWhyNotEntitled(entry());
       const isDue = !this.current || performance.now() > this.#checked + trustFor;
-      if (entry().state === "done" && isDue) await outbox.recheck(this.#id);
-      if (entry().state !== "done" || isDue) this.#checked = performance.now();
+      const mayChange = ["done", "lost"].includes(entry().state);
+      if (mayChange && isDue) await outbox.recheck(this.#id);
+      if (!mayChange || isDue) this.#checked = performance.now();
       this.#learn({ current: true });
       // Another tab or device can pay the sale at any time, so that question is never settled.
       if (entry().about.sale && failed(entry())) this.#learn({ paidBy: await this.#app.whoPaid(entry()) });
@@ -111,11 +112,15 @@ export function orderScreen(app, { id }, signal) {
     return sent ? replace("export", { address, id: sent }) : endings[entry.state](entry);
   }
   const button = (label, press) => form(press, h("button.quiet", label));
+  async function tryAgain() {
+    if (outbox.get(id).state === "lost") await outbox.recheck(id);
+    if (failed(outbox.get(id))) replace(...about.retry);
+  }
   function choices() {
     const { state, why, notAfter, code } = outbox.get(id);
     if (code === "not_entitled" && inquiry.removedFrom !== false) return undefined;
     if (failed({ state }))
-      return about.retry && !inquiry.paidBy && button("Try again", () => replace(...about.retry));
+      return about.retry && !inquiry.paidBy && button("Try again", tryAgain);
     const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";
     return stuck && button("Call it off", () => outbox.callOff(id));
   }
