@@ -17,6 +17,7 @@ type Proposal struct {
 	Payments int             `json:"payments"`
 	Total    charter.Amount  `json:"total" doc:"A standing allowance counts as its cap"`
 	Waiting  charter.Amount  `json:"waiting" doc:"The part of the total that still waits"`
+	Obstacle string          `json:"obstacle,omitempty" doc:"Why an approval would be refused now, which is final. Left out of a list"`
 	Orders   []ProposedOrder `json:"orders,omitempty" doc:"Left out of a list"`
 }
 
@@ -32,7 +33,7 @@ const (
 // A ProposedOrder is one order of a proposal.
 type ProposedOrder struct {
 	Order    []byte            `json:"order" doc:"As signed. To approve it, add a signature and send it. To decline it, send it as it is"`
-	Kind     string            `json:"kind" enum:"pay,pay_many,refund,standing"`
+	Kind     string            `json:"kind" enum:"pay,pay_many,pay_run,refund,standing"`
 	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed" doc:"lapsed: it has expired, the region has been restarted, or another order took its id or paid its rows"`
 	Refusal  string            `json:"refusal,omitempty" doc:"Why it was refused, in words"`
 	Payments []ProposedPayment `json:"payments"`

@@ -959,3 +959,19 @@ A tester found both by reading. Only their author has checked the changes.
 From level 3 a thaw of the current purse [thaws the retired ones](freezes-across-purses.md). Seed 20029 then failed, since the witness knew of thaws only by their orders.
 It now takes such a thaw too, and demands that the same proposal thawed the visitor's current purse. A model that read the first version asked for both conditions.
 The same reader found the courier's test of turns looser, since it no longer awaits an empty hold. Why the hold stayed full under load is not established.
+
+## Payrolls name their runs
+
+[Named runs](payroll-runs.md) replaced the guessing of periods, and ids that followed from a file.
+
+| Test | Change |
+|---|---|
+| All of `internal/payroll` | They tested the deleted rules, on a stand-in for the ledger. The new ones use the real ledger and the deep audit. Each bug's file names its new test |
+| Every script, browser test and scenario of the outside check that pays a payroll | It names the run. Where it pays the same sums again within seconds, it answers `--similar pay` |
+| `again.txtar`, `payrolls.txtar` | `--period` and `--again` are gone. A second spelling of the name must ask, and a retry under an id must get its receipt |
+| `twins.txtar` | Its payroll is saved because its output fails, since none is signed now while the nodes are down |
+| `TestOnlyTheFirstRunOfAPayrollsPartCanPayIt`, `TestTheDeepAuditFindsAPayrollThatWasPaidDirectlyAndByApproval` | Their rule on ids is gone. `audit/runs_test.go` tests the rule on sums |
+| Two tests in `api/proposals_test.go` | The same races, with a run's order |
+| `TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce` | The same file is three orders and not 103, so it is cut after two and not twenty |
+| `TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo` | The same payment again takes an answer, and not a period |
+| `TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused` | `562,50;1041` with no header is now refused |

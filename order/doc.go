@@ -59,6 +59,8 @@
 //   - 12, set_limit: `daily:u64`, an amount or 0 for none. From level 2.
 //   - 13, propose: `title:text`, and then a varint length and up to 255 KiB of signed orders, as in
 //     a batch. From level 2. See "Proposals" in docs/api.md.
+//   - 14, pay_run: `run:text follows:u64 list(region:u16 account:u32 before:u64 amount memo:text)`.
+//     `before` is an amount or 0. A treasury's draft may list 8,192. From level 3. See "Payrolls" in docs/api.md.
 //
 // These open and look after accounts:
 //

@@ -68,20 +68,18 @@ func (id ID) AsDraft(kind Kind) ID {
 // IsDraft reports whether the id is a draft's.
 func (id ID) IsDraft() bool { return string(id[:len(draftMark)]) == draftMark }
 
-// payrollMark begins the id of each order that pays part of a payroll. It is DraftBytes long.
+// payrollMark begins the id of each order by which a program of level 2 pays part of a payroll. It is DraftBytes long.
 const payrollMark = "payroll"
 
-// AsPayroll returns the payroll's id that ends as this one does. For a proposed
-// payment, that is the id under which it would have been sent with no proposal.
+// AsPayroll returns the id with that mark that ends as this one does. For a part that was
+// proposed, that is the id under which it would have been sent with no proposal.
 func (id ID) AsPayroll() ID {
 	copy(id[:], payrollMark)
 	return id
 }
 
-// IsPayroll reports whether a payment's id is one that a payroll gives, directly or as a draft.
-func (id ID) IsPayroll() bool {
-	return id.IsDraft() || id == id.AsPayroll()
-}
+// IsPayroll reports whether an id has that mark.
+func (id ID) IsPayroll() bool { return string(id[:DraftBytes]) == payrollMark }
 
 // OpenTo reports whether a treasury's order of some kind may use the id.
 func (id ID) OpenTo(kind Kind) bool {

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func ParseContent(content []byte) (Order, error) {
 	if err := r.Close(); err != nil {
 		return o, err
 	}
-	return o, o.checkDeadline()
+	return o, cmp.Or(o.checkDeadline(), o.checkRunLength())
 }
 
 // CheckFor returns an error unless the order is meant for this region.

@@ -16,6 +16,7 @@ const (
 )
 
 // Propose leaves some of a treasury's orders where a second officer will find them. It moves nothing.
+// From level 3 it holds just one, so that it is approved or declined whole.
 //
 // Each has one treasurer's signature, a deadline, and a draft's id, under which it takes two officers however small it
 // is. So to approve one is to countersign and send it, and to decline one is to send it as it is, which refuses it for good.
@@ -75,6 +76,10 @@ func Commits(body Body) (most charter.Amount) {
 	case PayMany:
 		for _, share := range body.Shares { // MaxList shares of charter.MaxAmount fit.
 			most += share.Amount
+		}
+	case PayRun:
+		for _, row := range body.Rows { // So many rows might overflow, and no account can pay more than charter.MaxAmount.
+			most = min(most+row.Amount, charter.MaxAmount+1)
 		}
 	}
 	return most

@@ -105,7 +105,7 @@ func (s *Signed) SameButForAccount(other *Signed) bool {
 // purse must not carry it out again. That is so of those that move money, or ask for it back.
 func OutlastsPurse(body Body) bool {
 	switch body.(type) {
-	case Pay, PayMany, Refund, LoadPurse, SendHome, Cancel:
+	case Pay, PayMany, PayRun, Refund, LoadPurse, SendHome, Cancel:
 		return true
 	}
 	return false

@@ -202,7 +202,7 @@ func (t *trial) payOddPayrolls(c *clerk) {
 		file := t.NewFile("wages")
 		rows := fmt.Appendf(nil, "%s,5.00,%s\n%s\n", t.Charter().FormatAddress(first), c.bill.Memo, odd.row)
 		rig.Must(os.WriteFile(file, rows, 0o600))
-		command := c.await(c.Start(append([]string{"payroll", "--yes", file}, flags...)...))
+		command := c.await(c.Start(append([]string{"payroll", "--yes", file, "--run", c.bill.Memo, "--similar", "pay"}, flags...)...))
 		if i == 0 && command.Exit != record.ExitDone {
 			rig.Fail("a plain payroll was not paid: %v", command)
 		}

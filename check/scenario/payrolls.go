@@ -53,12 +53,12 @@ func (earlier sums) answerFor(rows []string) (flags []string) {
 // payWages pays one new file, from two computers that have the same key.
 func (t *trial) payWages(firm crowd.Member, desks []*rig.Desk, earlier sums) {
 	rows, errands := t.drawWages(firm)
-	answer := earlier.answerFor(rows)
+	answer, name := earlier.answerFor(rows), rows[0]
 	run := func(flags ...string) []string { // Each run's file is sorted and saved in its own way.
 		t.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
 		file := t.NewFile("wages")
 		rig.Must(os.WriteFile(file, []byte(strings.Join(rows, crowd.Pick(t.Rand, []string{"\n", "\r\n"}))), 0o600))
-		return slices.Concat([]string{"payroll", file, "--yes", "--account", t.written(firm)}, answer, flags)
+		return slices.Concat([]string{"payroll", file, "--run", name, "--yes", "--account", t.written(firm)}, answer, flags)
 	}
 	for _, flags := range [][]string{nil, {"--resume"}} {
 		first, second := run(flags...), run(flags...)
@@ -89,7 +89,7 @@ func (t *trial) payAndPropose(r *rig.Region, desk *rig.Desk, earlier sums) {
 	rig.Must(os.WriteFile(file, []byte(strings.Join(rows, "\n")), 0o600))
 	answer := earlier.answerFor(rows)
 	run := func(flag string) []string {
-		return append([]string{"payroll", file, "--yes", "--as", r.Name + "-treasurer", flag}, answer...)
+		return append([]string{"payroll", file, "--run", rows[0], "--yes", "--as", r.Name + "-treasurer", flag}, answer...)
 	}
 	t.together(func(t *trial) {
 		t.wait(0, 0.15)
@@ -121,7 +121,7 @@ func (t *trial) drawWages(firm crowd.Member) (rows []string, errands []*record.E
 	for i := range local + abroad {
 		island := t.Regions()[min(i/local, 1)]
 		payee, amount := crowd.Pick(t.Rand, t.crowd.Towns[island.ID].Rich[40:]), charter.Amount(1+t.IntN(900))
-		memo := []byte("job ") // with no digits, which might name a period
+		memo := []byte("job ")
 		for range 12 {
 			memo = append(memo, crowd.Pick(t.Rand, []byte("bcdfghjklmnpqrstvwxz")))
 		}

@@ -1,15 +1,21 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
@@ -18,7 +24,7 @@ import (
 const (
 	// maxPayrollBytes has room for 100,000 rows of 80 bytes.
 	maxPayrollBytes = 8 << 20
-	// payrollPatience is for a year of a busy treasury's history.
+	// payrollTimeout is for a year of a busy treasury's history.
 	payrollTimeout = 2 * time.Minute
 	// lookupsInATurn take about a millisecond.
 	lookupsInATurn = 256
@@ -28,68 +34,130 @@ const (
 type PayrollPlan struct {
 	Titles        []string       `json:"titles" doc:"The lines that were taken for titles or a header"`
 	Rows          []payroll.Row  `json:"rows"`
-	Parts         []PayrollPart  `json:"parts" doc:"The orders that pay the rows which are due or returned. There are none while a row is similar"`
+	Parts         []PayrollPart  `json:"parts" doc:"The orders that pay the rows which are due or returned, to be sent in turn. There are none while a row is similar or refunded"`
 	Total         charter.Amount `json:"total" doc:"Of those rows"`
+	New           bool           `json:"new" doc:"The run has paid and proposed nothing"`
+	Latest        []string       `json:"latest,omitempty" doc:"The names of the treasury's latest runs"`
 	NeedsApproval bool           `json:"needs_approval" doc:"The parts must be proposed"`
 	Obstacle      string         `json:"obstacle,omitempty" doc:"Why none of them should be sent"`
 	Doubt         string         `json:"doubt,omitempty" doc:"Why some may have been paid all the same, for the treasurer to read"`
 	Generation    uint32         `json:"generation" doc:"The generation that was read, and that they must be signed for"`
 }
 
-// A PayrollPart is one order, to be signed.
+// A PayrollPart is one order, to be signed under any new id.
 type PayrollPart struct {
-	ID      order.ID `json:"id"`
-	DraftID order.ID `json:"draft_id" doc:"Its id if it is proposed"`
-	Body    []byte   `json:"body" doc:"With its kind"`
+	Body []byte `json:"body" doc:"With its kind"`
 }
 
-func (s *Server) addPayrollRoute() {
+func (s *Server) addPayrollRoutes() {
+	serve(s, s.reading("/v1/accounts/{address}/run", "run", "List what one of an account's payrolls has sent"), s.getRun)
+
+	// A file is read in one piece, which is too long for a turn at a core. So a node plans one at a time.
+	planning := schedule.NewTurns(1)
 	s.handle(route{
 		pattern: "POST /v1/payrolls", name: "payroll", summary: "Find the state of each row of a treasury's payroll, and the orders that pay the rest. It changes nothing",
 		access: treasurer, streams: true, takes: binaryType, gives: PayrollPlan{},
-	}, s.planPayroll, &huma.Param{Name: "period", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "Added to every memo"},
+	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+		return s.previewPayroll(ctx, w, r, planning)
+	},
+		&huma.Param{Name: "run", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "The payroll's name"},
+		&huma.Param{Name: "single", In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean}, Description: "In place of a name: the file is one payment, and no payroll"},
 		&huma.Param{
 			Name: "similar", In: "query", Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{string(payroll.PaySimilar), string(payroll.SkipSimilar)}},
-			Description: "The treasurer's answer for the rows that are similar to earlier payments",
+			Description: "The treasurer's answer for the rows that are similar to earlier payments, or were refunded",
 		})
 }
 
-func (s *Server) planPayroll(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+type runQuery struct {
+	AddressParam
+	Name string `query:"name" doc:"As its orders spell it"`
+	From string `query:"from" doc:"The last page's next"`
+}
+
+func (s *Server) getRun(ctx context.Context, in *runQuery) (page client.RunPage, err error) {
+	err = s.readAccount(ctx, in.Address, func(view *store.View, account ledger.Account) error {
+		mayRead := func(id charter.AccountID) bool {
+			if id == account.ID {
+				return true
+			}
+			other, _ := view.Account(id)
+			return s.mayRead(view.View, other, bearer(ctx))
+		}
+		page, err = payroll.ReadRun(view.View, s.node.Charter(), account, mayRead, in.Name, in.From)
+		switch {
+		case errors.Is(err, payroll.ErrNoRuns):
+			return refuse(client.CodeCannot, "%v", err)
+		case err != nil:
+			return refuse(client.CodeMalformed, "%v", err)
+		}
+		return nil
+	})
+	page.Now = s.node.Now()
+	return page, err
+}
+
+func (s *Server) previewPayroll(ctx context.Context, w http.ResponseWriter, r *http.Request, planning *schedule.Turns) error {
 	content, err := s.readBody(w, r, maxPayrollBytes)
 	if err != nil {
 		return err
 	}
-	answer := payroll.Answer(r.URL.Query().Get("similar"))
-	if answer != "" && answer != payroll.PaySimilar && answer != payroll.SkipSimilar {
-		return refuse(client.CodeMalformed, "similar must be pay or skip")
-	}
 	ctx, cancel := context.WithTimeout(ctx, payrollTimeout)
 	defer cancel()
+	defer s.arriving.Leave(s.arriving.Enter(httpd.HostOf(ctx), int64(len(content)), cancel))
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(2 * payrollTimeout))
-	books := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
-	network, generation := s.node.Charter(), s.region().Generation
-	wages, err := payroll.Read(content, r.URL.Query().Get("period"), network, network.ParseAddress)
-	if err != nil {
-		return refuse(client.CodeMalformed, "%v", err)
+	var plan PayrollPlan
+	err = limited(ctx, planning, func() (err error) {
+		plan, err = s.planPayroll(ctx, content, r.URL.Query())
+		return err
+	})
+	if ctx.Err() != nil {
+		return errBusy
 	}
-	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
-	if err != nil {
+	if err := cmp.Or(err, s.stillInOffice(ctx)); err != nil {
 		return err
 	}
-	out := PayrollPlan{Titles: []string{}, Rows: wages.Rows, Parts: []PayrollPart{}, Total: plan.Total, NeedsApproval: plan.NeedsApproval, Doubt: plan.Doubt, Generation: generation}
+	return writeJSON(w, plan)
+}
+
+func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Values) (out PayrollPlan, err error) {
+	answer := payroll.Answer(query.Get("similar"))
+	if answer != "" && answer != payroll.PaySimilar && answer != payroll.SkipSimilar {
+		return out, refuse(client.CodeMalformed, "similar must be pay or skip")
+	}
+	run := query.Get("run")
+	isSingle := run == "" && query.Get("single") == "true"
+	if err := payroll.CheckName(run); err != nil && !isSingle {
+		return out, refuse(client.CodeMalformed, "%v", err)
+	}
+	network, generation := s.node.Charter(), s.region().Generation
+	wages, err := payroll.Read(ctx, content, run, network, network.ParseAddress)
+	if err != nil {
+		return out, refuse(client.CodeMalformed, "%v", err)
+	}
+	if isSingle && len(wages.Rows) > 1 {
+		return out, refuse(client.CodeMalformed, "a single payment is one row")
+	}
+	books := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
+	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
+	if _, is := errors.AsType[payroll.RunError](err); is {
+		return out, refuse(client.CodeCannot, "%v", err)
+	} else if err != nil {
+		return out, err
+	}
+	out = PayrollPlan{
+		Titles: []string{}, Rows: wages.Rows, Parts: []PayrollPart{}, Total: plan.Total, New: plan.IsNew, Latest: plan.LatestRuns(),
+		NeedsApproval: plan.NeedsApproval, Doubt: plan.Doubt, Generation: generation,
+	}
 	for _, title := range wages.Titles {
 		out.Titles = append(out.Titles, fmt.Sprintf("%.80s", title.Text()))
 	}
 	for _, part := range plan.Parts {
-		out.Parts = append(out.Parts, PayrollPart{part.ID, part.DraftID(), order.AppendBody(nil, part.Body)})
+		out.Parts = append(out.Parts, PayrollPart{order.AppendBody(nil, part)})
 	}
 	if plan.Obstacle != nil {
 		out.Obstacle = plan.Obstacle.Detail
 	}
-	if err := s.stillInOffice(ctx); err != nil {
-		return err
-	}
-	return writeJSON(w, out)
+	return out, nil
 }
 
 // treasuryBooks reads as a client would, a short turn at a time, so that no payment waits behind a long payroll.
@@ -98,7 +166,9 @@ type treasuryBooks struct {
 	treasury AddressParam
 }
 
-func (b treasuryBooks) Now(context.Context) (charter.Time, error) { return b.node.Now(), nil }
+func (b treasuryBooks) Run(ctx context.Context, name, from string) (client.RunPage, error) {
+	return b.getRun(ctx, &runQuery{b.treasury, name, from})
+}
 
 func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
 	return b.getAccount(ctx, &b.treasury)
@@ -108,18 +178,6 @@ func (treasuryBooks) Replaced(context.Context) ([]payroll.Books, bool, error) { 
 
 func (b treasuryBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
 	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, From: q.From, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit})
-}
-
-func (b treasuryBooks) Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error) {
-	query := &pendingQuery{AddressParam: b.treasury}
-	if after != nil {
-		query.After = after.String()
-	}
-	return b.listPending(ctx, query)
-}
-
-func (b treasuryBooks) Export(ctx context.Context, id client.ExportID) (client.Export, error) {
-	return b.getExport(ctx, &exportPath{b.treasury, id.String()})
 }
 
 func (b treasuryBooks) Proposals(ctx context.Context, before uint64) (client.ProposalPage, error) {
@@ -132,10 +190,6 @@ func (b treasuryBooks) Proposal(ctx context.Context, number uint64) (client.Prop
 
 func (b treasuryBooks) Waiting(ctx context.Context) ([]*order.Signed, error) {
 	return client.WaitingOrders(ctx, b)
-}
-
-func (b treasuryBooks) Used(ctx context.Context, ids []order.ID) ([]bool, error) {
-	return lookUpEach(ctx, b.Server, ids, func(view *store.View, id order.ID) bool { return view.UsedByTreasury(id) })
 }
 
 func (b treasuryBooks) Payees(ctx context.Context, accounts []charter.AccountID) ([]client.Payee, error) {

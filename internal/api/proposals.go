@@ -71,8 +71,16 @@ func (s *Server) proposal(view *store.View, p ledger.Proposal, inFull bool) clie
 	if slices.ContainsFunc(drafts, func(draft *order.Signed) bool { return draft.Signers[0].Key != p.By }) {
 		return out
 	}
+	// One of level 2 may hold several orders. To decline any declines them all, in case that was cut short.
+	isDeclined := slices.ContainsFunc(drafts, func(draft *order.Signed) bool {
+		receipt, _, decided := view.Answered(draft)
+		return decided && receipt.Refusal == ledger.NeedsApproval
+	})
 	for i, draft := range drafts {
 		state, refusal := s.stateOfDraft(view, draft)
+		if state == client.ProposalWaiting && isDeclined {
+			state = client.ProposalDeclined
+		}
 		if i == 0 || state == client.ProposalWaiting {
 			out.State = state
 		} else if state != out.State && out.State != client.ProposalWaiting {
@@ -82,15 +90,29 @@ func (s *Server) proposal(view *store.View, p ledger.Proposal, inFull bool) clie
 		if state == client.ProposalWaiting {
 			out.Waiting += order.Commits(draft.Body)
 		}
-		many, _ := draft.Body.(order.PayMany)
-		out.Payments += max(len(many.Shares), 1)
+		out.Payments += max(len(order.PaymentsOf(draft.Body, draft.Region)), 1)
 		if inFull {
 			out.Orders = append(out.Orders, client.ProposedOrder{
 				Order: draft.Bytes(), Kind: draft.Body.Kind().String(), State: state, Refusal: refusal, Payments: s.paymentsOf(view, draft.Body),
 			})
 		}
 	}
+	if inFull && out.State == client.ProposalWaiting {
+		out.Obstacle = s.obstacleToApproval(view, out.Waiting, drafts[0].Body)
+	}
 	return out
+}
+
+func (s *Server) obstacleToApproval(view *store.View, waiting charter.Amount, first order.Body) string {
+	if run, is := first.(order.PayRun); is {
+		if _, early := view.CompareRun(charter.Treasury, run); early {
+			return "an earlier proposal of the same payroll must be approved first"
+		}
+	}
+	if waiting > view.Balance(charter.Treasury) && first.Kind() != order.KindStanding {
+		return "the treasury's balance is too small" // A registrar may not be told it.
+	}
+	return ""
 }
 
 func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, refusal string) {
@@ -104,12 +126,20 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalRefused, receipt.Refusal.Error()
 	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
 		return client.ProposalLapsed, ""
-	case view.UsedByTreasury(draft.ID.AsPayroll()): // The same file was run in the moment that it was proposed.
+	case view.UsedByTreasury(draft.ID.AsPayroll()): // At level 2, the same file was run in the moment that it was proposed.
 		return client.ProposalLapsed, ""
-	case refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
+	case isStale(view, draft.Body), refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
 		return client.ProposalLapsed, ""
 	}
 	return client.ProposalWaiting, ""
+}
+
+// isStale picks out rows of a run whose payees it has paid since they were proposed.
+func isStale(view *store.View, body order.Body) (stale bool) {
+	if run, is := body.(order.PayRun); is {
+		stale, _ = view.CompareRun(charter.Treasury, run)
+	}
+	return stale
 }
 
 // refundsNothing picks out the refund of a line that is yet to be written, whose payee nobody could be shown.
@@ -126,13 +156,10 @@ func (s *Server) paymentsOf(view *store.View, body order.Body) (payments []clien
 		}
 		payments = append(payments, payment)
 	}
+	for _, row := range order.PaymentsOf(body, s.node.Region()) {
+		add(row.To, row.Amount, row.Memo)
+	}
 	switch body := body.(type) {
-	case order.Pay:
-		add(body.To, body.Amount, body.Memo)
-	case order.PayMany:
-		for _, share := range body.Shares {
-			add(charter.Address{Region: s.node.Region(), Account: share.To}, share.Amount, share.Memo)
-		}
 	case order.Refund:
 		original, _ := view.Posting(charter.Treasury, body.Posting)
 		add(original.Counterparty, body.Amount, body.Memo)

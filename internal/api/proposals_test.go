@@ -16,38 +16,54 @@ func startLimited(t *testing.T) *region {
 	return r
 }
 
-func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
-	r := startLimited(t)
-	treasurer, wages := r.client.As(r.officers.Treasurer), order.Pay{To: r.at(bob), Amount: 10}
+// proposeWages returns a run's order, and its draft as it was before it was signed and proposed.
+func (r *region) proposeWages(t *testing.T, before charter.Amount) (order.PayRun, order.Order) {
+	wages := order.PayRun{Run: "may", Rows: []order.RunRow{{To: r.at(bob), Before: before, Amount: 10}}}
 	unsigned := order.Order{
 		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(wages.Kind()), Body: wages,
-		NotAfter: must(treasurer.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
 	}
-	draft := must(unsigned.Sign(r.officers.Treasurer))(t)
-	r.decree(order.Propose{Orders: draft.Bytes()}, r.officers.Treasurer)
-	state := func() string { return must(treasurer.Proposals(r.ctx, 0))(t).Proposals[0].State }
-	before := state()
-	must(treasurer.Send(r.ctx, charter.Treasury, draft.ID.AsPayroll(), wages))(t)
-	if after := state(); before != client.ProposalWaiting || after != client.ProposalLapsed {
+	r.decree(order.Propose{Orders: must(unsigned.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	return wages, unsigned
+}
+
+func (r *region) newestProposal(t *testing.T) client.Proposal {
+	treasurer := r.client.As(r.officers.Treasurer)
+	return must(treasurer.Proposal(r.ctx, must(treasurer.Proposals(r.ctx, 0))(t).Proposals[0].Number))(t)
+}
+
+func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
+	r := startLimited(t)
+	wages, _ := r.proposeWages(t, 0)
+	before := r.newestProposal(t).State
+	r.decree(wages, r.officers.Treasurer)
+	if after := r.newestProposal(t).State; before != client.ProposalWaiting || after != client.ProposalLapsed {
 		t.Errorf("it was %s, and is %s", before, after)
+	}
+}
+
+func TestAPayeesSecondProposalWaitsForHerFirst(t *testing.T) {
+	r := startLimited(t)
+	_, first := r.proposeWages(t, 0)
+	r.proposeWages(t, 10)
+	before := r.newestProposal(t)
+	must(r.client.Submit(r.ctx, must(first.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
+	if after := r.newestProposal(t); before.Obstacle == "" || after.Obstacle != "" || after.State != client.ProposalWaiting {
+		t.Errorf("its obstacle was %q, and is %q, and it is %s", before.Obstacle, after.Obstacle, after.State)
 	}
 }
 
 func TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce(t *testing.T) {
 	r := startLimited(t)
-	treasurer, wages := r.client.As(r.officers.Treasurer), order.Pay{To: r.at(bob), Amount: 10}
+	treasurer := r.client.As(r.officers.Treasurer)
 	balance := func() charter.Amount { return must(treasurer.Account(r.ctx, charter.Treasury))(t).Balance }
 	before := balance()
-	unsigned := order.Order{
-		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(wages.Kind()), Body: wages,
-		NotAfter: must(treasurer.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
-	}
 	// The direct run has read the books by now, and found nothing paid or proposed.
-	r.decree(order.Propose{Orders: must(unsigned.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	wages, unsigned := r.proposeWages(t, 0)
 	must(r.client.Submit(r.ctx, must(unsigned.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
-	_, err := treasurer.Send(r.ctx, charter.Treasury, unsigned.ID.AsPayroll(), wages)
-	if paid := before - balance(); paid != wages.Amount {
-		t.Errorf("the treasury paid %d for wages of %d, and the direct run's error was %v", paid, wages.Amount, err)
+	_, err := treasurer.Send(r.ctx, charter.Treasury, order.NewID(), wages)
+	if paid := before - balance(); paid != order.Commits(wages) {
+		t.Errorf("the treasury paid %d for wages of %d, and the direct run's error was %v", paid, order.Commits(wages), err)
 	}
 }
 

@@ -32,7 +32,7 @@ func (s *Server) addRoutes() {
 	s.addHistoryRoutes()
 	s.addExportRoutes()
 	s.addProposalRoutes()
-	s.addPayrollRoute()
+	s.addPayrollRoutes()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

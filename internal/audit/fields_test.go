@@ -50,6 +50,7 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.PayMany{Shares: []order.Share{{To: d.ben.Account, Amount: 1, Memo: "wages"}}}))
 	do(d.ada.Order(order.Pay{To: d.cai.Address(), Amount: 9, Memo: "wool", DeliverBy: d.Now + 5000}))
 	do(d.cai.Order(order.Refund{Posting: last(d.cai), Amount: 2, Memo: "moths"}))
+	do(d.ada.Order(order.PayRun{Run: "may", Rows: []order.RunRow{{To: d.ben.Address(), Amount: 1, Memo: "wages"}, {To: d.cai.Address(), Amount: 1}}}))
 	do(d.ada.Order(order.Cancel{Destination: 2, Index: d.ada.Pay(d.cai, 4).Number}))
 	d.ada.Pay(d.ben, 1000)
 

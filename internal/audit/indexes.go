@@ -37,6 +37,7 @@ func (d *deep) checkIndexes() {
 	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
 	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
+	demand(d.runsStand(), "payrolls' runs")
 	demand(d.casesStand(), "cases")
 	demand(d.salesStand(), "sales")
 	demand(d.ownPursesStand(), "payments between one member's purses")

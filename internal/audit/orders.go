@@ -15,7 +15,6 @@ type ruling struct {
 	receipt ledger.Receipt
 	by      *account
 	alone   charter.Amount // what it takes from the treasury on one officer's word, if the charter limits that
-	rerun   bool           // it is part of a treasury's payroll, and that part had been answered
 
 	lines  []ledger.Posting
 	number uint64 // for its receipt
@@ -52,7 +51,6 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 		return
 	}
 	r.alone = d.takenAlone(signed)
-	d.checkRun(&r)
 	if receipt.Refusal == ledger.Accepted {
 		d.spendAlone(&r)
 		d.rule(&r, signed.Keys())
@@ -79,7 +77,9 @@ func (d *deep) strangers(signed *order.Signed, receipt ledger.Receipt) int {
 	if receipt.Refusal != ledger.Accepted {
 		return lines
 	}
-	switch signed.Body.(type) {
+	switch body := signed.Body.(type) {
+	case order.PayRun:
+		return max(lines-d.linesOf(body), 0)
 	case order.Pay, order.Refund, order.LoadPurse, order.SendHome:
 		// An export is its order's only line. Those before it may be grants or recalls, which have
 		// no id, and so cannot be told by their id from an order whose id is zero.
@@ -125,6 +125,7 @@ func (d *deep) claimLines(r *ruling) {
 func (d *deep) rule(r *ruling, signers []charter.Key) {
 	d.forbid(r, d.hasExpired(r), "its time had passed")
 	d.forbid(r, r.Generation < d.restoredInto, "it was signed before the region was restored")
+	d.forbid(r, d.past3 && needsRun(r.Order), "it is a payroll with no run, or proposes several orders")
 	known := d.newest() // Only the treasury's orders have a place among the amendments.
 	if r.Account == charter.Treasury {
 		known = d.inForce
@@ -140,6 +141,8 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.pay(r, body)
 	case order.PayMany:
 		d.payMany(r, body)
+	case order.PayRun:
+		d.payRun(r, body)
 	case order.Refund:
 		d.refund(r, body)
 	case order.Cancel:

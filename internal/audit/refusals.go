@@ -35,7 +35,9 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	case ledger.NeedsApproval:
 		return d.needsApproval(r), true
 	case ledger.AlreadyRun:
-		return r.rerun, true
+		return d.isStale(r), true
+	case ledger.NeedsRun:
+		return d.past3 && needsRun(r.Order), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:
@@ -68,6 +70,11 @@ func costOf(body order.Body) (cost charter.Amount, spends bool) {
 			cost += share.Amount
 		}
 		return cost, true
+	case order.PayRun:
+		for _, row := range body.Rows {
+			cost = min(cost+row.Amount, 2*charter.MaxAmount)
+		}
+		return cost, true
 	}
 	return 0, false
 }
@@ -82,6 +89,10 @@ func (d *deep) payees(body order.Body) (payees []*account) {
 	case order.PayMany:
 		for _, share := range body.Shares {
 			payees = append(payees, d.account(share.To))
+		}
+	case order.PayRun:
+		for _, row := range body.Rows {
+			payees = append(payees, d.payees(order.Pay{To: row.To})...)
 		}
 	}
 	return payees

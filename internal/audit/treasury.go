@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -39,15 +38,4 @@ func (d *deep) spendAlone(r *ruling) {
 	if r.alone > 0 {
 		r.by.debit(r.alone, d.today(r.receipt.Time))
 	}
-}
-
-// checkRun notes a treasury's order, and marks one that spends under a payroll's id which was already used, directly or as a draft.
-func (d *deep) checkRun(r *ruling) {
-	if r.Account != charter.Treasury || !r.ID.IsPayroll() {
-		return
-	}
-	used := d.payrollIDs[r.ID.AsPayroll()] || d.payrollIDs[r.ID.AsDraft(r.Body.Kind())]
-	r.rerun = used && d.atLevel3() && d.inForce.TreasuryLimit != 0 && order.Commits(r.Body) != 0
-	d.forbid(r, r.rerun && r.receipt.Refusal == ledger.Accepted, "another run of its payroll had been answered")
-	d.payrollIDs[r.ID] = true
 }

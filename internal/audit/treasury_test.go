@@ -83,60 +83,12 @@ func TestADraftThatIsSentWithOneSignatureIsDeclinedForGood(t *testing.T) {
 	n.isSound()
 }
 
-// runPayroll pays Ben under a payroll's id. With a second officer, it is a proposal that has been approved.
-func (n *limited) runPayroll(amount charter.Amount, signers ...*charter.Secret) ledger.Receipt {
-	o := n.skerry.Sign(charter.Treasury, order.Pay{To: n.ben.Address(), Amount: amount}).Order
-	if o.ID = (order.ID{}).AsPayroll(); len(signers) > 1 {
-		o.ID = o.ID.AsDraft(order.KindPay)
-	}
-	signed, _ := o.Sign(signers...)
-	receipt, _, err := n.skerry.Submit(signed)
-	if err != nil {
-		n.Fatal(err)
-	}
-	return receipt
-}
-
-func TestOnlyTheFirstRunOfAPayrollsPartCanPayIt(t *testing.T) {
-	runs := []string{"direct", "approved", "a colleague's"}
-	for amount, answer := range map[charter.Amount]ledger.Refusal{10: ledger.Accepted, 20_000: ledger.InsufficientFunds} {
-		for i, first := range runs {
-			for _, second := range slices.Concat(runs[:i], runs[i+1:]) {
-				n := limitTreasury(t)
-				officers, colleague, entry := n.Regions[1], n.Secret("colleague"), *n.Charter.Region(1)
-				entry.Treasurers = []charter.Key{officers.Treasurer.Key(), colleague.Key()}
-				n.skerry.Unload([][]byte{n.Amend(entry), n.SetTreasuryLimit(20_000)})
-				signers := map[string][]*charter.Secret{
-					"direct": {officers.Treasurer}, "approved": {officers.Treasurer, officers.Registrars[0]}, "a colleague's": {colleague},
-				}
-				n.gets(n.runPayroll(amount, signers[first]...), answer)
-				n.skerry.Restart(n.skerry.Books)
-				n.gets(n.runPayroll(9, signers[second]...), ledger.AlreadyRun)
-				n.gets(n.runPayroll(amount, signers[first]...), answer)
-				n.Settle()
-				n.isSound()
-			}
-		}
-	}
-}
-
 // forget deletes Skerry's row with a key, in whichever table has it.
 func (n *limited) forget(key []byte) {
 	for table := range ledger.Table(128) {
 		if n.skerry.Books.Get(table, key) != nil {
 			n.skerry.Books.Delete(table, key)
 		}
-	}
-}
-
-func TestTheDeepAuditFindsAPayrollThatWasPaidDirectlyAndByApproval(t *testing.T) {
-	n := limitTreasury(t)
-	officers, id := n.Regions[1], order.ID{}.AsPayroll()
-	n.runPayroll(10, officers.Treasurer)
-	n.forget(id[:])
-	n.gets(n.runPayroll(10, officers.Treasurer, officers.Registrars[0]), ledger.Accepted)
-	if !slices.Contains(codes(n.findings()), audit.ForbiddenOrder) {
-		t.Errorf("the findings are %v", n.findings())
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -101,13 +102,10 @@ func (s *session) describeProposal(region *charter.Region, proposal client.Propo
 			payments++
 			p.line("  %s\t%s\t%15s\t%s\t%s %s", to, oneLine(names[to]), s.charter.Currency.Number(amount), note, proposed.State, proposed.Refusal)
 		}
+		for _, payment := range order.PaymentsOf(draft.Body, region.ID) {
+			row(s.charter.FormatAddress(payment.To), payment.Amount, fmt.Sprintf("%q", payment.Memo))
+		}
 		switch body := draft.Body.(type) {
-		case order.Pay:
-			row(s.charter.FormatAddress(body.To), body.Amount, fmt.Sprintf("%q", body.Memo))
-		case order.PayMany:
-			for _, share := range body.Shares {
-				row(s.charter.FormatAddress(charter.Address{Region: region.ID, Account: share.To}), share.Amount, fmt.Sprintf("%q", share.Memo))
-			}
 		case order.Refund:
 			for to := range names {
 				row(to, body.Amount, fmt.Sprintf("a refund of line %d, %q", body.Posting, body.Memo))
@@ -134,6 +132,9 @@ func (c approveCommand) Run(s *session) error {
 	if drafts[0].Signers[0].Key == officer.key.Public() {
 		return usagef("the key %s made this proposal, so another officer must approve it. Nothing was paid.", officer.key.name).hinting("--as names another key")
 	}
+	if err := checkApprovable(proposal); err != nil {
+		return err
+	}
 	text, err := s.describeProposal(officer.region, proposal)
 	if err != nil {
 		return err
@@ -145,6 +146,12 @@ func (c approveCommand) Run(s *session) error {
 	if !c.Yes && !s.confirm(fmt.Sprintf("%sApprove %s from the treasury of %s, as %s?", text, s.money(total), officer.region.Name, officer.key.name)) {
 		return failf("not approved. Nothing was paid.")
 	}
+	if !c.Yes { // The question may have stood for long.
+		_, now, _, err := c.Which.readWaiting(s)
+		if err := cmp.Or(err, checkApprovable(now)); err != nil {
+			return err
+		}
+	}
 	for _, draft := range drafts {
 		draft.Countersign(officer.key.Secret)
 	}
@@ -152,6 +159,16 @@ func (c approveCommand) Run(s *session) error {
 		return err
 	}
 	return s.report(fields{"proposal": proposal.Number, "total": total}, "Approved %s.", s.money(total))
+}
+
+// checkApprovable keeps an approval from being sent to a refusal, which would be final.
+func checkApprovable(proposal client.Proposal) error {
+	if proposal.Obstacle == "" {
+		return nil
+	}
+	f := failf("proposal %d cannot be approved now: %s. Nothing was paid, and it still waits.", proposal.Number, proposal.Obstacle)
+	f.Answer, f.exit = client.Refused, exitRefused
+	return f
 }
 
 type declineCommand struct {
@@ -192,5 +209,8 @@ func (s *session) decide(officer *actor, proposal client.Proposal, drafts []*ord
 	}
 	f := failureOf(err)
 	f.Message = fmt.Sprintf("only %d of the proposal's %s went as you asked: %s", done, count(len(drafts), "order"), sentence(cause(err)))
+	if done > 0 {
+		f.afterSomeSuccess()
+	}
 	return f.hinting(`"islandline approval show %d" has the state of each payment. To run this command again is safe`, proposal.Number)
 }

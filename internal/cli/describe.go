@@ -22,12 +22,8 @@ func (s *session) describe(o order.Order) string {
 	switch body := o.Body.(type) {
 	case order.Pay:
 		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))
-	case order.PayMany:
-		var total charter.Amount
-		for _, share := range body.Shares {
-			total += share.Amount
-		}
-		return fmt.Sprintf("%s pays a payroll of %s, in %s.", local(o.Account), s.money(total), count(len(body.Shares), "row"))
+	case order.PayMany, order.PayRun:
+		return fmt.Sprintf("%s pays a payroll of %s, in %s.", local(o.Account), s.money(order.Commits(body)), count(len(order.PaymentsOf(body, o.Region)), "row"))
 	case order.Refund:
 		return fmt.Sprintf("%s refunds %s of line %d.", local(o.Account), s.money(body.Amount), body.Posting)
 	case order.LoadPurse:

@@ -124,7 +124,7 @@ func interrupt(ts *testscript.TestScript, _ bool, args []string) {
 			return fmt.Sprintf("%s,%d.%02d,%s-%s\n", payee, cents/100, cents%100, memo, what)
 		}
 		ts.Check(os.WriteFile(ts.MkAbs("wages.csv"), []byte(row(2*step-1, "wages")+row(2*step, "bonus")), 0o600))
-		return c.persist(step, "Paid", "payroll", "--yes", "--similar", "pay", "--as", payer, "wages.csv")
+		return c.persist(step, "Paid", "payroll", "--run", memo, "--yes", "--similar", "pay", "--as", payer, "wages.csv")
 	})
 	history, _ := c.run(0, "history", "--as", payee, "-n", "1000")
 	for _, memo := range memos {

@@ -291,16 +291,10 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 	return nil
 }
 
-// intention returns what two runs of one command have in common, even if a payroll was sorted between them.
+// intention returns what two runs of one command have in common.
 func intention(o order.Order) []byte {
 	o = withoutDeadlines(o)
 	o.ID = order.ID{}
 	o.Generation = 0
-	if payroll, ok := o.Body.(order.PayMany); ok {
-		payroll.Shares = slices.SortedFunc(slices.Values(payroll.Shares), func(a, b order.Share) int {
-			return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.Amount, b.Amount), cmp.Compare(a.Memo, b.Memo))
-		})
-		o.Body = payroll
-	}
 	return o.Content()
 }

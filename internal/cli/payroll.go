@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,16 +14,13 @@ import (
 
 type payrollCommand struct {
 	File    string          `arg:"" help:"CSV rows of address, amount and an optional memo."`
-	Period  string          `placeholder:"TEXT" help:"Add this to every memo, such as 2031-05, so that one file can be paid once in each period."`
+	Name    string          `name:"run" required:"" placeholder:"NAME" help:"The payroll's name, such as \"wages 2031-05\". Under one name, each row is paid once."`
 	Yes     bool            `short:"y" help:"Do not show the payments and ask."`
 	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
-	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" xor:"similar" help:"Say whether the rows that are similar to earlier payments are new (pay), or have been paid (skip)."`
+	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" help:"Say whether the rows that are similar to earlier payments, or were refunded, are owed (pay) or not (skip)."`
 	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. From a new purse: that none was paid from one that this key cannot read."`
-	// Again saves reading the account's history, one request for each 1,000 lines. It is off since a file that is
-	// run twice would be paid twice. Use it only when that is meant. See journal/files-that-people-save.md.
-	Again bool       `xor:"paid,similar" help:"Pay even the rows that this account has paid before, or seems to have."`
-	Spend spendFlags `embed:""`
+	Spend   spendFlags      `embed:""`
 }
 
 // A payrollRun is one file, and who pays it.
@@ -33,8 +30,9 @@ type payrollRun struct {
 	s     *session
 	payer *actor
 	books payersBooks
-	// whole is the order that pays the whole file, if one can. It goes through the outbox, as any other order does.
-	whole order.Body
+	// whole has the orders of the whole file. If there is just one, the payroll goes through the outbox, as any other order does.
+	whole []order.PayRun
+	paid  paidSoFar
 }
 
 // namesInAPreview leaves a member most of the names that a node will tell her.
@@ -52,25 +50,28 @@ func (c payrollCommand) Run(s *session) error {
 	if c.Preview {
 		return run.preview(plan)
 	}
+	if run.isRetry(plan) {
+		return run.reportFirstReceipt()
+	}
 	if err := run.check(plan); err != nil {
 		return err
 	}
-	run.tellRepeats()
+	run.tellOfRun(plan)
 	if !c.Yes {
 		if plan, err = run.confirm(plan); err != nil {
 			return err
 		}
 	}
-	switch {
-	case c.Spend.Propose:
-		return s.propose(run.payer, strings.TrimSpace(filepath.Base(c.File)+" "+c.Period), plan.Parts)
-	case run.whole == nil:
-		return run.payInParts(plan)
+	if c.Spend.Propose {
+		return run.propose(plan)
 	}
-	return run.payAtOnce(plan)
+	return run.pay(plan)
 }
 
 func (c payrollCommand) open(s *session) (*payrollRun, error) {
+	if err := payroll.CheckName(c.Name); err != nil {
+		return nil, usagef("%v. Nothing was paid.", err)
+	}
 	payer, err := s.member()
 	if err != nil {
 		return nil, err
@@ -78,7 +79,7 @@ func (c payrollCommand) open(s *session) (*payrollRun, error) {
 	if err := c.Spend.check(s, payer); err != nil {
 		return nil, err
 	}
-	wages, err := s.readPayroll(c.File, c.Period)
+	wages, err := s.readPayroll(c.File, c.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -88,24 +89,18 @@ func (c payrollCommand) open(s *session) (*payrollRun, error) {
 			return nil, err
 		}
 	}
-	switch parts := wages.Divide(payer.region.ID); {
-	case len(parts) == 1:
-		run.whole = parts[0].Body
-	case c.Again:
-		return nil, usagef("%s takes several orders, and with --again a run that was cut short could not be resumed. Nothing was paid.", c.File).
-			hinting(`to pay it a second time, name that with --period, such as --period "second half"`)
-	case c.Spend.Order != orderFlags{}:
+	if run.whole = wages.Divide(payer.region.ID); len(run.whole) > 1 && c.Spend.Order != (orderFlags{}) {
 		return nil, usagef("%s takes several orders, so it has no one id or deadline. Nothing was paid.", c.File).hinting("--resume takes up a run that was cut short")
 	}
 	return run, nil
 }
 
-func (s *session) readPayroll(path, period string) (*payroll.Payroll, error) {
+func (s *session) readPayroll(path, name string) (*payroll.Payroll, error) {
 	content, err := readTableFile(path)
 	if err != nil {
 		return nil, err
 	}
-	wages, err := payroll.Read(content, period, s.charter, s.parseAddress)
+	wages, err := payroll.Read(s.ctx, content, name, s.charter, s.parseAddress)
 	if err != nil {
 		return nil, usagef("%s, %s Nothing was paid.", path, sentence(strings.ReplaceAll(err.Error(), "\n", "\n  ")))
 	}
@@ -115,17 +110,12 @@ func (s *session) readPayroll(path, period string) (*payroll.Payroll, error) {
 
 func (r *payrollRun) plan() (payroll.Plan, error) {
 	s, payer, flags := r.s, r.payer, r.Spend.Order
-	parts := r.Divide(payer.region.ID)
-	if r.Again {
-		parts[0].ID = order.NewID()
-		return payroll.Plan{Parts: parts, Payments: len(r.Rows), Total: r.Total}, nil
-	}
 	var unsent *order.Signed
 	var twin error
 	box := s.readOutbox()
-	for _, part := range parts {
+	for _, part := range r.whole {
 		var err error
-		if unsent, err = flags.order(s, payer, part.Body).With(); err != nil {
+		if unsent, err = flags.order(s, payer, part).With(); err != nil {
 			return payroll.Plan{}, usagef("%v", err)
 		}
 		box, err := s.withInherited(box, payer, unsent)
@@ -136,16 +126,14 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 			return payroll.Plan{}, twin
 		}
 	}
-	from := payroll.Payer{Address: charter.Address{Region: payer.region.ID, Account: payer.account}, Retried: flags.ID}
+	from := payroll.Payer{Address: charter.Address{Region: payer.region.ID, Account: payer.account}, Proposes: r.Spend.Propose}
 	if r.Similar != nil {
 		from.Similar = *r.Similar
 	}
-	if payer.account != charter.Treasury { // Treasurers and the console must all arrive at the same ids.
-		secret := payer.key.Secret.Sign([]byte("islandline payroll id v2\n"))
-		from.Secret = secret[:]
-	}
 	plan, err := r.Plan(s.ctx, r.books, from)
-	if err != nil {
+	if _, is := errors.AsType[payroll.RunError](err); is {
+		return plan, usagef("%v. This command paid nothing.", err)
+	} else if err != nil {
 		return plan, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
 	}
 	return plan, nil
@@ -155,27 +143,27 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 func (r *payrollRun) check(plan payroll.Plan) error {
 	s := r.s
 	done := r.rowsThat(func(row payroll.Row) bool { return row.State.IsDone() })
-	if similar := r.rowsThat(isSimilar); len(similar) > 0 {
+	if similar := r.rowsThat(isHeld); len(similar) > 0 {
 		return r.mayBePaid(similar, done)
 	}
 	if len(done) > 0 && !r.Resume {
 		return r.alreadyPaid(done)
 	}
-	if plan.Obstacle != nil && r.Spend.Order.ID == nil { // An id may have its answer already.
+	if plan.Obstacle != nil && (r.Spend.Order.ID == nil || plan.Obstacle.Code == client.CodeNeedsApproval) { // An id may have its answer already, but must end no proposal.
 		return r.nameUnpayable(&failure{
 			Message: fmt.Sprintf("payment refused: %s. Nothing was paid.", plan.Obstacle.Detail),
 			Answer:  plan.Obstacle.Answer, Code: plan.Obstacle.Code, exit: exits[plan.Obstacle.Answer],
 		})
 	}
 	if plan.Doubt != "" && !r.Checked {
-		return usagef("%s This run paid nothing.", plan.Doubt).hinting("then, or if the payroll is new, add --checked-abroad")
+		return usagef("%s This command paid nothing.", plan.Doubt).hinting("then, or if the payroll is new, add --checked-abroad")
 	}
 	if plan.NeedsApproval && !r.Spend.Propose {
 		f := failf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.money(plan.Total), s.money(plan.Account.Limit.Left))
 		f.Answer, f.Code, f.exit = client.Refused, client.CodeNeedsApproval, exitRefused
 		return f.hinting(proposeHint)
 	}
-	if len(plan.Parts) == 0 {
+	if len(plan.Parts) == 0 && r.paid.payments == 0 {
 		if err := r.preview(plan); err != nil {
 			return err
 		}
@@ -184,17 +172,16 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 	return nil
 }
 
-const periodHint = "if they are due again in a new month or week, name it with --period"
+const newRunHint = "if they are due again in a new month or week, give --run its name"
+
+const resumeHint = "the payroll's command with --preview shows the state of each row, and with --resume pays the rest. Neither pays a row twice"
 
 func (r *payrollRun) alreadyPaid(done []payroll.Row) error {
-	hint := periodHint
+	hint := newRunHint
 	if len(done) < len(r.Rows) {
 		hint = "--resume pays only the other rows; or " + hint
 	}
-	if r.whole != nil {
-		hint += "; or to pay them twice, add --again"
-	}
-	return usagef("%sThis run paid nothing.", r.listDone(done)).hinting("%s", hint)
+	return usagef("%sThis command paid nothing.", r.listDone(done)).hinting("%s", hint)
 }
 
 func (r *payrollRun) listDone(done []payroll.Row) string {
@@ -207,14 +194,14 @@ func (r *payrollRun) listDone(done []payroll.Row) string {
 
 func (r *payrollRun) mayBePaid(similar, done []payroll.Row) error {
 	found := fmt.Sprintf("this account may already have paid %d of the %s in %s", len(similar), count(len(r.Rows), "row"), r.File)
-	hint := similarHint + "; or " + periodHint
+	hint := similarHint + "; or " + newRunHint
 	if len(done) > 0 {
 		found = fmt.Sprintf("%sIt may have paid %d more", r.listDone(done), len(similar))
 	}
 	if len(done) > 0 && !r.Resume {
 		hint = "--resume passes over the paid rows; " + hint
 	}
-	return usagef("%s:\n%sThis run paid nothing.", found, r.list(similar, mostRowsShown)).hinting("%s", hint)
+	return usagef("%s:\n%sThis command paid nothing.", found, r.list(similar, mostRowsShown)).hinting("%s", hint)
 }
 
 // confirm returns the plan as it stands after the answer, since another clerk may have paid while the question stood.
@@ -228,84 +215,23 @@ func (r *payrollRun) confirm(shown payroll.Plan) (payroll.Plan, error) {
 	if !s.confirm(question) {
 		return shown, failf("the payroll was not confirmed. Nothing was paid.").hinting("a script can add --yes")
 	}
-	rows := slices.Clone(r.Rows)
+	return r.planAgain()
+}
+
+// planAgain fails if it would pay a row that the last plan did not, or if --similar would answer for a payment that the person has not seen.
+func (r *payrollRun) planAgain() (payroll.Plan, error) {
+	shown := slices.Clone(r.Rows)
 	plan, err := r.plan()
 	if err != nil {
 		return plan, err
 	}
-	if r.hasNewLikeness(rows) {
-		return plan, failf("a similar payment was made while the question stood. This run paid nothing.").hinting("run it again")
-	}
-	if plan.Payments > shown.Payments || plan.Total > shown.Total {
-		return plan, failf("more rows are due than were shown, since some have come back or been declined. Nothing was paid.").hinting("run it again")
+	for at, row := range r.Rows {
+		switch was := shown[at]; {
+		case row.Like != nil && (was.Like == nil || *row.Like != *was.Like):
+			return plan, failf("a payment similar to line %d has just been made. This command paid nothing.", row.Line).hinting("run it again")
+		case row.State.IsDue() && !was.State.IsDue():
+			return plan, failf("line %d has just come back or been declined. This command paid nothing.", row.Line).hinting("run it again")
+		}
 	}
 	return plan, r.check(plan)
-}
-
-// hasNewLikeness reports whether --similar would answer for a payment that the person was not shown.
-func (r *payrollRun) hasNewLikeness(shown []payroll.Row) bool {
-	seen := map[int]payroll.SimilarPayment{}
-	for _, row := range shown {
-		if row.Like != nil {
-			seen[row.Line] = *row.Like
-		}
-	}
-	return slices.ContainsFunc(r.Rows, func(row payroll.Row) bool { return row.Like != nil && *row.Like != seen[row.Line] })
-}
-
-func (r *payrollRun) payAtOnce(plan payroll.Plan) error {
-	flags, part := r.Spend.Order, plan.Parts[0]
-	if flags.ID == nil {
-		flags.unused = part.ID
-	}
-	err := r.s.sendAndReport(r.payer, flags, part.Body, "Paid %s in %s.", r.s.money(plan.Total), count(plan.Payments, "payment"))
-	if err == nil {
-		return nil
-	}
-	refusal := suggestProposing(err)
-	if refusal.Code == "payee_closed" || refusal.Code == client.CodeUnknownPayee {
-		if err := r.LookUp(r.s.ctx, r.books, r.payer.region.ID); err != nil {
-			refusal.hinting("not every row could be checked: %s", cause(err))
-		}
-	}
-	return r.nameUnpayable(refusal)
-}
-
-// payInParts stops after the first batch that has a failure, so that a fault which is common to all is not met a thousand times.
-func (r *payrollRun) payInParts(plan payroll.Plan) error {
-	s := r.s
-	var paid, abroad int
-	var total charter.Amount
-	for parts := range slices.Chunk(plan.Parts, ordersAtOnce) {
-		orders, err := s.signParts(r.payer, parts, false)
-		var results []client.Result
-		if err == nil {
-			results = s.submitAll(r.payer, orders)
-		}
-		for i, result := range results {
-			if result.Err != nil {
-				err = worse(err, result.Err)
-				continue
-			}
-			paid += len(parts[i].Rows)
-			total += order.Commits(parts[i].Body)
-			if result.Receipt.Export != nil {
-				abroad++
-			}
-		}
-		if err != nil {
-			f, why := failureOf(err), cause(err)
-			if f.Code == client.CodeIDConflict {
-				why = "another run of the same file got there first"
-			}
-			f.Message = fmt.Sprintf("the payroll was cut short: %s This run is known to have paid %d of its %s, of %s.", sentence(why), paid, count(plan.Payments, "payment"), s.money(total))
-			return f.hinting("--preview shows the state of each row, and --resume pays the rest. Neither pays a row twice")
-		}
-	}
-	var p page
-	p.line("Paid %s in %s.", s.money(total), count(paid, "payment"))
-	if abroad > 0 {
-		p.line("Other regions get %d of them by the next link or boat. --preview shows which have arrived, and any that come back.", abroad)
-	}
-	return s.report(fields{"payments": paid, "total": total, "exports": abroad}, "%s", &p)
 }

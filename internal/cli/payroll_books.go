@@ -20,9 +20,12 @@ type payersBooks struct {
 	asker *client.Client
 }
 
-func (b payersBooks) Now(context.Context) (charter.Time, error) {
-	told, err := b.payer.Time(b.s.patience())
-	return told.Time, err
+func (b payersBooks) Run(_ context.Context, name, from string) (client.RunPage, error) {
+	page, err := b.payer.Run(b.s.patience(), b.payer.account, name, from)
+	if client.CodeOf(err) == client.CodeNotFound { // A node of an older release has no such route.
+		err = client.NewProblem(client.CodeCannot, payroll.ErrNoRuns.Error())
+	}
+	return page, err
 }
 
 func (b payersBooks) Account(context.Context) (client.Account, error) {
@@ -43,23 +46,8 @@ func (b payersBooks) History(_ context.Context, query client.HistoryQuery) (clie
 	return b.payer.History(b.s.patience(), b.payer.account, query)
 }
 
-func (b payersBooks) Pending(_ context.Context, after *client.ExportID) (client.ExportPage, error) {
-	return b.payer.PendingExports(b.s.patience(), b.payer.account, after)
-}
-
-func (b payersBooks) Export(_ context.Context, id client.ExportID) (client.Export, error) {
-	return b.payer.Export(b.s.patience(), b.payer.account, id)
-}
-
 func (b payersBooks) Waiting(context.Context) ([]*order.Signed, error) {
 	return b.s.waitingOrders(b.payer)
-}
-
-func (b payersBooks) Used(ctx context.Context, ids []order.ID) ([]bool, error) {
-	return askEach(ctx, b.s.Timeout, ids, func(ctx context.Context, id order.ID) (bool, error) {
-		_, err := b.payer.Order(ctx, b.payer.account, id)
-		return err == nil, err
-	})
 }
 
 func (b payersBooks) Payees(ctx context.Context, accounts []charter.AccountID) ([]client.Payee, error) {

@@ -16,14 +16,14 @@ func (r *payrollRun) rowsThat(match func(payroll.Row) bool) []payroll.Row {
 	return slices.DeleteFunc(slices.Clone(r.Rows), func(row payroll.Row) bool { return !match(row) })
 }
 
-func isSimilar(row payroll.Row) bool { return row.State == payroll.Similar }
+func isHeld(row payroll.Row) bool { return row.State.IsHeld() }
 
-const similarHint = "if the similar rows are new payments, add --similar pay; if they were paid, add --similar skip, and pay the difference in any amount by itself; " +
+const similarHint = "if the similar or refunded rows are owed, add --similar pay; if they were paid, add --similar skip, and pay the difference in any amount by itself; " +
 	"if only some were, delete those from the file"
 
 func (r *payrollRun) preview(plan payroll.Plan) error {
 	var p page
-	if slices.ContainsFunc(r.Rows, isSimilar) {
+	if slices.ContainsFunc(r.Rows, isHeld) {
 		p.line("Nothing is paid until you answer: %s.", similarHint)
 	}
 	if plan.Doubt != "" {
@@ -34,7 +34,7 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	} else if plan.NeedsApproval {
 		p.line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt},
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew},
 		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
 }
 
@@ -59,20 +59,27 @@ func nameOn(row payroll.Row) string {
 
 var stateWords = map[payroll.State]string{
 	payroll.Due: "due", payroll.Returned: "sent back", payroll.Paid: "paid", payroll.OnItsWay: "on its way", payroll.Waiting: "awaits approval",
-	payroll.Similar: "similar", payroll.Skipped: "skipped",
+	payroll.Refunded: "refunded", payroll.Sent: "sent", payroll.Similar: "similar", payroll.Skipped: "skipped",
 	payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
 }
 
 func (r *payrollRun) stateOf(row payroll.Row) string {
-	switch {
-	case row.Like != nil:
-		return fmt.Sprintf("%s; earlier: %s, \"%s\", %s", stateWords[row.State], r.s.money(row.Like.Amount), oneLine(row.Like.Memo), when(row.Like.Time))
-	case row.State == payroll.Due && row.Time != 0:
-		return "due; another period's was paid " + when(row.Time)
+	words := stateWords[row.State]
+	switch like := row.Like; {
+	case like != nil:
+		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.s.money(like.Amount), oneLine(like.Memo), stateWords[like.State], when(like.Time))
+		if like.To != "" {
+			words += ", to " + like.To
+		}
+		if like.Run != "" {
+			words += fmt.Sprintf(", in the run %q", like.Run)
+		}
+	case row.Refunded != 0:
+		words += fmt.Sprintf(", %s; %s was given back", when(row.Time), r.s.money(row.Refunded))
 	case row.Time != 0:
-		return stateWords[row.State] + ", " + when(row.Time)
+		words += ", " + when(row.Time)
 	}
-	return stateWords[row.State]
+	return words
 }
 
 // summary is empty if every row is due.
@@ -94,13 +101,13 @@ func (r *payrollRun) summary() *page {
 	return &p
 }
 
-// tellRepeats lists the rows that the run leaves out, and those that it pays as it did in another period.
-func (r *payrollRun) tellRepeats() {
-	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
-		fmt.Fprintf(r.s.stderr, "This run passes over %s of %s:\n%s", count(len(left), "row"), r.File, r.list(left, mostRowsShown))
+// tellOfRun says whether the run is new, and lists the rows that are left out.
+func (r *payrollRun) tellOfRun(plan payroll.Plan) {
+	if latest := plan.LatestRuns(); plan.IsNew && len(latest) > 0 {
+		fmt.Fprintf(r.s.stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
 	}
-	if standing := r.rowsThat(func(row payroll.Row) bool { return row.State == payroll.Due && row.Time != 0 }); len(standing) > 0 {
-		fmt.Fprintf(r.s.stderr, "By its memos %s is a new payroll. These rows were in an earlier one too:\n%s", r.File, r.list(standing, mostRowsShown))
+	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
+		fmt.Fprintf(r.s.stderr, "This command passes over %s of %s:\n%s", count(len(left), "row"), r.File, r.list(left, mostRowsShown))
 	}
 }
 

@@ -1,21 +1,26 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
-	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, charter: chartertest.New("payroll", 1).Charter}
+	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, ctx: t.Context(), charter: chartertest.New("payroll", 1).Charter}
 	payee := s.charter.FormatAddress(charter.Address{Region: 1, Account: 2})
 	const unreadable = -1
 	for text, want := range map[string]charter.Amount{
@@ -97,12 +102,40 @@ func TestASavedRowAbroadStopsALongerPayroll(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer saved.discard()
-	wages, err := payroll.Read([]byte(network.FormatAddress(abroad)+",1,Wages\n"+network.FormatAddress(local)+",2"), "", network, network.ParseAddress)
+	wages, err := payroll.Read(t.Context(), []byte(network.FormatAddress(abroad)+",1,Wages\n"+network.FormatAddress(local)+",2"), "", network, network.ParseAddress)
 	if err != nil {
 		t.Fatal(err)
 	}
-	run := &payrollRun{Payroll: wages, s: s, payer: &actor{region: network.Region(1)}}
+	run := &payrollRun{Payroll: wages, whole: wages.Divide(1), s: s, payer: &actor{region: network.Region(1)}}
 	if _, err := run.plan(); !strings.Contains(fmt.Sprint(err), "some of these rows") {
 		t.Errorf("planning gives %v", err)
+	}
+}
+
+func TestAPayrollThatIsPartlyDoneNeverSaysThatNothingHappened(t *testing.T) {
+	var taken atomic.Pointer[order.ID]
+	node := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		body, _ := io.ReadAll(r.Body)
+		var answer any = client.Readiness{Time: 1}
+		if signed, err := order.Parse(body); err == nil {
+			taken.CompareAndSwap(nil, &signed.ID)
+			if answer = (client.Receipt{ID: signed.ID, Time: 1}); *taken.Load() != signed.ID {
+				w.WriteHeader(http.StatusUnprocessableEntity)
+				answer = client.Problem{Code: client.CodeUnknownPayee, Answer: client.Refused, Receipt: &client.Receipt{ID: signed.ID, Refusal: client.CodeUnknownPayee}}
+			}
+		}
+		json.NewEncoder(w).Encode(answer)
+	}))
+	defer node.Close()
+	s, by := treasurerAt(t, chartertest.New("payroll", 1).Charter, node, charter.NewSecret())
+	part := order.PayRun{Run: "may", Rows: []order.RunRow{{To: charter.Address{Region: 1, Account: 2}, Amount: 1}}}
+	plan := payroll.Plan{Parts: []order.PayRun{part, part}}
+	run := &payrollRun{s: s, payer: by, whole: plan.Parts}
+	for _, carryOut := range []func(payroll.Plan) error{run.pay, run.propose} {
+		taken.Store(nil)
+		if f := failureOf(carryOut(plan)); f.exit != exitUnknown || f.Answer != client.Unknown || f.Code != client.CodeUnknownPayee {
+			t.Errorf("it exits %d, with the answer %q: %v", f.exit, f.Answer, f)
+		}
 	}
 }

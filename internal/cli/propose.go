@@ -46,7 +46,7 @@ func (s *session) spend(by *actor, flags spendFlags, body order.Body, done strin
 		}
 	}
 	if flags.Propose {
-		return s.propose(by, "", []payroll.Part{{ID: order.NewID(), Body: body}})
+		return s.propose(by, "", []order.Body{body})
 	}
 	if err := s.sendAndReport(by, flags.Order, body, done, args...); err != nil {
 		return suggestProposing(err)
@@ -90,7 +90,10 @@ func (s *session) checkNotWaiting(by *actor, o order.Order) error {
 	if err != nil {
 		return s.explainUnsent(err, unsent, false, false)
 	}
-	if slices.ContainsFunc(waiting, func(draft *order.Signed) bool { return bytes.Equal(intention(draft.Order), intention(o)) }) {
+	isSame := func(draft *order.Signed) bool {
+		return bytes.Equal(intention(draft.Order), intention(o)) || payroll.ShareARow(o.Body, draft.Body, o.Region)
+	}
+	if slices.ContainsFunc(waiting, isSame) {
 		return usagef("the same has been proposed, and waits for a second officer. Nothing new was sent.").
 			hinting(`"islandline approval list" shows it. If both are meant, give this one another memo`)
 	}
@@ -100,74 +103,58 @@ func (s *session) checkNotWaiting(by *actor, o order.Order) error {
 // partLife is short since a part is kept in no outbox: soon after its run ends, it is either in the history or void.
 const partLife = 10 * time.Minute
 
-// signParts signs orders to be sent now, or drafts to be proposed.
-func (s *session) signParts(by *actor, parts []payroll.Part, asDrafts bool) (orders []*order.Signed, err error) {
+// signPart signs an order to be sent now, or a draft to be proposed.
+func (s *session) signPart(by *actor, id order.ID, body order.Body, life time.Duration) (*order.Signed, error) {
+	o := orderFlags{}.order(s, by, body)
 	now, err := by.Time(s.patience())
 	if err != nil {
 		return nil, err
 	}
-	for _, part := range parts {
-		o := orderFlags{unused: part.ID}.order(s, by, part.Body)
-		o.Era, o.NotAfter = now.Era, now.Time+charter.Time(partLife.Milliseconds())
-		if asDrafts {
-			o.ID, o.NotAfter = part.DraftID(), now.Time+charter.Time(order.ProposalLife.Milliseconds())
+	o.ID, o.Era, o.NotAfter = id, now.Era, now.Time+charter.Time(life.Milliseconds())
+	signed, err := o.Sign(by.key.Secret)
+	if err == nil && by.presumed {
+		err = s.confirmTreasury(by, signed, false)
+	}
+	return signed, err
+}
+
+func (s *session) sendPart(by *actor, body order.Body) error {
+	signed, err := s.signPart(by, order.NewID(), body, partLife)
+	if err == nil {
+		_, err = by.Submit(s.patience(), signed)
+	}
+	return err
+}
+
+// propose makes a proposal of each order, so that each is approved or declined whole.
+func (s *session) propose(by *actor, title string, bodies []order.Body) error {
+	var total charter.Amount
+	for i, body := range bodies {
+		proposal := order.Propose{Title: strings.ToValidUTF8(fmt.Sprintf("%.30s", oneLine(title)), "")}
+		if len(bodies) > 1 {
+			proposal.Title += fmt.Sprintf(" (%d of %d)", i+1, len(bodies))
 		}
-		signed, err := o.Sign(by.key.Secret)
-		if err == nil && by.presumed {
-			err = s.confirmTreasury(by, signed, false)
+		draft, err := s.signPart(by, order.NewDraftID(body.Kind()), body, order.ProposalLife)
+		if err == nil {
+			proposal.Orders = draft.Bytes()
+			err = s.sendPart(by, proposal)
 		}
 		if err != nil {
-			return nil, err
+			f := failureOf(err)
+			if i > 0 {
+				f.afterSomeSuccess()
+			}
+			return f.hinting(`"islandline approval list" shows what has been proposed. Nothing is paid until it is approved`)
 		}
-		orders = append(orders, signed)
+		total += order.Commits(body)
 	}
-	return orders, nil
-}
-
-func (s *session) propose(by *actor, title string, parts []payroll.Part) error {
-	made, total, err := s.sendProposals(by, title, parts)
-	if err != nil {
-		return err
-	}
-	return s.report(fields{"proposals": made, "total": total},
+	return s.report(fields{"proposals": len(bodies), "total": total},
 		"Proposed %s, in %s. Nothing is paid until another treasurer or a registrar approves, within 7 days.\nIt waits in the console, and in \"islandline approval list\".",
-		s.money(total), count(made, "proposal"))
+		s.money(total), count(len(bodies), "proposal"))
 }
 
-// sendProposals makes as many proposals as the orders need.
-func (s *session) sendProposals(by *actor, title string, parts []payroll.Part) (made int, total charter.Amount, err error) {
-	drafts, err := s.signParts(by, parts, true)
-	if err != nil {
-		return 0, 0, err
-	}
-	var batches [][]byte
-	for _, draft := range drafts {
-		if last := len(batches) - 1; last < 0 || len(batches[last])+draft.Size() > order.MaxProposalBytes {
-			batches = append(batches, nil)
-		}
-		batches[len(batches)-1] = draft.Append(batches[len(batches)-1])
-		total += order.Commits(draft.Body)
-	}
-	var proposals []payroll.Part
-	for i, batch := range batches {
-		proposal := order.Propose{Title: strings.ToValidUTF8(fmt.Sprintf("%.30s", oneLine(title)), ""), Orders: batch}
-		if len(batches) > 1 {
-			proposal.Title += fmt.Sprintf(" (%d of %d)", i+1, len(batches))
-		}
-		proposals = append(proposals, payroll.Part{ID: order.NewID(), Body: proposal})
-	}
-	orders, err := s.signParts(by, proposals, false)
-	if err != nil {
-		return 0, 0, err
-	}
-	for _, result := range s.submitAll(by, orders) {
-		err = worse(err, result.Err)
-	}
-	if err != nil {
-		return 0, 0, failureOf(err).hinting(`"islandline approval list" shows what has been proposed. Nothing is paid until it is approved`)
-	}
-	return len(batches), total, nil
-}
+// afterSomeSuccess gives a command that is partly done the only status that does not say that nothing happened.
+func (f *failure) afterSomeSuccess() { f.Answer, f.exit = client.Unknown, exitUnknown }
 
 // ordersAtOnce is few enough for one payer's share of a node's queue.
 const ordersAtOnce = 256

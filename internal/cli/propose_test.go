@@ -28,16 +28,23 @@ func TestProposalsAreReadWhateverThisMachinesCharterSays(t *testing.T) {
 	}))
 	defer node.Close()
 
-	old.TreasuryLimit, old.Region(1).Hostname = 0, ""
-	old.Authority = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw}))
-	region, err := client.New(client.Config{Charter: old, Region: 1, Nodes: []string{node.URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer region.Close()
-	s := &session{options: options{Timeout: 2 * time.Minute}, ctx: t.Context(), charter: old}
-	by := &actor{Client: region.As(treasurer), region: old.Region(1), account: charter.Treasury}
+	old.TreasuryLimit = 0
+	s, by := treasurerAt(t, old, node, treasurer)
 	if waiting, err := s.waitingOrders(by); len(waiting) != 1 {
 		t.Errorf("%d orders wait: %v", len(waiting), err)
 	}
+}
+
+// treasurerAt has a stand-in for her region's nodes.
+func treasurerAt(t *testing.T, network *charter.Charter, node *httptest.Server, treasurer *charter.Secret) (*session, *actor) {
+	network.Region(1).Hostname = ""
+	network.Authority = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw}))
+	region, err := client.New(client.Config{Charter: network, Region: 1, Nodes: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { region.Close() })
+	by := &actor{Client: region.As(treasurer), region: network.Region(1), account: charter.Treasury}
+	by.key.Secret = treasurer
+	return &session{options: options{Timeout: 2 * time.Minute}, ctx: t.Context(), charter: network}, by
 }

@@ -196,10 +196,10 @@ func (s *session) submit(region *client.Client, signed *order.Signed) (client.Re
 // explain says what became of an order that was not applied, or not for certain.
 func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt, onlyThisAttempt bool) *failure {
 	noun, nothing, maybe := "order", "Nothing changed.", "The order may have been applied."
-	if kind := signed.Body.Kind(); kind == order.KindPay || kind == order.KindPayMany || kind == order.KindRefund {
+	if kind := signed.Body.Kind(); kind == order.KindPay || kind == order.KindPayMany || kind == order.KindPayRun || kind == order.KindRefund {
 		noun, nothing, maybe = "payment", "Nothing was paid.", "The payment may have been made."
 	}
-	if onlyThisAttempt || problem.Code == client.CodeIDConflict {
+	if onlyThisAttempt || problem.Code == client.CodeIDConflict || problem.Code == client.CodeAlreadyRun {
 		nothing = "This attempt changed nothing."
 	}
 	f, region := failureOf(problem), s.regionName(signed.Region)
@@ -224,6 +224,9 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	case problem.Code == client.CodeEraNeeded:
 		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
 		f.hinting("make the draft again within reach of %s, or anywhere with --era, and have it signed again", region)
+	case problem.Code == client.CodeAlreadyRun:
+		f.Message = fmt.Sprintf("%s refused: %s %s", noun, detail, nothing)
+		f.hinting(resumeHint)
 	case problem.Answer == client.NotNow:
 		f.Message = fmt.Sprintf("%s not accepted now: %s %s", noun, detail, nothing)
 	case problem.Answer == client.Busy:
@@ -259,7 +262,7 @@ func (s *session) reportApplied(receipt client.Receipt, flags orderFlags, body o
 
 func movesMoney(body order.Body) bool {
 	switch body.(type) {
-	case order.Pay, order.PayMany, order.Refund, order.LoadPurse:
+	case order.Pay, order.PayMany, order.PayRun, order.Refund, order.LoadPurse:
 		return true
 	}
 	return false

@@ -48,13 +48,6 @@ func (l *Ledger) spendAlone(signed *order.Signed) {
 	}
 }
 
-// followsAnotherRun reports whether a part of a treasury's payroll has been decided already, for any officer, proposed or not.
-// A refusal counts too: the next run takes a new id after one, and must be able to rely on the old one being spent.
-func (l *Ledger) followsAnotherRun(o *order.Order) bool {
-	isPart := o.Account == charter.Treasury && l.Level() >= charter.Level3 && l.charter.TreasuryLimit != 0 && o.ID.IsPayroll() && order.Commits(o.Body) != 0
-	return isPart && (l.view.UsedByTreasury(o.ID.AsPayroll()) || l.view.UsedByTreasury(o.ID.AsDraft(o.Body.Kind())))
-}
-
 // A Proposal says where the books have an [order.Propose]. No rule about money reads one.
 type Proposal struct {
 	Number uint64 // its place among the treasury's orders, from 1

@@ -16,69 +16,26 @@ var (
 	punctuation = regexp.MustCompile(`([\pP ]+|^)(0*(\d))?`)
 )
 
-// sameRow returns what two rows share if they are one payment.
-func sameRow(p payment) payment {
-	p.memo = plainMemo(p.memo)
-	return p
-}
-
-func plainMemo(memo string) string {
-	words := sheet.PlainWords(unseen.ReplaceAllString(memo, ""))
+// fold returns a memo or a run's name as it is compared. Runs are stored under what it returns, so it must never change.
+func fold(text string) string {
+	words := sheet.PlainWords(unseen.ReplaceAllString(text, ""))
 	return strings.TrimSpace(punctuation.ReplaceAllString(words, " $3"))
 }
+
+// A payment is what two rows share if they are the same one.
+type payment struct {
+	to     charter.Address
+	amount charter.Amount
+	memo   string // folded
+}
+
+func paymentOf(row order.RunRow) payment { return payment{row.To, row.Amount, fold(row.Memo)} }
 
 // ShareARow reports whether two of an account's orders have a payment in common.
 func ShareARow(a, b order.Body, here charter.RegionID) bool {
 	rows := map[payment]bool{}
-	for _, row := range paymentsOf(a, here) {
-		rows[sameRow(row)] = true
+	for _, row := range order.PaymentsOf(a, here) {
+		rows[paymentOf(row)] = true
 	}
-	return slices.ContainsFunc(paymentsOf(b, here), func(row payment) bool { return rows[sameRow(row)] })
-}
-
-func paymentsOf(body order.Body, here charter.RegionID) (payments []payment) {
-	switch body := body.(type) {
-	case order.Pay:
-		payments = append(payments, payment{body.To, body.Amount, body.Memo})
-	case order.PayMany:
-		for _, share := range body.Shares {
-			payments = append(payments, payment{charter.Address{Region: here, Account: share.To}, share.Amount, share.Memo})
-		}
-	}
-	return payments
-}
-
-// A wording is a memo as it is compared. A payroll's rows often share one, and it is worked out once.
-type wording struct {
-	plain      string
-	label      string // what withPeriod may have added
-	unlabelled string
-	periods    []period
-}
-
-type wordings map[string]*wording
-
-func (known wordings) of(memo string) *wording {
-	if known[memo] == nil {
-		label := periodLabel.FindString(memo)
-		rest := strings.TrimSuffix(memo, label)
-		w := &wording{unlabelled: plainMemo(rest), periods: periodsIn(rest)}
-		if w.plain = w.unlabelled; label != "" {
-			w.plain, w.label, w.periods = plainMemo(memo), plainMemo(label), append(w.periods, periodsIn(label)...)
-		}
-		known[memo] = w
-	}
-	return known[memo]
-}
-
-// datingOf gives an earlier payroll a label only if all of its memos end in the same one.
-func (known wordings) datingOf(run *earlierRun) dating {
-	label := known.of(run.memos[0]).label
-	memos := make([]*wording, len(run.memos))
-	for i, memo := range run.memos {
-		if memos[i] = known.of(memo); memos[i].label != label {
-			label = ""
-		}
-	}
-	return datingOf(label, memos)
+	return slices.ContainsFunc(order.PaymentsOf(b, here), func(row order.RunRow) bool { return rows[paymentOf(row)] })
 }

@@ -1,10 +1,10 @@
 package payroll
 
 import (
-	"cmp"
 	"context"
+	"regexp"
 	"slices"
-	"time"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -13,182 +13,184 @@ import (
 
 // Books are what the paying account may read of its region's.
 type Books interface {
-	Now(context.Context) (charter.Time, error)
 	Account(context.Context) (client.Account, error)
+	Run(ctx context.Context, name, from string) (client.RunPage, error)
 	History(context.Context, client.HistoryQuery) (client.HistoryPage, error)
-	Pending(ctx context.Context, after *client.ExportID) (client.ExportPage, error)
-	Export(context.Context, client.ExportID) (client.Export, error)
 	// Replaced returns the books of the travel purses that the account has replaced, oldest first, and whether there are more that it may not read.
 	Replaced(context.Context) (purses []Books, more bool, err error)
 	// Waiting returns the treasury's orders that wait for a second officer.
 	Waiting(context.Context) ([]*order.Signed, error)
-	// Used reports whether an order has been decided under each id.
-	Used(context.Context, []order.ID) ([]bool, error)
 	// Payees leaves the state of an account empty if there is none.
 	Payees(context.Context, []charter.AccountID) ([]client.Payee, error)
 }
 
-// repeatWindow is how much of an account's history is searched for a payroll's rows.
-// It covers a yearly payment, and keeps the search from growing for ever.
-const repeatWindow = 400 * 24 * time.Hour
+const (
+	day charter.Time = 24 * 60 * 60 * 1000
+	// runLife outlasts the correcting of a month's file, and ends long before that month's name comes round again.
+	runLife = 90 * day
+	// restoredHistory is how far back a restored region is searched for an export that dates the restore. It covers a yearly payroll.
+	restoredHistory = 400 * day
+)
 
-// A past is what a file's payees have been paid lately.
+// A past is what the payer has paid or proposed, as far as it bears on one run.
 type past struct {
-	runs   []*earlierRun // newest first
-	now    charter.Time
-	newest charter.Time // of the account's lines
+	// RunPage is the run's first, but that it is hidden if any is.
+	client.RunPage
+	inRun, outside []earlierPayment
+	// sums add up the very payments that were read. So if any were missed, the ledger refuses the plan.
+	sums map[charter.Address]charter.Amount
+	// proposed has the payees whose sums an approval would change.
+	proposed map[charter.Address]bool
 	// oldExport is the account's newest export that is as old as doubtAfterRestore, if it has one.
 	oldExport *client.ExportID
-	// retried has the payments of the order that is only being sent again, as sameRow gives them.
-	retried map[payment]bool
 	// lacksAPurse is set if the account has lately replaced a travel purse that cannot be read.
 	lacksAPurse bool
 
-	payees  map[string]charter.Address
-	runByID map[order.ID]*earlierRun
+	runOf map[order.ID]string
 }
-
-// An earlierRun is one earlier payroll, or one other order.
-type earlierRun struct {
-	id         order.ID         // as runOf gives it
-	payments   []earlierPayment // to the file's payees
-	memos      []string         // of its payments to anyone
-	hasPartsID bool
-}
-
-func (run *earlierRun) isPayroll() bool { return len(run.memos) > 1 || run.hasPartsID }
 
 // An earlierPayment was made, or waits to be.
 type earlierPayment struct {
 	payment
-	time  charter.Time
-	state State
+	SimilarPayment
+	refunded charter.Amount
+}
+
+func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {
+	if strings.HasPrefix(run, singleMark) {
+		run = ""
+	}
+	return earlierPayment{payment: paymentOf(row), SimilarPayment: SimilarPayment{Amount: row.Amount, Memo: row.Memo, Time: time, State: state, Run: run}}
 }
 
 // readPast reads what waits before what is paid, so that an order which is approved meanwhile is seen as one or the other.
-func (p *Payroll) readPast(ctx context.Context, books Books, from Payer) (*past, error) {
-	found := &past{retried: map[payment]bool{}, payees: map[string]charter.Address{}, runByID: map[order.ID]*earlierRun{}}
-	for _, row := range p.Rows {
-		found.payees[row.Address] = row.to
-	}
+func (p *Payroll) readPast(ctx context.Context, books Books, here charter.RegionID) (*past, error) {
 	waiting, err := books.Waiting(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, draft := range waiting {
-		made := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds())
-		for _, row := range paymentsOf(draft.Body, from.Address.Region) {
-			found.add(draft.ID, p.network.FormatAddress(row.to), earlierPayment{row, made, Waiting})
-		}
-	}
-	if found.now, err = books.Now(ctx); err != nil {
+	found, err := p.readRun(ctx, books)
+	if err != nil {
 		return nil, err
 	}
 	accounts, hidden, err := books.Replaced(ctx)
 	if err == nil && hidden {
-		found.lacksAPurse, err = isRecent(ctx, books, found.now)
+		found.lacksAPurse, err = isRecent(ctx, books, found.Now)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, books := range slices.Backward(append(accounts, books)) {
-		pending, err := readPending(ctx, books)
-		if err == nil {
-			err = found.readHistory(ctx, books, pending, from.Retried)
+	for _, draft := range waiting {
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
-		if err != nil {
+		p.addDraft(found, draft)
+	}
+	for _, books := range slices.Backward(append(accounts, books)) {
+		if err := p.readHistory(ctx, books, here, found); err != nil {
 			return nil, err
 		}
 	}
 	return found, nil
 }
 
+func (p *Payroll) readRun(ctx context.Context, books Books) (*past, error) {
+	page, err := books.Run(ctx, p.run, "")
+	found := &past{RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{}, runOf: map[order.ID]string{}}
+	for _, made := range page.Orders {
+		found.runOf[made.ID] = made.Run
+	}
+	for ; err == nil; page, err = books.Run(ctx, p.run, page.Next) {
+		found.Hidden = found.Hidden || page.Hidden
+		for _, sent := range page.Payments {
+			to, err := p.network.ParseAddress(sent.To)
+			if err != nil {
+				return nil, err
+			}
+			paid := earlier(order.RunRow{To: to, Amount: sent.Amount, Memo: sent.Memo}, sent.Time, State(sent.State), p.run)
+			paid.refunded = sent.Refunded
+			found.inRun = append(found.inRun, paid)
+			found.sums[to] += sent.Amount
+		}
+		if page.Next == "" {
+			return found, nil
+		}
+	}
+	return nil, err
+}
+
+func (p *Payroll) addDraft(found *past, draft *order.Signed) {
+	made := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds())
+	body, isRun := draft.Body.(order.PayRun)
+	for _, row := range order.PaymentsOf(draft.Body, draft.Region) {
+		switch waiting := earlier(row, made, Waiting, body.Run); {
+		case !isRun:
+			p.addUnnamed(found, draft.ID, waiting)
+		case body.Run != p.run:
+			found.outside = append(found.outside, waiting)
+		case row.Before >= found.sums[row.To]: // Otherwise it has just been approved, or has gone stale.
+			found.inRun = append(found.inRun, waiting)
+			found.proposed[row.To] = true
+		}
+	}
+}
+
+// periodLabel is what a program of level 2 added to each memo of a payroll that was given a period.
+var periodLabel = regexp.MustCompile(`\[[^[]*\]$`)
+
+// addUnnamed takes a payment that is in none of the ledger's runs. A period that it was given serves as its run's name.
+func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
+	_, isRow := p.rowOf[paid.payment]
+	if label := periodLabel.FindString(paid.Memo); label != "" && !isRow {
+		paid.memo = fold(strings.TrimSuffix(paid.Memo, label))
+		if id.IsPayroll() || id.IsDraft() {
+			paid.Run = fold(label)
+		}
+	}
+	found.outside = append(found.outside, paid)
+}
+
 // isRecent reports whether an account was opened within doubtAfterRestore.
 func isRecent(ctx context.Context, books Books, now charter.Time) (bool, error) {
 	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
-	return len(first.Lines) == 0 || now-first.Lines[0].Time < charter.Time(doubtAfterRestore.Milliseconds()), err
+	return len(first.Lines) == 0 || now-first.Lines[0].Time < doubtAfterRestore, err
 }
 
-func (p *past) add(id order.ID, payee string, paid earlierPayment) {
-	run := p.runByID[runOf(id)]
-	if run == nil {
-		run = &earlierRun{id: runOf(id), hasPartsID: id.IsPayroll()}
-		p.runByID[runOf(id)] = run
-		p.runs = append(p.runs, run)
+// readHistory finds what the file's payees have been sent outside the run, and has not come back.
+func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.RegionID, found *past) error {
+	payees := map[string]charter.Address{}
+	for _, row := range p.Rows {
+		payees[row.Address] = row.to
 	}
-	run.memos = append(run.memos, paid.memo)
-	if to, isInFile := p.payees[payee]; isInFile {
-		paid.to = to
-		run.payments = append(run.payments, paid)
+	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(found.Now-runLife, 0)}
+	if p.network.RestoredGeneration(here) != 0 {
+		query.From = max(found.Now-restoredHistory, 0)
 	}
-}
-
-func readPending(ctx context.Context, books Books) (map[client.ExportID]bool, error) {
-	pending := map[client.ExportID]bool{}
-	var after *client.ExportID
-	for {
-		page, err := books.Pending(ctx, after)
-		for _, export := range page.Exports {
-			pending[export.ID], after = true, &export.ID
-		}
-		if err != nil || !page.More {
-			return pending, err
-		}
-	}
-}
-
-func (p *past) readHistory(ctx context.Context, books Books, pending map[client.ExportID]bool, retried *order.ID) error {
-	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(p.now-charter.Time(repeatWindow.Milliseconds()), 0)}
 	cameBack := map[client.ExportID]bool{}
 	for {
 		history, err := books.History(ctx, query)
-		if err != nil {
-			return err
-		}
 		for _, line := range history.Lines {
-			p.newest = cmp.Or(p.newest, line.Time)
 			query.Before, query.History = line.Seq, line.History
-			if p.oldExport == nil && line.Kind == client.KindExported && p.newest-line.Time >= charter.Time(doubtAfterRestore.Milliseconds()) {
-				p.oldExport = line.Export
+			if found.oldExport == nil && line.Kind == client.KindExported && found.Now-line.Time >= doubtAfterRestore {
+				found.oldExport = line.Export
 			}
-			if line.Kind == client.KindReturned && line.Export != nil {
+			if line.Kind == client.KindReturned {
 				cameBack[*line.Export] = true
 			}
-			if line.Kind != client.KindPaid && line.Kind != client.KindExported {
+			to, isInFile := payees[line.Counterparty]
+			stands := line.Kind == client.KindPaid || line.Kind == client.KindExported && !cameBack[*line.Export]
+			if !isInFile || !stands || found.Now-line.Time > runLife {
 				continue
 			}
-			if to, isInFile := p.payees[line.Counterparty]; isInFile {
-				if counts, err := isPayment(ctx, books, line); err != nil {
-					return err
-				} else if !counts {
-					continue
-				}
-				if retried != nil && line.Order == *retried {
-					p.retried[sameRow(payment{to, -line.Amount, line.Memo})] = true
-				}
+			row := order.RunRow{To: to, Amount: -line.Amount, Memo: line.Memo}
+			if run, isRun := found.runOf[line.Order]; !isRun {
+				p.addUnnamed(found, line.Order, earlier(row, line.Time, Sent, ""))
+			} else if run != p.run {
+				found.outside = append(found.outside, earlier(row, line.Time, Sent, run))
 			}
-			paid := earlierPayment{payment{amount: -line.Amount, memo: line.Memo}, line.Time, Paid}
-			if line.Export != nil && cameBack[*line.Export] {
-				paid.state = Returned
-			} else if line.Export != nil && pending[*line.Export] {
-				paid.state = OnItsWay
-			}
-			p.add(line.Order, line.Counterparty, paid)
 		}
-		if !history.More {
-			return nil
+		if err != nil || !history.More {
+			return err
 		}
 	}
-}
-
-// isPayment is false for a refund abroad or a purse's load, whose lines look like a payment's.
-func isPayment(ctx context.Context, books Books, line client.Line) (bool, error) {
-	if line.Export == nil || line.Order.IsPayroll() {
-		return true, nil
-	}
-	export, err := books.Export(ctx, *line.Export)
-	if client.CodeOf(err) == client.CodeNotFound {
-		return true, nil // With no record of it, the safe side is not to pay again.
-	}
-	return export.Purpose == "payment", err
 }

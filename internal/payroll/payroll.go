@@ -1,14 +1,17 @@
 // Package payroll reads a file of payments, finds from the ledger which of its rows have been paid, and
 // makes the orders that pay the rest. The command line uses it, and so does a node on behalf of the console.
 //
-// It keeps nothing. A run that was cut short is taken up by reading the file again, on any machine.
+// A payroll is a run, which its payer names, and the ledger knows what each run has sent to whom. So this package
+// keeps nothing, and a run that was cut short is taken up by reading the file again, on any machine.
 package payroll
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/sheet"
@@ -22,9 +25,8 @@ type Payroll struct {
 	Total  charter.Amount
 
 	network *charter.Charter
-	rowOf   map[payment]int // keyed by sameRow
-	label   string          // the period that it was given, as plainMemo writes it
-	run     order.ID        // what its parts' ids have in common, once they are named
+	rowOf   map[payment]int
+	run     string // its name, folded. It is empty for a single payment.
 }
 
 // A Row is one payment of a file. The fields from State on are set by [Payroll.Plan].
@@ -35,12 +37,13 @@ type Row struct {
 	Memo    string         `json:"memo,omitempty"`
 	Listed  string         `json:"listed,omitempty" doc:"The name that the file gives"`
 
-	State State           `json:"state" enum:"due,returned,paid,on_its_way,waiting,similar,skipped,closed,no_account"`
-	Name  string          `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
-	Time  charter.Time    `json:"time,omitempty" doc:"When it was paid. On a row that is due, when it was paid in another period's payroll"`
-	Like  *SimilarPayment `json:"like,omitempty" doc:"The earlier payment that the row may repeat"`
+	State    State           `json:"state" enum:"due,returned,refunded,paid,on_its_way,waiting,similar,skipped,closed,no_account"`
+	Name     string          `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
+	Time     charter.Time    `json:"time,omitempty" doc:"When it was sent or proposed"`
+	Refunded charter.Amount  `json:"refunded,omitempty" doc:"What the payee has given back"`
+	Like     *SimilarPayment `json:"like,omitempty" doc:"The earlier payment that the row may repeat"`
 
-	to charter.Address
+	payment
 }
 
 // A SimilarPayment was made or proposed, and may have been a row before its file was edited.
@@ -48,6 +51,9 @@ type SimilarPayment struct {
 	Amount charter.Amount `json:"amount"`
 	Memo   string         `json:"memo"`
 	Time   charter.Time   `json:"time"`
+	State  State          `json:"state" enum:"paid,on_its_way,waiting,refunded,sent"`
+	Run    string         `json:"run,omitempty"`
+	To     string         `json:"to,omitempty" doc:"Its payee, if that is not the row's"`
 }
 
 // A State says what has become of a row.
@@ -57,11 +63,13 @@ type State string
 const (
 	Due       State = "due"
 	Returned  State = "returned" // Another region sent it back, so it is due again.
+	Refunded  State = "refunded" // It was cancelled or given back. Only a person can say whether it is still owed.
+	Sent      State = "sent"     // It was paid outside the run, and its fate is not followed. No row has this state.
 	Paid      State = "paid"
 	OnItsWay  State = "on_its_way"
 	Waiting   State = "waiting" // for a second officer
 	Similar   State = "similar" // to an earlier payment. Only a person can say whether it is that one.
-	Skipped   State = "skipped" // It is similar, and a person has said that it was paid.
+	Skipped   State = "skipped" // It was held, and a person has said not to pay it.
 	Closed    State = "closed"
 	NoAccount State = "no_account"
 )
@@ -69,25 +77,29 @@ const (
 // IsDue reports whether a run pays the row.
 func (s State) IsDue() bool { return s == Due || s == Returned }
 
-// IsDone reports whether the ledger has the very row, paid or proposed.
+// IsHeld reports whether the row waits for an [Answer].
+func (s State) IsHeld() bool { return s == Similar || s == Refunded }
+
+// IsDone reports whether the run has the very row, paid or proposed.
 func (s State) IsDone() bool { return s == Paid || s == OnItsWay || s == Waiting }
 
 // IsUnpayable reports whether the row keeps the whole file from being paid.
 func (s State) IsUnpayable() bool { return s == Closed || s == NoAccount }
 
-type payment struct {
-	to     charter.Address
-	amount charter.Amount
-	memo   string
+// CheckName says why a text cannot name a run.
+func CheckName(run string) error {
+	if fold(run) == "" || !utf8.ValidString(run) {
+		return errors.New(`a payroll needs the name of its run, such as "wages 2031-05"`)
+	}
+	return order.CheckText("name of the run", fold(run))
 }
-
-func (r *Row) payment() payment { return payment{r.to, r.Amount, r.Memo} }
 
 // mostFaults is how many of a file's faulty rows are named.
 const mostFaults = 20
 
-// Read adds a period, unless it is empty, to every memo. Its error has a line for each faulty row.
-func Read(content []byte, period string, network *charter.Charter, parseAddress func(string) (charter.Address, error)) (*Payroll, error) {
+// Read takes a name that has passed [CheckName], or none for a single payment, which is a run of its own.
+// Its error has a line for each faulty row.
+func Read(ctx context.Context, content []byte, run string, network *charter.Charter, parseAddress func(string) (charter.Address, error)) (*Payroll, error) {
 	table := sheet.Amounts(func(cell string) bool {
 		_, err := parseAddress(cell)
 		return err == nil
@@ -97,10 +109,13 @@ func Read(content []byte, period string, network *charter.Charter, parseAddress 
 	if err != nil {
 		return nil, err
 	}
-	p := &Payroll{Titles: titles, network: network, label: plainMemo(periodLabel.FindString(withPeriod("", period))), rowOf: map[payment]int{}}
+	p := &Payroll{Titles: titles, network: network, run: fold(run), rowOf: map[payment]int{}}
 	var faults []error
 	for _, record := range records {
-		if err := p.add(record, period, parseAddress); err != nil {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if err := p.add(record, parseAddress); err != nil {
 			faults = append(faults, fmt.Errorf("line %d: %w", record.Line, err))
 		}
 	}
@@ -112,7 +127,7 @@ func Read(content []byte, period string, network *charter.Charter, parseAddress 
 
 var totalLabel = regexp.MustCompile(`(?i)^((sub|grand) ?)?(totals?|sum)\b`)
 
-func (p *Payroll) add(record sheet.Row, period string, parseAddress func(string) (charter.Address, error)) error {
+func (p *Payroll) add(record sheet.Row, parseAddress func(string) (charter.Address, error)) error {
 	to, err := parseAddress(record.Cells[0])
 	if err != nil && totalLabel.MatchString(record.Cells[0]) {
 		return errors.New("it is a line of totals, and no payment: delete it")
@@ -124,21 +139,23 @@ func (p *Payroll) add(record sheet.Row, period string, parseAddress func(string)
 		err = fmt.Errorf("%q is nothing to pay", record.Cells[1])
 	}
 	row := Row{
-		Line: record.Line, to: to, Address: p.network.FormatAddress(to), Amount: amount,
-		Memo: withPeriod(record.Cells[2], period), Listed: record.Cells[3], State: Due,
+		Line: record.Line, payment: payment{to, amount, fold(record.Cells[2])}, Address: p.network.FormatAddress(to), Amount: amount,
+		Memo: record.Cells[2], Listed: record.Cells[3], State: Due,
 	}
 	if err := cmp.Or(err, order.CheckText("memo", row.Memo)); err != nil {
 		return err
 	}
-	same := sameRow(row.payment())
-	if earlier, repeats := p.rowOf[same]; repeats {
+	if earlier, repeats := p.rowOf[row.payment]; repeats {
 		return fmt.Errorf("it repeats line %d; if both are meant, give them different memos", p.Rows[earlier].Line)
 	}
 	if amount > charter.MaxAmount-p.Total {
 		return errors.New("with it the total is more than any account can hold")
 	}
 	p.Total += amount
-	p.rowOf[same] = len(p.Rows)
+	p.rowOf[row.payment] = len(p.Rows)
 	p.Rows = append(p.Rows, row)
 	return nil
 }
+
+// RunName returns the run's name as the ledger has it.
+func (p *Payroll) RunName() string { return p.run }

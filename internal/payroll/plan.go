@@ -1,11 +1,11 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -17,90 +17,106 @@ import (
 // A Payer is the account that a payroll is paid from.
 type Payer struct {
 	Address charter.Address
-	// Secret salts the orders' ids, so runs share their ids only if they share it. A treasury has none, and takes its region's.
-	Secret []byte
-	// Retried is the id of an order that is being sent again. The rows that it paid count as due.
-	Retried *order.ID
 	// Similar is what the person has said, if anything.
 	Similar Answer
+	// Proposes is set if the orders are left for a second officer, even if they need none.
+	Proposes bool
 }
 
 // A Plan says how to pay the rows that are due.
 type Plan struct {
-	Parts    []Part // none while a row is [Similar]
+	// Parts are sent in turn, each once the last is carried out, or else each is a proposal.
+	// They may have any new ids. There are none while a row is held.
+	Parts    []order.PayRun
 	Payments int
 	Total    charter.Amount
 	Account  client.Account
+	// IsNew is set if the run has paid and proposed nothing.
+	IsNew bool
+	// Orders are the payer's latest, in any run, newest first.
+	Orders []client.RunOrder
 	// NeedsApproval is set if the total is more than one officer may still spend from a treasury.
 	NeedsApproval bool
 	// Doubt, if there is one, is why some rows that seem due may have been paid. Only a person can settle it.
 	Doubt string
-	// Obstacle, if there is one, is why the ledger would refuse some part.
+	// Obstacle, if there is one, is why no part should be sent.
 	Obstacle *client.Problem
 }
 
+// A RunError says why a run's name cannot be used.
+type RunError string
+
+func (e RunError) Error() string { return string(e) }
+
 // Plan gives each row its state. It asks the ledger, so it does not matter who paid, from which machine, or from which file.
-//
-// The ids are found before the history is read. An order that is decided in between then either holds its id, or shows in the history.
+// If any of the payer's runs pays meanwhile, or before the parts are sent, the ledger refuses them.
 func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan, err error) {
-	// Two treasurers' orders under one id are one only if they are alike, so they must not follow how each has sorted the file.
-	sharesIDs := from.Address.Account == charter.Treasury && (from.Retried == nil || from.Retried.IsPayroll())
-	parts := p.divide(from.Address.Region, !sharesIDs)
-	if err := p.name(ctx, books, from, parts); err != nil {
-		return plan, err
-	}
-	earlier, err := p.readPast(ctx, books, from)
+	here := from.Address.Region
+	found, err := p.readPast(ctx, books, here)
 	if err != nil {
 		return plan, err
 	}
-	p.judge(earlier, from.Similar)
-	if len(earlier.retried) > 0 {
-		for at := range p.Rows {
-			if row := &p.Rows[at]; earlier.retried[sameRow(row.payment())] || !row.State.IsDone() && row.State != Skipped {
-				row.State, row.Time, row.Like = Due, 0, nil
-			}
-		}
-		return p.planDue(parts, from.Address.Region), nil
+	if found.Hidden {
+		return plan, RunError(fmt.Sprintf("some of the run %q was paid from a purse that only an older key may read. Go on with such a key", p.run))
 	}
-	if err := p.LookUp(ctx, books, from.Address.Region); err != nil {
+	if found.Began != 0 && found.Now-found.Began > runLife {
+		return plan, RunError(fmt.Sprintf("the name %q belongs to a run that began %d days ago, and is closed. Give this one another", p.run, (found.Now-found.Began)/day))
+	}
+	p.match(found, from.Similar)
+	if err := p.LookUp(ctx, books, here); err != nil {
 		return plan, err
-	}
-	plan = p.planDue(parts, from.Address.Region)
-	if slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == Similar }) {
-		plan.Parts = nil
 	}
 	if plan.Account, err = books.Account(ctx); err != nil {
 		return plan, err
 	}
-	plan.Doubt = p.doubt(from.Address.Region, earlier)
-	if earlier.lacksAPurse && plan.Payments > 0 {
+	due := slices.DeleteFunc(slices.Clone(p.Rows), func(row Row) bool { return !row.State.IsDue() })
+	for _, row := range due {
+		plan.Total += row.Amount
+	}
+	plan.Payments, plan.IsNew, plan.Orders = len(due), len(found.inRun) == 0, found.Orders
+	plan.Doubt = p.doubt(here, found)
+	if found.lacksAPurse && plan.Payments > 0 {
 		plan.Doubt = strings.TrimSpace(hiddenPurseDoubt + plan.Doubt)
 	}
 	overLimit := plan.Account.Limit != nil && plan.Total > plan.Account.Limit.Left
 	plan.NeedsApproval = overLimit && from.Address.Account == charter.Treasury
-	plan.Obstacle = p.obstacle(plan, overLimit && !plan.NeedsApproval)
+	plan.Obstacle = cmp.Or(endsAProposal(due, found), p.obstacle(plan, overLimit && !plan.NeedsApproval))
+	switch {
+	case slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State.IsHeld() }):
+	case from.Proposes || plan.NeedsApproval:
+		plan.Parts = p.divide(due, found, here, order.MaxProposedRows)
+	default:
+		plan.Parts = p.divide(due, found, here, order.MaxList)
+	}
 	return plan, nil
 }
 
-// planDue keeps of each part the rows that are due.
-func (p *Payroll) planDue(parts []Part, here charter.RegionID) (plan Plan) {
-	for _, whole := range parts {
-		if due := slices.DeleteFunc(whole.Rows, func(at int) bool { return !p.Rows[at].State.IsDue() }); len(due) > 0 {
-			part := p.partOf(due, here)
-			part.ID = whole.ID
-			plan.Parts = append(plan.Parts, part)
-			plan.Payments += len(due)
-			plan.Total += order.Commits(part.Body)
+// LatestRuns returns the names of a few, newest first, so that a person can see whether a new name is a slip.
+func (plan Plan) LatestRuns() (names []string) {
+	const few = 3
+	for _, made := range plan.Orders {
+		if len(names) < few && !slices.Contains(names, made.Run) && !strings.HasPrefix(made.Run, singleMark) {
+			names = append(names, made.Run)
 		}
 	}
-	return plan
+	return names
+}
+
+// endsAProposal finds a row whose payment would change a sum that a waiting proposal states.
+func endsAProposal(due []Row, found *past) *client.Problem {
+	for _, row := range due {
+		if found.proposed[row.to] {
+			return client.NewProblem(client.CodeNeedsApproval, fmt.Sprintf("the payee of line %d has another row of this run in a proposal, which must first be approved or declined", row.Line))
+		}
+	}
+	return nil
 }
 
 const hiddenPurseDoubt = "This purse has replaced one that only an older key may read. If this payroll was run from that, " +
 	"its rows may have been paid, though they show as due. Run it with such a key, or ask the payees. "
 
 // doubtAfterRestore is a little under a month, so that a monthly payroll is in doubt only once.
-const doubtAfterRestore = 25 * 24 * time.Hour
+const doubtAfterRestore = 25 * day
 
 // doubt is for rows abroad. A restore undoes a local payment that it forgets, but another region keeps what it was sent,
 // and the correction that charges the payer names no payee. Nothing dates a restore but the exports that follow it.

@@ -1,234 +1,290 @@
-package payroll
+package payroll_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
-// books carry out any part under a new id. They call beforeRead as each read begins.
-type books struct {
-	network    *charter.Charter
-	now        charter.Time
-	lines      []client.Line
-	used       map[order.ID]bool
-	purpose    string // of every export
-	beforeRead func()
-	replaced   []Books
-	hidden     bool
-}
+const (
+	wages = "ann,10,Wages bo,20,Wages cai,30,Wages"
 
-func (b *books) carryOut(part Part) {
-	if b.used[part.ID] {
-		return
+	due, paid, onItsWay, waiting         = payroll.Due, payroll.Paid, payroll.OnItsWay, payroll.Waiting
+	similar, skipped, refunded, returned = payroll.Similar, payroll.Skipped, payroll.Refunded, payroll.Returned
+)
+
+func pieces(payee string, count int) string {
+	var rows strings.Builder
+	for i := range count {
+		fmt.Fprintf(&rows, "%s,1,Piece-%d ", payee, i)
 	}
-	b.used[part.ID] = true
-	for _, row := range paymentsOf(part.Body, 1) {
-		b.lines = append(b.lines, client.Line{Kind: client.KindPaid, Amount: -row.amount, Counterparty: b.network.FormatAddress(row.to), Order: part.ID, Memo: row.memo})
-	}
-}
-
-func (b *books) History(_ context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
-	b.beforeRead()
-	lines := slices.Clone(b.lines)
-	if !q.NewestFirst {
-		return client.HistoryPage{Lines: lines[:1]}, nil
-	}
-	slices.Reverse(lines)
-	return client.HistoryPage{Lines: lines}, nil
-}
-
-func (b *books) Used(_ context.Context, ids []order.ID) (used []bool, _ error) {
-	b.beforeRead()
-	for _, id := range ids {
-		used = append(used, b.used[id])
-	}
-	return used, nil
-}
-
-func (b *books) Payees(_ context.Context, accounts []charter.AccountID) ([]client.Payee, error) {
-	b.beforeRead()
-	return slices.Repeat([]client.Payee{{State: "open"}}, len(accounts)), nil
-}
-
-func (b *books) Account(context.Context) (client.Account, error) {
-	return client.Account{Balance: charter.MaxAmount}, nil
-}
-func (b *books) Replaced(context.Context) ([]Books, bool, error)  { return b.replaced, b.hidden, nil }
-func (b *books) Now(context.Context) (charter.Time, error)        { return b.now, nil }
-func (b *books) Waiting(context.Context) ([]*order.Signed, error) { return nil, nil }
-func (b *books) Pending(context.Context, *client.ExportID) (client.ExportPage, error) {
-	return client.ExportPage{}, nil
-}
-
-func (b *books) Export(context.Context, client.ExportID) (client.Export, error) {
-	return client.Export{Purpose: b.purpose}, nil
+	return rows.String()
 }
 
 func TestAnOrderInDoubtMayLandAtAnyMomentOfTheNextRun(t *testing.T) {
-	network := chartertest.New("payroll", 2).Charter
-	var rows []string
-	for i := range order.MaxList + 5 {
-		rows = append(rows, fmt.Sprintf("%s,0.01,wages\n", network.FormatAddress(charter.Address{Region: charter.RegionID(1 + i/(order.MaxList+3)), Account: charter.AccountID(1 + i)})))
-	}
-	plan := func(b *books) []Part {
-		slices.Reverse(rows)
-		wages, err := Read([]byte(strings.Join(rows, "")), "", network, network.ParseAddress)
-		if err != nil {
-			t.Fatal(err)
-		}
-		made, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return made.Parts
-	}
-	for lands := range 8 {
-		b := &books{network: network, lines: []client.Line{{Kind: client.KindIssued}}, used: map[order.ID]bool{}, beforeRead: func() {}}
-		first := plan(b)
-		b.carryOut(first[0])
-		b.used[first[2].ID] = true // It was refused.
+	rows := pieces("ann", 1030) + pieces("bo", 1020) + pieces("cai", 5)
+	for lands := range 9 {
+		o := newOffice(t, ledgertest.New(2))
+		first := o.plan("May", rows, "").Parts
+		o.send(first[0])
 		reads := 0
-		b.beforeRead = func() {
+		o.beforeRead = func() {
 			if reads++; reads == lands {
-				b.carryOut(first[1])
+				o.send(first[1])
 			}
 		}
-		for _, part := range slices.Concat(plan(b), first) {
-			b.carryOut(part)
+		o.send(o.plan("may", rows, payroll.PaySimilar).Parts...)
+		for _, part := range first {
+			o.send(part)
 		}
-		if paid := len(b.lines) - 1; paid != len(rows) || len(plan(b)) != 0 {
-			t.Errorf("if it lands before read %d, %d rows are paid %d times", lands, len(rows), paid)
-		}
+		o.beforeRead = func() {}
+		o.pay("MAY.", rows, "")
+		o.hasPaid(1030, 1020, 5)
 	}
 }
 
-func restoredNetwork(t *testing.T) *charter.Charter {
-	founders := chartertest.New("payroll", 2)
-	entry := *founders.Charter.Region(1)
-	entry.Generation++
-	network, err := founders.Charter.Preview(founders.Charter.Next(charter.Amendment{Region: &entry, Fence: 7}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return network
-}
-
-// planAbroad plans one row for another region. The account has a line of each kind, to that payee and of that sum.
-func planAbroad(t *testing.T, network *charter.Charter, purpose string, kinds ...string) (State, Plan) {
-	payee := network.FormatAddress(charter.Address{Region: 2, Account: 5})
-	b := &books{network: network, purpose: purpose, beforeRead: func() {}}
-	for _, kind := range kinds {
-		b.lines = append(b.lines, client.Line{Kind: kind, Counterparty: payee, Amount: -1_00, Export: &client.ExportID{Source: 1, Destination: 2}})
-	}
-	wages, _ := Read([]byte(payee+",1"), "", network, network.ParseAddress)
-	plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return wages.Rows[0].State, plan
-}
-
-func TestARowThatCameBackIsInDoubtAfterARestore(t *testing.T) {
-	if state, plan := planAbroad(t, restoredNetwork(t), "payment", client.KindExported, client.KindReturned); state != Returned || plan.Doubt == "" {
-		t.Errorf("the row is %s, and the doubt is %q", state, plan.Doubt)
-	}
-}
-
-func TestOnlyAPaymentAbroadPaysARow(t *testing.T) {
-	for purpose, want := range map[string]State{"payment": Paid, "purse": Due, "grant": Due, "homecoming": Due, "refund": Due} {
-		if state, _ := planAbroad(t, testNetwork, purpose, client.KindExported); state != want {
-			t.Errorf("after a %s the row is %s", purpose, state)
+func TestASavedOrderPaysNothingOnceAColleagueHasPaid(t *testing.T) {
+	for _, his := range [][2]string{
+		{"May", "ann,10,Wages"}, {"May", "ann,1,Bonus ann,10,Wages"}, {"May", "ann,11,Pay"},
+		{"May", "bo,10,Wages"}, // The address was wrong.
+		{"2031-05", "ann,10,Wages"},
+	} {
+		o := newOffice(t, ledgertest.New(2))
+		saved := o.plan("May", "ann,10,Wages", "").Parts
+		o.pay(his[0], his[1], "", due)
+		if refusal := o.send(saved...); refusal != ledger.AlreadyRun {
+			t.Errorf("after %q, the saved order is %s", his, refusal.Code())
 		}
 	}
 }
 
-func TestARetriedOrderHasTheRowsThatItFirstHad(t *testing.T) {
-	b, id := newBooks(), order.NewID()
-	plan := func(file string) Part {
-		made, err := b.read(t, file).Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}, Retried: &id, Similar: SkipSimilar})
-		if err != nil {
-			t.Fatal(err)
+func TestACorrectedRowIsNeitherPaidAgainNorCalledPaid(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", "ann,10,April", "", due)
+	for _, corrected := range []string{"ann,10,May", "ann,11,April", "ann,11,Nets", "bo,10,April"} {
+		o.pay("May", corrected+" cai,7,Late", "", similar, due)
+	}
+	o.hasPaid(10, 0, 0)
+	o.pay("May", "ann,10,May cai,7,Late", payroll.SkipSimilar, skipped, due)
+	for range 2 {
+		o.pay("May", "ann,10,Overtime", payroll.PaySimilar)
+	}
+	o.pay("May", "ann,10,april ann,10,Overtime ann,10,Travel cai,7,Late", "", paid, paid, due, onItsWay)
+	o.hasPaid(30, 0, 7)
+}
+
+func TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("January 2027", wages, "", due, due, due)
+	o.network.Now += 5 * day
+	o.pay("2027-01", wages, "", similar, similar, similar)
+	o.pay("2027-01", "ann,10,Pay bo,21,Wages", "", similar, similar)
+	o.network.Now += 2 * day
+	o.pay("week 2", wages, "", due, due, due)
+	o.hasPaid(20, 40, 60)
+}
+
+func TestLastYearsNameIsRefusedAndNotShownAsPaid(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("March", wages, "")
+	o.network.Now += 365 * day
+	if _, _, err := o.try("March", wages, payroll.Payer{}); !strings.Contains(fmt.Sprint(err), "began 365 days ago") {
+		t.Errorf("planning gives %v", err)
+	}
+	o.members["ann"].Pay(o.payer, 1_00)
+	o.network.Now -= 365 * day // The clocks were wrong.
+	o.pay("March", wages, "", paid, paid, onItsWay)
+}
+
+func TestARowThatCameBackIsDueUnaskedOnlyIfNobodyChoseThat(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	ann, bo, cai := o.members["ann"], o.members["bo"], o.members["cai"]
+	rows := wages + " cai,40,Boat"
+	o.pay("May", rows, "")
+	lines := o.payer.Region.Books.Postings(o.payer.Account)
+	o.payer.Order(order.Cancel{Destination: 2, Index: lines[len(lines)-1].Index})
+	o.network.Settle()
+	ann.Order(order.Refund{Posting: 1, Amount: 10_00})
+	bo.Order(order.Refund{Posting: 1, Amount: 1_00})
+	cai.Order(order.Refund{Posting: 1, Amount: 30_00})
+	o.hasPaid(0, 19, 0)
+	o.pay("May", rows, "", refunded, paid, refunded, refunded)
+	o.hasPaid(0, 19, 0)
+
+	cai.Region.AsRegistrars(order.Close{Account: cai.Account})
+	o.pay("May", rows, payroll.PaySimilar, due, paid, due, due)
+	o.hasPaid(10, 19, 0)
+	o.pay("May", rows, "", paid, paid, returned, returned)
+	o.pay("May", rows, "", paid, paid, onItsWay, onItsWay)
+}
+
+func TestAPayrollThatLevel2HalfPaidIsFinishedOnce(t *testing.T) {
+	for _, label := range []string{"", " [2031-05]"} {
+		o := newOffice(t, ledgertest.NewAtLevel2(2))
+		skerry := o.payer.Region
+		payAsLevel2 := func(payee string, amount charter.Amount, memo string) ledger.Refusal {
+			part := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members[payee].Account, Amount: amount, Memo: memo}}}).Order
+			part.ID = order.NewID().AsPayroll()
+			signed, _ := part.Sign(o.payer.Secret)
+			receipt, _, _ := skerry.Submit(signed)
+			return receipt.Refusal
 		}
-		return Part{ID: id, Body: made.Parts[0].Body}
+		payAsLevel2("bo", 20_00, "Wages [2031-04]")
+		o.network.Now += 30 * day
+		payAsLevel2("ann", 10_00, "Wages"+label)
+		if _, _, err := o.try("2031-05", wages, payroll.Payer{}); !errors.Is(err, payroll.ErrNoRuns) {
+			t.Errorf("at level 2, planning gives %v", err)
+		}
+		o.network.Now += 20 * day
+		skerry.Activate()
+		o.pay("2031-05", wages, "", similar, due, due)
+		o.pay("2031-05", wages, payroll.SkipSimilar, skipped, due, due)
+		o.pay("2031-05", wages, payroll.SkipSimilar, skipped, paid, onItsWay)
+		if refusal := payAsLevel2("bo", 20_00, "Wages"+label); refusal != ledger.NeedsRun {
+			t.Errorf("the old program wakes, and its order is %s", refusal.Code())
+		}
+		o.hasPaid(10, 40, 30)
 	}
-	b.run(t, "ann,1,Wages;bo,2,Wages", "")
-	const grown = "ann,1,Wages;bo,3,Wages;di,5,Wages;cy,4,Wages"
-	first := plan(grown)
-	b.carryOut(first)
-	if again := plan(grown); !reflect.DeepEqual(again, first) {
-		t.Errorf("the order was %v, and its retry is %v", first, again)
+}
+
+func TestARowThatWasPaidByHandIsNotPaidAgain(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.payer.Order(order.Pay{To: o.members["cai"].Address(), Amount: 30_00, Memo: "wages"})
+	o.pay("", "ann,10,Wages", "", due)
+	o.network.Now += 30 * day
+	o.pay("", "ann,10,Wages", "", similar)
+	o.pay("May", wages, "", similar, due, similar)
+	o.hasPaid(10, 0, 30)
+}
+
+func TestALateRowEndsNoProposal(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	skerry, officers := o.payer.Region, o.network.Regions[1]
+	o.payer.Pay(skerry.Treasury(), 1000_00)
+	o.payer = skerry.Treasury()
+	draft := skerry.Sign(charter.Treasury, o.plan("May", "ann,10,Wages cai,30,Wages", "").Parts[0]).Order
+	draft.ID = order.NewDraftID(order.KindPayRun)
+	approval, _ := draft.Sign(officers.Treasurer, officers.Registrars[0])
+	o.waiting = []*order.Signed{approval}
+
+	o.pay("May", wages, "", waiting, due, waiting)
+	if corrected, _, _ := o.try("May", "ann,11,Wages", payroll.Payer{}); corrected.Rows[0].Like.State != waiting {
+		t.Errorf("a row that was only proposed is %s", corrected.Rows[0].Like.State)
 	}
-	if reflect.DeepEqual(plan(grown+";eve,6,Wages"), first) {
-		t.Error("a file with another row would get the first one's receipt")
+	if o.plan("May", wages+" ann,1,Late", "").Obstacle == nil {
+		t.Error("a payee may be paid while her other row waits")
+	}
+	skerry.Submit(approval)
+	o.pay("May", wages+" ann,1,Late", "", paid, paid, onItsWay, due)
+	o.hasPaid(11, 20, 30)
+}
+
+func TestProposalsShareNoPayeeAndEachFitsAnOrder(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	_, plan, err := o.try("May", pieces("ann", 5000)+pieces("bo", 5000)+pieces("cai", 900), payroll.Payer{Proposes: true})
+	if err != nil || len(plan.Parts) != 2 || len(plan.Parts[0].Rows) != 5000 {
+		t.Fatalf("there are %d parts: %v", len(plan.Parts), err)
+	}
+	part := order.Order{Region: 1, ID: order.NewID(), Body: plan.Parts[1]}
+	if _, err := part.With(); err == nil {
+		t.Error("so many rows can be paid with no proposal")
+	}
+	part.ID = order.NewDraftID(order.KindPayRun)
+	if _, err := part.With(); err != nil {
+		t.Error(err)
 	}
 }
 
 func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
-	network := restoredNetwork(t)
-	for name, c := range map[string]struct {
-		to         charter.RegionID
-		generation uint32 // of the account's last export
-		age        charter.Time
-		inDoubt    bool
-	}{
-		"nothing sent since":   {2, 0, 90 * aDay, true},
-		"sent a day ago":       {2, 1, aDay, true},
-		"sent a month ago":     {2, 1, 30 * aDay, false},
-		"a payroll that stays": {1, 0, aDay, false},
-	} {
-		wages, _ := Read([]byte(network.FormatAddress(charter.Address{Region: c.to, Account: 5})+",1"), "", network, network.ParseAddress)
-		export := client.ExportID{Source: 1, Destination: 2, Index: certificate.Floor(c.generation)}
-		b := &books{network: network, lines: []client.Line{{Seq: 1, Kind: client.KindExported, Export: &export}, {Seq: 2, Time: c.age}}, beforeRead: func() {}}
-		if plan, err := wages.Plan(t.Context(), b, Payer{Address: charter.Address{Region: 1}}); err != nil || (plan.Doubt != "") != c.inDoubt {
-			t.Errorf("%s: %q, %v", name, plan.Doubt, err)
-		}
+	o := newOffice(t, ledgertest.New(2))
+	isInDoubt := func(rows string) bool { return o.plan("June", rows, "").Doubt != "" }
+	o.members["cai"].Region.AsRegistrars(order.Close{Account: o.members["cai"].Account})
+	o.pay("April", wages, "")
+	o.network.Settle()
+	o.network.Now += 30 * day
+	if isInDoubt(wages) {
+		t.Error("there is doubt with no restore")
+	}
+	skerry := o.payer.Region
+	skerry.PutUpFence()
+	skerry.NumberFence(1)
+	skerry.Unload([][]byte{o.network.NewGeneration(1)})
+	skerry.AsTrustees(order.Reconcile{Fence: skerry.Fence().Number})
+	if !isInDoubt(wages) || isInDoubt("ann,10,Wages") {
+		t.Error("after a restore, it is not just the rows abroad that are in doubt")
+	}
+	if o.plan("April", wages, "", paid, paid, returned).Doubt == "" {
+		t.Error("a row that came back, and may have been sent again, is not in doubt")
+	}
+	o.pay("May", wages, "")
+	if o.network.Now += 24 * day; !isInDoubt(wages) {
+		t.Error("the doubt has ended early")
+	}
+	if o.network.Now += 100 * day; isInDoubt(wages) {
+		t.Error("the doubt never ends")
 	}
 }
 
-func TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile(t *testing.T) {
-	network := chartertest.New("payroll", 2).Charter
-	ann, bo := network.FormatAddress(charter.Address{Region: 1, Account: 1})+",1\n", network.FormatAddress(charter.Address{Region: 1, Account: 2})+",2\n"
-	var parts []Part
-	for _, content := range []string{ann + bo, bo + ann} {
-		wages, _ := Read([]byte(content), "", network, network.ParseAddress)
-		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{}}, beforeRead: func() {}}, Payer{Address: charter.Address{Region: 1}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		parts = append(parts, plan.Parts...)
-	}
-	if len(parts) != 2 || parts[0].ID != parts[1].ID || !reflect.DeepEqual(parts[0].Body, parts[1].Body) {
-		t.Fatalf("the orders are %+v", parts)
-	}
-	if direct := parts[0].DraftID().AsPayroll(); direct != parts[0].ID {
-		t.Errorf("its draft stands for %s, and not %s", direct, parts[0].ID)
+func TestAFileIsNotReadForACallerWhoHasGone(t *testing.T) {
+	network := ledgertest.New(1).Charter
+	ctx, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	file := network.FormatAddress(charter.Address{Region: 1, Account: 2}) + ",1"
+	if _, err := payroll.Read(ctx, []byte(file), "May", network, network.ParseAddress); !errors.Is(err, context.Canceled) {
+		t.Errorf("reading gives %v", err)
 	}
 }
 
-// An order of the last release's may be in doubt when this one runs the same file.
-func TestAFilesIDsAreThoseThatTheReleaseOfLevel2GaveIt(t *testing.T) {
-	network := chartertest.New("payroll", 2).Charter
-	wages, _ := Read([]byte(network.FormatAddress(charter.Address{Region: 1, Account: 5})+",1,May"), "", network, network.ParseAddress)
-	for want, payer := range map[string]Payer{
-		"706179726f6c6cde674b6bda00000000": {Address: charter.Address{Region: 1}},
-		"706179726f6c6c3b94044a2600000000": {Address: charter.Address{Region: 1, Account: 7}, Secret: []byte{3}},
-	} {
-		plan, err := wages.Plan(t.Context(), &books{network: network, lines: []client.Line{{Time: 9, Amount: 4}}, beforeRead: func() {}}, payer)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := plan.Parts[0].ID.String(); got != want {
-			t.Errorf("the id is %s, want %s", got, want)
-		}
+func TestARefundIsNotCalledAPaidRow(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	cai := o.members["cai"]
+	o.payer.Pay(cai, 50_00)
+	o.network.Settle()
+	cai.Pay(o.payer, 50_00)
+	o.network.Settle()
+	o.payer.Order(order.Refund{Posting: o.payer.Region.Books.Posted(o.payer.Account), Amount: 30_00, Memo: "Wages"})
+	o.plan("May", wages, "", due, due, similar)
+}
+
+func TestAPayrollIsNotPaidAgainUnderASecondName(t *testing.T) {
+	if knownbug.StillFails(t, "a-payroll-under-a-second-name-is-paid-again", "ann has 2000, want 1000") {
+		return
 	}
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", wages, "")
+	o.network.Now += 7 * day
+	o.pay("2031-05", wages, "")
+	o.hasPaid(10, 20, 30)
+}
+
+func TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse(t *testing.T) {
+	if knownbug.StillFails(t, "home-and-a-purse-each-pay-one-run", "ann has 2000, want 1000") {
+		return
+	}
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", wages, "")
+	o.payer.Order(order.LoadPurse{Region: 2, Amount: 100_00})
+	o.network.Settle()
+	o.payer = o.payer.In(o.network.Ledgers[1])
+	o.pay("May", wages, "")
+	o.hasPaid(10, 20, 30)
+}
+
+func TestAPursePaysARunOnce(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.payer.Order(order.LoadPurse{Region: 2, Amount: 200_00})
+	o.network.Settle()
+	o.payer = o.payer.In(o.network.Ledgers[1])
+	o.pay("May", wages, "", due, due, due)
+	o.pay("May", wages, "", onItsWay, onItsWay, paid)
+	o.hasPaid(10, 20, 30)
 }

@@ -7,9 +7,14 @@ import (
 	"strings"
 )
 
+// currency is any short word, a sign, or one of the commonest longer names.
+const currency = `(\pL{1,3}\.?|\pL{0,3}\p{Sc}|(?i:\pLshs\.?|rand|naira|kron[eo]r|(euro|dollar|pound|shilling|peso|rupee|franc)s?))`
+
 var (
 	// anyFigure matches what may be an amount, or as well an invoice's number.
-	anyFigure = regexp.MustCompile(`^((\p{Lu}{3}|\pL{1,3}\.|\pL{0,3}\p{Sc})?\pZ?\p{Nd}|\pL{1,3}\pZ?\p{Nd}+[.,])[\p{Nd}\pZ.,'’]*(\pL{1,3}\.?|\p{Sc}|/?[-=])?$`)
+	anyFigure = regexp.MustCompile(`^` + currency + `?\pZ?\p{Nd}[\p{Nd}\pZ.,'’]*(` + currency + `|/?[-=])?$`)
+	// noAmount matches some of that which is no money: a date, a leading zero, or a short word that is known to be no currency.
+	noAmount = regexp.MustCompile(`(?i)^(0\d|\d\d?\.\d\d?\.\d)|\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|q|w|wk|uke|day|inv|ref|no|nr|po|job|lot|h|hrs?|kg)(\b|\d)`)
 	// decimalFigure matches what is written as money or hours are.
 	decimalFigure = regexp.MustCompile(`^[-+]?(\pL{1,3}\.?|\p{Sc})?\pZ?\p{Nd}+([\pZ.,'’]\p{Nd}{3})*[.,]\p{Nd}{1,2}\pZ?(\pL{1,3}|\p{Sc})?$`)
 )
@@ -34,15 +39,32 @@ func (t Table) checkAmountIsClear(titles, records []Row, places []int) error {
 			continue
 		}
 		isUnclear := header.Cells != nil && (t.headed(header.cell(rival)) != other || slices.ContainsFunc(words, t.Columns[amount].isCalled))
+		isOfFigures := header.cell(rival) == "" && isMostlyFigures(records, rival)
 		for _, record := range records {
 			cell := record.cell(rival)
-			if isUnclear && anyFigure.MatchString(cell) || decimalFigure.MatchString(cell) && !record.isQuotedNote(rival, paid) {
+			seemsMoney := decimalFigure.MatchString(cell) || isOfFigures && isFigure(cell)
+			if isUnclear && isFigure(cell) || seemsMoney && !record.isQuotedNote(rival, paid) {
 				return fmt.Errorf("line %d: both %s and %s may be the %s. Keep one and head it %[4]q, or if the second is the %[5]s, head that %[5]q",
 					record.Line, nameColumn(header, record, paid), nameColumn(header, record, rival), t.Columns[amount].Name, t.Columns[other].Name)
 			}
 		}
 	}
 	return nil
+}
+
+func isFigure(cell string) bool { return anyFigure.MatchString(cell) && !noAmount.MatchString(cell) }
+
+// isMostlyFigures reports whether at least half of a column's filled cells are figures.
+func isMostlyFigures(records []Row, at int) bool {
+	var figures, words int
+	for _, record := range records {
+		if cell := record.cell(at); isFigure(cell) {
+			figures++
+		} else if cell != "" {
+			words++
+		}
+	}
+	return figures >= words
 }
 
 func nameColumn(header, record Row, at int) string {

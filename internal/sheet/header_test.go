@@ -31,7 +31,18 @@ func TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused(t *testing.T) {
 		"Address;Amount;Memo\n%s;562,50;31.05":            "562,50",
 		"%s;562,50;1.5.31":                                "562,50",
 		"%s;562,50;INV 1041":                              "562,50",
-		"Wages\n%s;562,50;1041":                           "562,50",
+		"Wages\n%s;562,50;1041":                           "",
+		"%s;40;600":                                       "",
+		"%s;37,50;600":                                    "",
+		"%s\t40\t600 KSD":                                 "",
+		"%s;40;R 562":                                     "",
+		"%s;40;R562\n%[1]s;0;sick":                        "",
+		"Rekening;Ure;Totaal\n%s;40;R 562":                "",
+		"Account;Hours;Total\n%s;40;562 dollars":          "",
+		"%s;600;May 2031":                                 "600",
+		"%s;600;00123":                                    "600",
+		"%s;600;1041\n%[1]s;5;Rope\n%[1]s;6;Tar":          "600",
+		"Address;Amount;Memo\n%s;600;1041":                "600",
 	} {
 		_, rows, err := table.Parse(fmt.Appendf(nil, file, "skerry-2-2qby"))
 		if amount == "" && !strings.Contains(fmt.Sprint(err), "may be the amount") || amount != "" && (err != nil || rows[0].Cells[1] != amount) {

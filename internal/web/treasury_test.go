@@ -16,11 +16,11 @@ import (
 // treasuryLimit is more than all the other tests spend together.
 const treasuryLimit charter.Amount = 5_000_000_00
 
-func (b tab) previewPayroll(path, period string) {
+func (b tab) previewPayroll(path, run string) {
 	b.Helper()
 	b.await(`location.hash = "treasury"; return true`)
 	b.reload()
-	b.fill("Period", period)
+	b.fill("Name of the run", run)
 	b.drive(b.upload, path)
 	b.press("Preview the payroll")
 }
@@ -65,7 +65,7 @@ func TestSpendingAboveTheLimitWaitsForASecondOfficerEvenInASplit(t *testing.T) {
 	registrar.lacks("Approve 7")
 
 	file := spreadsheet(t, fmt.Sprintf("Name;Address;Amount;Memo\nAnne;%s;6.000.000,00;Harbour\nCai;%s;5,00;Rope\n", ann.address, cai.address))
-	treasurer.previewPayroll(file, "")
+	treasurer.previewPayroll(file, "works")
 	treasurer.see("listed as Anne")
 	treasurer.press("Propose 2 payments, 6,000,005.00")
 	treasurer.see("Awaits approval 2 payments")
@@ -82,7 +82,7 @@ func TestSpendingAboveTheLimitWaitsForASecondOfficerEvenInASplit(t *testing.T) {
 	registrar.press("Approve 6,000,005.00")
 	registrar.see("Approved 2 payments")
 	ann.holds(6_000_100_00)
-	treasurer.previewPayroll(file, "")
+	treasurer.previewPayroll(file, "works")
 	treasurer.see("Paid 1 payment", "On its way 1 payment")
 	w.HealLinks()
 	cai.see("105.00 KSD")
@@ -100,10 +100,10 @@ func TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce(t *testing.T) {
 	file, treasurer := spreadsheet(t, rows.String()), w.console(t, "skerry-treasurer")
 	treasurer.see("Treasury")
 
-	treasurer.previewPayroll(spreadsheet(t, ann.address+",x\n"+cai.address+",0\n"), "")
+	treasurer.previewPayroll(spreadsheet(t, ann.address+",x\n"+cai.address+",0\n"), "May")
 	treasurer.see(`Line 1: "x" is not an amount`, `line 2: "0" is nothing to pay`)
 
-	// Twenty orders arrive, and their answers are lost. Then the tab is closed.
+	// Two of the three orders arrive, and the second's answer is lost. Then the tab is closed.
 	treasurer.previewPayroll(file, "May")
 	treasurer.see("Due 2,200 payments, 22.00")
 	treasurer.look("payroll")
@@ -111,14 +111,14 @@ func TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce(t *testing.T) {
 		window.fetch = async (url, options) => {
 			if (!url.includes("/v1/orders")) return real(url, options);
 			if (orders.has(options.body)) return new Promise(() => {}); // A hedge is no new order.
-			const isHeard = orders.add(options.body).size <= 12;
-			const response = orders.size <= 20 && (await untilTaken(real)(url, { ...options, signal: null }));
+			const isHeard = orders.add(options.body).size <= 1;
+			const response = orders.size <= 2 && (await untilTaken(real)(url, { ...options, signal: null }));
 			window.arrived += Boolean(response);
 			return isHeard ? response : new Promise(() => {});
 		};
 		return true`)
 	treasurer.press("Pay 2,200 payments")
-	treasurer.await(`return window.arrived === 20`)
+	treasurer.await(`return window.arrived === 2`)
 	treasurer.previewPayroll(file, "May")
 	treasurer.see("Already paid or proposed")
 	treasurer.press("Pay the remaining")
@@ -126,7 +126,7 @@ func TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce(t *testing.T) {
 	treasurer.lacks("Due")
 	ann.holds(121_00)
 
-	if said, err := w.command("payroll", "--as", "skerry-treasurer", "--yes", "--period", "May", file); err == nil || !strings.Contains(string(said), "already paid 2200") {
+	if said, err := w.command("payroll", "--as", "skerry-treasurer", "--yes", "--run", "May", file); err == nil || !strings.Contains(string(said), "already paid 2200") {
 		t.Errorf("the command line says %s", said)
 	}
 	w.HealLinks()
@@ -160,10 +160,9 @@ func TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo(t *testing.T) {
 	treasurer.see("Paid 7.00")
 	ann.holds(114_00)
 	review("more rope")
-	treasurer.see("Already paid or proposed")
+	treasurer.see("May have been paid", "“more rope”")
 	treasurer.lacks("Pay 1 payment")
-	treasurer.fill("Period", "second load")
-	treasurer.press("Review it as a new payment")
+	treasurer.press("Not paid yet: count as due")
 	treasurer.press("Pay 1 payment")
 	treasurer.see("Paid 7.00")
 	ann.holds(121_00)

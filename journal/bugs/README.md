@@ -22,9 +22,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
+- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
+- [A payroll is paid again under a second name, after six days](a-payroll-under-a-second-name-is-paid-again.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
@@ -60,8 +62,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
+- [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
+- [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
@@ -92,6 +96,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
 - [A salvage dropped a whole log for one bad record](a-salvage-dropped-a-whole-log-for-one-bad-record.md)
+- [A saved or sleeping payroll was paid again after a colleague had finished it](a-saved-or-sleeping-payroll-was-paid-again.md)
 - [A saved row abroad escaped the outbox's guard](a-saved-row-abroad-escaped-the-outboxs-guard.md)
 - [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
 - [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
@@ -115,6 +120,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
 - [A wallet called a standing payment undone, and paid it again](a-wallet-called-a-standing-payment-undone.md)
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
+- [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
@@ -205,6 +211,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
+- [A half-paid payroll exited "busy"](a-half-paid-payroll-exited-busy.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
@@ -224,6 +231,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
 - [A plain phone paid after its limit was ended](a-phone-paid-after-its-limit-was-ended.md)
 - [A plain phone said "Paid" of what a restore forgot](a-phone-said-paid-of-what-a-restore-forgot.md)
+- [A proposal was approved or declined in part, and approving one ended another](a-proposal-was-approved-or-declined-in-part.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
@@ -397,6 +405,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
+- [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
@@ -661,6 +670,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
 - [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestASumThatAnotherPayrollHadByChanceIsPaid`
+- Test: `payroll.TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll`
 
 ## How it showed
 
@@ -22,3 +22,5 @@ At first the length counted all of the earlier payroll's payments. A second read
 
 One row is paid twice if every memo has changed, and none of the other payments, two or more, is still in the file with its payee and amount.
 Two or more sums in common by chance can still be held back. They are listed, and `--period` pays them.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

@@ -20,8 +20,10 @@ The plain heading `memo` settles it. Refusing every unknown header would have re
 
 A first fix asked that most rows have a number, and that neither heading be known. It still paid the gross under `Wallet;Gross pay;Net`, and the hours in a file with no header.
 
-A second tester still had the hours paid beside totals such as `562 kr` and `KSh 5,625`, which now count as figures. `R 562` cannot be told from a memo such as `Uke 5`, and does not.
+A second tester still had the hours paid beside totals such as `562 kr` and `KSh 5,625`, which now count as figures.
+
+That left `ADDRESS;40;600` with no header, and `R 562`. With no heading, whole numbers now count too, if they are half of the column. So does any word of up to three letters, unless it is known to be no currency, as `May` and `INV` are.
 
 ## What it cost
 
-A file whose memos are such figures needs a header that says so. With no header, `ADDRESS;40;600` still pays 40, as the manual's order of columns says.
+A file whose memos are such figures needs a header that says so. A total with a long and uncommon name for its currency is still taken for a memo.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAPeriodsWagesAreNotPaidAgainAtAnotherAmount`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ A row is held back if its payee was paid another amount in the last 90 days, und
 ## What it cost
 
 Whoever pays weekly under the month's name must add `--period`. A row whose memo names no period was [still paid again](an-undated-corrected-row-was-paid-twice.md).
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

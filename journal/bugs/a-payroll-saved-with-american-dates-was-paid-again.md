@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAFileIsNotPaidAgainWithItsDatesInAnotherCountrysOrder`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ Such a date is read both ways. Two memos name different periods only if they do 
 ## What it cost
 
 The same wages dated `4/3/2031` and then `3/4/2031` are held back until they are given a period.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

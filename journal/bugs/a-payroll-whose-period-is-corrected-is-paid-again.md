@@ -1,8 +1,8 @@
 # A payroll whose period is corrected is paid again
 
 - Kind: lost data
-- State: open
-- Test: `payroll.TestAFileIsNotPaidAgainWithItsPeriodCorrected`
+- State: fixed
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -17,6 +17,10 @@ The corrected file and next month's are the same bytes, and next month's must be
 Believing only `--period` refuses an ordinary week's file, whose memos plainly say which week it is. Asking when two periods are paid close together would stop a clerk who is catching up.
 [The other guesses were removed](../similar-rows.md), and this one was narrowed.
 
-## Known issue
+## How it was fixed
 
-If a paid file's memos are changed from April to May, it is May's payroll to the letter, and is paid with its undated rows. Do not run a file again after correcting its period.
+The payer [names the run](../payroll-runs.md). Within one, a payment that is no row of the file holds its payee's other rows for a person, whatever was corrected.
+
+## What it cost
+
+Every payroll needs a name. If that is corrected too, the file is [another payroll](a-payroll-under-a-second-name-is-paid-again.md).

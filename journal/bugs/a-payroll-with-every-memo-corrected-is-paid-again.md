@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAFileIsNotPaidAgainWithEveryMemoCorrected`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -22,8 +22,10 @@ A stricter rule for `--resume` alone would have made the preview and the console
 
 ## What it cost
 
-The next invoice for the same sum needs a period, even in a file of its own: nothing tells it from a corrected one. So that case of `payroll.TestARowIsNotPaidAgainUnderACorrectedMemo` now expects no payment.
+The next invoice for the same sum needs a period, even in a file of its own: nothing tells it from a corrected one. So that case of `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid` now expects no payment.
 The console offers a period for a typed payment that is held back. A file whose every memo is changed from April to May is still taken for May's.
 
 At first it also held back `40 hours` and `13th month` after `Wages of week 7` and `Nets`, which nobody would call a correction. Now a file is paid if every memo has words and a number, names no period,
 and shares no number or initial with its payee's earlier memo. Paying whenever the words differ was rejected, since that pays `Salary` after `Wages`. A clerk who replaces every `Wages` by `40 hours` does pay twice.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestOnlyAPaymentAbroadPaysARow`
+- Test: `payroll.TestARefundIsNotCalledAPaidRow`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ The export is looked up, and counts only if it is a payment.
 ## What it cost
 
 One read for each export to one of the file's payees that no payroll made.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

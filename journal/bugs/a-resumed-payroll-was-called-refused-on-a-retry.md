@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestARetriedOrderHasTheRowsThatItFirstHad`
+- Test: `again.txtar`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ A retry leaves out the rows that other orders paid, and those that are skipped.
 ## What it cost
 
 Nothing.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

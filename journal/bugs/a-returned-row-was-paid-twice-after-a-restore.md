@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `payroll.TestARowThatCameBackIsInDoubtAfterARestore`
+- Test: `payroll.TestRowsAbroadAreInDoubtSoonAfterARestore`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ It covers every row that a run would pay.
 ## What it cost
 
 Such a row needs `--checked-abroad`, as the manual said.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

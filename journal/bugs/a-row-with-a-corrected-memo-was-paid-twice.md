@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestARowIsNotPaidAgainUnderACorrectedMemo`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -20,3 +20,5 @@ A row is held back if its payee had the same amount in the last 90 days, under a
 
 The next invoice of the same amount is held back too, if it takes the last one's place in a file that still has paid rows. It can be paid from a file of its own.
 A row whose amount and memo have both changed is a new payment. [So, for a while, was a file with every memo corrected](a-payroll-with-every-memo-corrected-is-paid-again.md).
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

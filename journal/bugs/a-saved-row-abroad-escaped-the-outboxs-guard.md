@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `cli.TestASavedRowAbroadStopsALongerPayroll`, `payroll.TestASinglePaymentIsARowToo`
+- Test: `cli.TestASavedRowAbroadStopsALongerPayroll`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ Every part is compared, and a single payment counts as a row.
 ## What it cost
 
 A `pay` with no answer stops a payroll that has the same row, and the other way round, until `resend`.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

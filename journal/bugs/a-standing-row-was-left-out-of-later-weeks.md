@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAStandingRowThatWasPaidByItselfIsNotLeftOutOfLaterWeeks`
+- Test: `payroll.TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ In a dated file, an undated row is paid only if its payroll shared the period, o
 ## What it cost
 
 She is asked each week while that payment is within the 400 days, unless she uses `--period` or dates the row.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

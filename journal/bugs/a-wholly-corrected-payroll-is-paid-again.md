@@ -1,8 +1,8 @@
 # A payroll whose every sum and memo is corrected is paid again
 
 - Kind: lost data
-- State: open
-- Test: `payroll.TestAFileIsNotPaidAgainWithEverySumAndMemoCorrected`
+- State: fixed
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -16,6 +16,10 @@ The file shares only its payees with the paid one. So does any new payroll for t
 
 Nothing was built. Asking whenever a payee comes again would stop nearly every payroll that names no period. See [similar rows](../similar-rows.md).
 
-## Known issue
+## How it was fixed
 
-A file with no sum and no memo in common with a paid one is a new payroll. To correct a paid file, pay only the differences.
+The payer [names the run](../payroll-runs.md). Within one, a payment that is no row of the file holds its payee's other rows for a person, whatever was corrected.
+
+## What it cost
+
+Every payroll needs a name. If that is corrected too, the file is [another payroll](a-payroll-under-a-second-name-is-paid-again.md).

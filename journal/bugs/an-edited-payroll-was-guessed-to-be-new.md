@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAFileIsNotPaidAgainWithEveryMemoCorrected`, `payroll.TestHoweverAFileIsEditedEachRowIsPaidOnce`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -20,3 +20,5 @@ A row can be [similar](../similar-rows.md), which stops the run until a person a
 ## What it cost
 
 More questions. Whoever pays the same people under memos that name no period needs `--period` or `--similar pay`.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

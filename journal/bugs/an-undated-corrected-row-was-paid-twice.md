@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestAnUndatedRowIsNotPaidAgainAtAnotherAmount`
+- Test: `payroll.TestACorrectedRowIsNeitherPaidAgainNorCalledPaid`
 
 ## How it showed
 
@@ -20,3 +20,5 @@ An undated row is held back if the earlier payment was in a payroll that shares 
 ## What it cost
 
 Whoever pays the same people under the same memo twice in 5 days must add `--period`, or change the memo. A corrected memo was [dealt with later](a-row-with-a-corrected-memo-was-paid-twice.md).
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestTheSameSumsArePaidAgainOnlyForAnotherPeriod`
+- Test: `payroll.TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ A day before or after a month's name now tells two periods apart. It does not ma
 ## What it cost
 
 A payroll whose every memo is corrected from 7 May to 8 May is paid again, as one corrected from April to May is.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

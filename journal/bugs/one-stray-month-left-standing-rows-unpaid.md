@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestOnePeriodInCommonDoesNotMakeAStandingRowPaid`
+- Test: `payroll.TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll`
 
 ## How it showed
 
@@ -21,3 +21,5 @@ At first one changed dated row was enough, and a second tester had a paid row of
 ## What it cost
 
 One more question, which an edited file of the same period may get too.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll.TestTwoTreasurersMakeTheSameOrderHoweverEachSortedTheFile`, `api.TestAProposalLapsesIfItsPayrollWasPaidMeanwhile`
+- Test: `payroll.TestASavedOrderPaysNothingOnceAColleagueHasPaid`, `api.TestAProposalLapsesIfItsPayrollWasPaidMeanwhile`
 
 ## How it showed
 
@@ -20,3 +20,5 @@ A treasury's rows go in the order of their payees. A proposed part is shown as l
 ## What it cost
 
 A treasury's history lists a payroll by account, and not as the file did. No rule was added to the ledger, so a proposal that is approved within the seconds that a direct run takes is not caught.
+
+[Named runs](../payroll-runs.md) have since replaced the code that this describes, and its test.

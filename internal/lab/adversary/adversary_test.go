@@ -46,7 +46,14 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 	var all []*Coverage
 	t.Run("stories", func(t *testing.T) {
 		for _, role := range Roles {
-			for seed := uint64(1); seed <= storiesFor(role); seed++ {
+			var stories []uint64
+			for seed := range storiesFor(role) {
+				stories = append(stories, seed+1)
+			}
+			if role == Member || role == Treasurer { // These have payrolls.
+				stories = append(stories, firstWithTills+1, firstWithTills+3)
+			}
+			for _, seed := range stories {
 				t.Run(fmt.Sprint(role, "/", seed), func(t *testing.T) {
 					t.Parallel()
 					coverage := new(Coverage)

@@ -151,6 +151,10 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		gift := order.Correction{Account: pick(a.dice, a.members...).Account, Amount: 1}
 		body = copyOf(to.View.Replacing(order.Reconcile{Corrections: []order.Correction{gift}, Reason: "a gift"}))
 		a.mutate(body)
+	case a.payrolls && a.chance(0.2):
+		if body = copyOf(a.nextOfRun(to, o.Account)); a.chance(0.5) {
+			a.mutate(body)
+		}
 	case a.chance(0.03):
 		body = copyOf(lastRefund(to, o.Account))
 	case a.chance(0.2):
@@ -168,6 +172,18 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 	if a.chance(a.wild) {
 		a.mutate(at(o))
 	}
+}
+
+// nextOfRun states the true sums, which the dice seldom find.
+func (a *insider) nextOfRun(in *region, id charter.AccountID) order.PayRun {
+	account, _ := in.View.Account(id)
+	payer := account.FirstPurse()
+	body := order.PayRun{Run: pick(a.dice, "may", "june"), Follows: in.View.RunOrders(payer)}
+	for _, payee := range someOf(a.dice, a.members...) {
+		sum := in.View.RunSum(payer, in.View.Run(payer, body.Run), payee)
+		body.Rows = append(body.Rows, order.RunRow{To: payee, Before: sum, Amount: 1 + charter.Amount(a.IntN(20))})
+	}
+	return body
 }
 
 // lastRefund gives back part of the newest payment that an account received. The dice seldom find its line.

@@ -48,6 +48,8 @@ type world struct {
 	backup ledger.View
 	// tills makes many payments those of a few sales.
 	tills bool
+	// payrolls has an insider pay runs too.
+	payrolls bool
 	crossings
 }
 
@@ -58,6 +60,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}
 	w.tills = seed >= firstWithTills && seed%2 == 0
+	w.payrolls = seed >= firstWithTills && !w.tills
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
 	w.restarts = w.chance(0.5)
 	w.rotatesMeanwhile = w.chance(0.4)

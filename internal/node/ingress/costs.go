@@ -29,6 +29,8 @@ func (o *Orders) workOf(signed *order.Signed) int {
 		if body.To.Region != o.replica.Region() {
 			work = exportWork
 		}
+	case order.PayRun:
+		work = len(body.Rows) * exportWork
 	case order.Cancel, order.Refund:
 		work = cancelWork
 	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:

@@ -15,7 +15,7 @@ import { moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string }[] }} Proposed */
-/** @typedef {{ number: number, title: string, by: string, made: number, state: string, payments: number, total: number, waiting: number, orders?: Proposed[] }} Proposal */
+/** @typedef {{ number: number, title: string, by: string, made: number, state: string, payments: number, total: number, waiting: number, obstacle?: string, orders?: Proposed[] }} Proposal */
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
@@ -81,7 +81,7 @@ export async function proposal({ network, keys }, query, signal) {
   const { here } = network;
   const trouble = history.state?.trouble;
   /** @type {Proposal} */
-  const { number, title, by, made, state, total, waiting, orders = [] } = await here.ask(`/v1/proposals/${Number(query.number)}`, { key: keys.approver });
+  const { number, title, by, made, state, total, waiting, obstacle, orders = [] } = await here.ask(`/v1/proposals/${Number(query.number)}`, { key: keys.approver });
   const payments = orders.flatMap(({ kind, state, refusal, payments }) =>
     payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: refusal ? sentence(refusal) : kinds[kind] })),
   );
@@ -91,12 +91,17 @@ export async function proposal({ network, keys }, query, signal) {
   // The screen is read again, so that it shows what the ledger did and not what was asked.
   /** @param {any[]} problems */
   const showOutcome = (problems) => signal.aborted || replace("proposal", { number }, /** @type {any} */ ({ trouble: problems[0]?.message }));
-  const approve = async () => showOutcome(await sendAll(network, second, drafts, (draft) => countersign(draft, second)));
+  // A refusal would be final, and this screen may have been open for long.
+  async function approve() {
+    const now = await here.ask(`/v1/proposals/${number}`, { key: keys.approver });
+    return showOutcome(now.obstacle || !isWaiting(now) ? [] : await sendAll(network, second, drafts, (draft) => countersign(draft, second)));
+  }
   const decline = async () => showOutcome((await sendAll(network, keys.approver, drafts, (draft) => draft)).filter(({ code }) => code !== "needs_approval"));
 
   const abroad = payments.filter(({ to }) => !to.startsWith(`${here.name}-`)).length;
   return [
     heading(`Proposal ${number}`, "#approvals"),
+    obstacle && note("bad", `It cannot be approved now: ${obstacle}.`),
     trouble && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
     h(
       "section.card.stack",
@@ -109,7 +114,7 @@ export async function proposal({ network, keys }, query, signal) {
       h(
         "section.card.stack",
         second
-          ? consentForm(approve, { consent: "I have checked the payees and the amounts", signal }, h("button", `Approve ${money.format(waiting)}`))
+          ? !obstacle && consentForm(approve, { consent: "I have checked the payees and the amounts", signal }, h("button", `Approve ${money.format(waiting)}`))
           : note("plain", "You made this proposal. Another treasurer or a registrar must approve it, within seven days."),
         form(decline, h("button.quiet", second ? "Decline for good" : "Withdraw for good")),
       ),

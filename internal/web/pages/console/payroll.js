@@ -3,24 +3,26 @@
 // command line's own code, so either can take up what the other began.
 
 import { paymentsTable } from "/console/payments-table.js";
-import { Signer } from "/console/spending.js";
+import { newPart, Signer } from "/console/spending.js";
 import { fromBase64 } from "/lib/bytes.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
-import { field, form, heading, note } from "/lib/parts.js";
+import { form, heading, note } from "/lib/parts.js";
 import { declined } from "/lib/problem.js";
 import { count, moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
-/** @typedef {{ title: string, content: Uint8Array, period?: string, similar?: string, isTyped?: boolean }} Source */
-/** @typedef {{ line: number, to: string, amount: number, state: string, time?: number, like?: { amount: number, memo: string, time: number } }} Row */
-/** @typedef {{ titles: string[], rows: Row[], parts: { id: string, draft_id: string, body: string }[], total: number, needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
+/** @typedef {{ title: string, content: Uint8Array, run?: string, similar?: string, isTyped?: boolean }} Source */
+/** @typedef {{ line: number, to: string, amount: number, state: string, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
+/** @typedef {{ titles: string[], rows: Row[], parts: { body: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
   due: ["plain", "Due"],
   returned: ["bad", "Sent back"],
+  refunded: ["bad", "Refunded"],
+  sent: ["good", "Sent"],
   paid: ["good", "Paid"],
   on_its_way: ["wait", "On its way"],
   waiting: ["wait", "Awaits approval"],
@@ -35,16 +37,17 @@ const mostBytes = 8 << 20;
 const patience = 2 * 60 * 1000;
 
 const isDue = (/** @type {Row} */ { state }) => state === "due" || state === "returned";
+const isHeld = (/** @type {Row} */ { state }) => state === "similar" || state === "refunded";
 
 /** Asks one node at a time, since the file may be large. @param {Console} app @param {Source} source @returns {Promise<Plan>} */
-async function readPlan({ network: { here }, keys }, { content, period = "", similar, isTyped }) {
+async function readPlan({ network: { here }, keys }, { content, run = "", similar = "", isTyped = false }) {
   if (!content.length) throw new Error("The file is empty.");
   if (content.length > mostBytes) throw new Error("The file is larger than 8 MB. Divide it, or pay it with the command line.");
   await here.ask("/readyz");
   let silence;
   for (const door of here.doors) {
     try {
-      return await here.attempt(`/v1/payrolls?${new URLSearchParams(similar ? { period, similar } : { period })}`, { key: keys.treasurer, body: content, door, within: patience });
+      return await here.attempt(`/v1/payrolls?${new URLSearchParams({ run, similar, single: String(isTyped) })}`, { key: keys.treasurer, body: content, door, within: patience });
     } catch (problem) {
       const { message } = /** @type {Error} */ (problem);
       if (declined(problem)) throw new Error(isTyped ? sentence(message.replace(/^Line \d+: /, "")) : message, { cause: problem });
@@ -68,14 +71,17 @@ export async function reviewPayroll(app, source, signal) {
       return answer(undefined, note("wait", "Something has changed since the preview, so nothing was sent. Check it again."));
 
     const signer = new Signer(app.network, app.keys.treasurer, plan.generation);
-    const parts = plan.parts.map(({ id, draft_id: draftID, body }) => ({ id, draftID, body: fromBase64(body) }));
+    const parts = plan.parts.map(({ body }) => newPart(fromBase64(body)));
     progress.textContent = "Sending…";
     const problems = await (plan.needs_approval
-      ? signer.propose(parts, `${source.title} ${source.period ?? ""}`.trim())
+      ? signer.propose(parts, `${source.title} ${source.run ?? ""}`.trim())
       : signer.pay(parts, (done) => (progress.textContent = `Sent ${count(done)} of ${plural(parts.length, "order")}…`)));
     const success = plan.needs_approval ? "Proposed. Nothing is paid until another treasurer or a registrar approves it, under Approvals." : `Paid ${money.format(plan.total)}.`;
     const outcome = problems.length ? note("bad", `This was cut short. ${problems[0].message} To go on is safe: no row is paid twice.`) : note("good", success);
     progress.textContent = "";
+    // An answer is not kept for the next plan, in which a single payment would be similar to itself.
+    source = { ...source, similar: undefined };
+    if (source.isTyped && !problems.length) return show(screen, title(), h("div.stack", { role: "status" }, outcome), sentCard(plan));
     await refresh(outcome).catch(() => show(screen, title(), outcome, note("wait", "The rows' states cannot be read just now."), checkAgain()));
   }
 
@@ -89,21 +95,19 @@ export async function reviewPayroll(app, source, signal) {
   }
   const answerCard = () =>
     h("section.card.stack", form(() => answer("skip"), h("button.quiet", "Already paid: skip")), form(() => answer("pay"), h("button.quiet", "Not paid yet: count as due")));
-  const checkAgain = () => form(() => answer(), h("button.quiet", "Check the rows again"));
-  /** @param {Record<string, string>} fields */
-  function namePeriod({ period }) {
-    source = { ...source, period, similar: undefined };
-    return refresh();
+  /** @param {Plan} plan */
+  function sentCard({ rows: [row], needs_approval: isProposed }) {
+    const state = isProposed ? "waiting" : row.to.startsWith(`${app.network.here.name}-`) ? "paid" : "on_its_way";
+    return h("section.card.stack", paymentsTable([describe({ ...row, state, like: undefined })], "payroll.csv"));
   }
-  const periodCard = () =>
-    h("section.card", form(namePeriod, field("Period", { name: "period", required: true }, "Added to the memo, such as “June” or “second load”."), h("button.quiet", "Review it as a new payment")));
+  const checkAgain = () => form(() => answer(), h("button.quiet", "Check the rows again"));
   // A preview has no address of its own, and a link to the present one would do nothing.
   const title = () => heading(source.isTyped ? "Payment" : h("bdi", source.title), location.hash === "#treasury" ? "#treasury?" : "#treasury");
 
   /** @param {Plan} plan @param {Element} [outcome] */
   function draw(plan, outcome) {
     const due = plan.rows.filter(isDue).length;
-    const mustAnswer = plan.rows.some(({ state }) => state === "similar");
+    const mustAnswer = plan.rows.some(isHeld);
     const what = `${plural(due, "payment")}, ${money.format(plan.total)} in all`;
     const label = `${plan.needs_approval ? "Propose" : "Pay"} ${due < plan.rows.length ? "the remaining " : ""}${what}`;
     const consent = `I have checked the payees and the amounts${plan.doubt ? ", and that none was paid before the restore" : ""}`;
@@ -116,7 +120,6 @@ export async function reviewPayroll(app, source, signal) {
       h("section.card.stack", paymentsTable(plan.rows.map(describe), "payroll.csv")),
       mustAnswer && answerCard(),
       due > 0 && !mustAnswer && !plan.obstacle && h("section.card", consentForm(() => carryOut(plan), { consent, signal }, progress, h("button", label))),
-      source.isTyped && due === 0 && !mustAnswer && !plan.obstacle && !outcome && periodCard(),
       checkAgain(),
     );
   }
@@ -125,17 +128,18 @@ export async function reviewPayroll(app, source, signal) {
 }
 
 /** @param {Plan} plan @param {Source} source @param {boolean} hasRun */
-function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval }, { isTyped }, hasRun) {
+function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval, new: isNew, latest }, { isTyped, run }, hasRun) {
   const among = (/** @type {string[]} */ ...wanted) => rows.filter(({ state }) => wanted.includes(state)).length;
-  const [done, similar] = [among("paid", "on_its_way", "waiting"), among("similar")];
-  const again = isTyped ? "To pay it a second time, name its period below." : "If they are due again in a new month or week, name that period.";
+  const [done, similar] = [among("paid", "on_its_way", "waiting"), among("similar", "refunded")];
+  const again = "If they are due again in a new month or week, give the run its name.";
   return [
     !isTyped && titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
+    !isTyped && isNew && latest && note("plain", `“${run}” is a new run. The latest are ${latest.map((name) => `“${name}”`).join(", ")}.`),
     obstacle && note("bad", `Nothing can be paid: ${obstacle}.`),
     doubt && note("bad", doubt),
     done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
     similar > 0 &&
-      note("bad", `Similar to earlier payments: ${plural(similar, "row")}. Nothing is paid until you say below whether they were paid.`, !isTyped && ` If only some were, delete those from the file. ${done ? "" : again}`),
+      note("bad", `Similar to earlier payments, or refunded: ${plural(similar, "row")}. Nothing is paid until you say below whether they were paid.`, !isTyped && ` If only some were, delete those from the file. ${done ? "" : again}`),
     needsApproval && !obstacle && note("plain", "This is more than one officer may spend today, so another treasurer or a registrar must approve it."),
   ];
 }
@@ -144,7 +148,8 @@ function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval
 function describe(row) {
   const [tone, state] = states[row.state];
   const when = row.time && moment(row.time);
-  const earlier = row.like && `Earlier: ${money.format(row.like.amount)}, “${row.like.memo}”, ${moment(row.like.time)}`;
-  const detail = earlier || (when && (row.state === "due" ? `Another period's was paid ${when}` : when));
+  const { like, refunded } = row;
+  const earlier = like && [`Earlier: ${money.format(like.amount)}`, `“${like.memo}”`, states[like.state][1].toLowerCase(), moment(like.time), like.to && `to ${like.to}`, like.run && `in the run “${like.run}”`];
+  const detail = (earlier ?? [when, refunded && `${money.format(refunded)} was given back`]).filter(Boolean).join(", ");
   return { ...row, tone, state, detail: detail || undefined };
 }

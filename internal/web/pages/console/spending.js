@@ -12,9 +12,8 @@ import { declined } from "/lib/problem.js";
 /** @typedef {{ id: string, draftID: string, body: Uint8Array }} Part An order to be signed, and the id that it has if it is proposed. */
 
 const orderLife = 10 * 60 * 1000;
-// These three are package order's.
+// These two are package order's.
 const proposalLife = 7 * 24 * 60 * 60 * 1000;
-const mostProposalBytes = 255 * 1024;
 const signerBytes = 32 + 64;
 const atOnce = 8;
 
@@ -49,25 +48,22 @@ export class Signer {
     return orders.signOrder({ region, number: 0, key: this.key }, id, body, now + life, here.clock.era);
   }
 
-  /** Returns what `sendAll` does. @param {Part[]} parts @param {(done: number) => void} [progress] */
-  pay(parts, progress) {
-    return sendAll(this.network, this.key, parts, ({ id, body }) => this.sign(id, body), progress);
+  /** Sends the parts in turn, and stops at the first problem. Returns that in a list. @param {Part[]} parts @param {(done: number) => void} [progress] */
+  async pay(parts, progress) {
+    for (const [i, part] of parts.entries()) {
+      const problems = await sendAll(this.network, this.key, [part], ({ id, body }) => this.sign(id, body));
+      if (problems.length) return problems;
+      progress?.(i + 1);
+    }
+    return [];
   }
 
-  /** Makes as many proposals as the parts need. @param {Part[]} parts @param {string} title */
+  /** Makes a proposal of each part, so that each is approved or declined whole. @param {Part[]} parts @param {string} title */
   async propose(parts, title) {
-    /** @type {Uint8Array[][]} */
-    const batches = [];
-    let room = 0;
-    for (const { draftID, body } of parts) {
-      const draft = await this.sign(draftID, body, proposalLife);
-      if (draft.length > room) room = batches.push([]) && mostProposalBytes;
-      batches[batches.length - 1].push(draft);
-      room -= draft.length;
-    }
     const short = [...title.replace(/\p{Cc}/gu, " ")].slice(0, 30).join("");
-    const titleOf = (/** @type {number} */ i) => (batches.length > 1 ? `${short} (${i + 1} of ${batches.length})` : short);
-    return this.pay(batches.map((drafts, i) => newPart(concat([13], orders.text(titleOf(i)), counted(concat(...drafts))))));
+    const titleOf = (/** @type {number} */ i) => (parts.length > 1 ? `${short} (${i + 1} of ${parts.length})` : short);
+    const drafts = await Promise.all(parts.map(({ draftID, body }) => this.sign(draftID, body, proposalLife)));
+    return this.pay(drafts.map((draft, i) => newPart(concat([13], orders.text(titleOf(i)), counted(draft)))));
   }
 }
 
@@ -86,13 +82,12 @@ export async function countersign(order, key) {
  * @param {Key} key
  * @param {Item[]} items
  * @param {(item: Item) => Promise<Uint8Array> | Uint8Array} bytesOf
- * @param {(done: number) => void} [progress]
  */
-export async function sendAll(network, key, items, bytesOf, progress) {
-  if (await leaveIfSignedOut(network, key)) throw new Error("This browser has signed out. Nothing was sent.");
+export async function sendAll(network, key, items, bytesOf) {
+  if (await leaveIfSignedOut(network, key)) throw new Error("This browser has signed out, and sends nothing more.");
   /** @type {any[]} */
   const problems = [];
-  let [next, done, inDoubt] = [0, 0, false];
+  let [next, inDoubt] = [0, false];
   async function work() {
     while (next < items.length && !inDoubt) {
       try {
@@ -101,7 +96,6 @@ export async function sendAll(network, key, items, bytesOf, progress) {
         problems.push(problem);
         inDoubt ||= !declined(problem);
       }
-      progress?.(++done);
     }
   }
   await Promise.all(Array.from({ length: atOnce }, work));

@@ -18,14 +18,14 @@ export async function treasury(app, _, signal) {
   /** @param {import("/console/payroll.js").Source} source */
   const review = async (source) => show(screen, await reviewPayroll(app, source, signal));
 
-  // One payment is a payroll of one row, so it is checked in the same way, and cannot be made twice.
+  // One payment is a payroll of one row, so it is checked in the same way, and is not made twice unasked.
   /** @param {Record<string, string>} fields */
   function payOne({ to, amount, memo }) {
     const cells = [to, money.plain(money.parse(amount)), memo].map((cell) => `"${cell.replaceAll('"', '""')}"`);
     return review({ title: memo, content: utf8(`address,amount,memo\n${cells}`), isTyped: true });
   }
-  /** @param {{ file: File, period: string }} fields */
-  const payFile = async ({ file, period }) => review({ title: file.name, content: new Uint8Array(await file.arrayBuffer()), period });
+  /** @param {{ file: File, run: string }} fields */
+  const payFile = async ({ file, run }) => review({ title: file.name, content: new Uint8Array(await file.arrayBuffer()), run });
 
   show(
     screen,
@@ -48,7 +48,7 @@ export async function treasury(app, _, signal) {
         form(
           payFile,
           field("Spreadsheet, saved as CSV", { type: "file", name: "file", required: true }, "Rows of address, amount and memo, for any islands. Choose one again to see what became of each row."),
-          field("Period (optional)", { name: "period", placeholder: "2031-05" }, "Added to each memo, so that one file can be paid once in each period."),
+          field("Name of the run", { name: "run", required: true, placeholder: "wages 2031-05" }, "Under one name, each row is paid once. Give the same name to go on with a payroll."),
           h("button", "Preview the payroll"),
         ),
       ),

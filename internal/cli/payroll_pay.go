@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/order"
+)
+
+// paidSoFar is what one command is known to have paid.
+type paidSoFar struct {
+	payments, abroad int
+	total            charter.Amount
+}
+
+func (paid *paidSoFar) add(part order.PayRun, here charter.RegionID) {
+	paid.payments += len(part.Rows)
+	paid.total += order.Commits(part)
+	for _, row := range part.Rows {
+		if row.To.Region != here {
+			paid.abroad++
+		}
+	}
+}
+
+func (paid paidSoFar) text(s *session) string {
+	text := fmt.Sprintf("Paid %s in %s.", s.money(paid.total), count(paid.payments, "payment"))
+	if paid.abroad > 0 {
+		text += fmt.Sprintf("\nOther regions get %d of them by the next link or boat. --preview shows which have arrived, and any that come back.", paid.abroad)
+	}
+	return text
+}
+
+// isRetry reports whether --id names an order that was carried out, and the run has sent every row that is to be paid.
+func (r *payrollRun) isRetry(plan payroll.Plan) bool {
+	id := r.Spend.Order.ID
+	return id != nil && slices.Contains(plan.Orders, client.RunOrder{ID: *id, Run: r.RunName()}) &&
+		!slices.ContainsFunc(r.Rows, func(row payroll.Row) bool { return row.Time == 0 && row.State != payroll.Skipped })
+}
+
+func (r *payrollRun) reportFirstReceipt() error {
+	receipt, err := r.payer.Order(r.s.patience(), r.payer.account, *r.Spend.Order.ID)
+	if err != nil {
+		return unknownf("the payroll has been paid, but its receipt could not be read: %s", cause(err))
+	}
+	receipt.Replayed = true
+	return r.s.reportApplied(receipt, r.Spend.Order, r.whole[0], "Paid the run %q.", r.Name)
+}
+
+func (r *payrollRun) propose(plan payroll.Plan) error {
+	var bodies []order.Body
+	for _, part := range plan.Parts {
+		bodies = append(bodies, part)
+	}
+	return r.s.propose(r.payer, filepath.Base(r.File)+" "+r.Name, bodies)
+}
+
+// mostPlans bounds how often a payroll gives way to others of the same account.
+const mostPlans = 8
+
+// pay plans again if the account has paid another payroll's order first, which may have had the same rows.
+func (r *payrollRun) pay(plan payroll.Plan) error {
+	err := r.send(plan)
+	for plans := 1; err != nil && failureOf(err).Code == client.CodeAlreadyRun && r.Spend.Order.ID == nil && plans < mostPlans; plans++ {
+		r.s.forgetRefused()
+		r.Resume = r.Resume || r.paid.payments > 0
+		if plan, err = r.planAgain(); err == nil {
+			err = r.send(plan)
+		}
+	}
+	if err == nil || err == exitStatus(0) || len(r.whole) == 1 {
+		return err
+	}
+	f := failureOf(err)
+	why := strings.NewReplacer("This command paid nothing.", "", "Nothing was paid.", "").Replace(cause(err))
+	f.Message = fmt.Sprintf("the payroll was cut short: %s This command is known to have made %s, of %s.",
+		sentence(strings.TrimSpace(why)), count(r.paid.payments, "payment"), r.s.money(r.paid.total))
+	if r.paid.payments > 0 {
+		f.afterSomeSuccess()
+	}
+	return f.hinting(resumeHint)
+}
+
+func (r *payrollRun) send(plan payroll.Plan) error {
+	if len(r.whole) == 1 {
+		return r.sendWhole(plan.Parts[0])
+	}
+	for _, part := range plan.Parts {
+		if err := r.s.sendPart(r.payer, part); err != nil {
+			return err
+		}
+		r.paid.add(part, r.payer.region.ID)
+	}
+	return r.s.report(fields{"payments": r.paid.payments, "total": r.paid.total, "exports": r.paid.abroad}, "%s", r.paid.text(r.s))
+}
+
+func (r *payrollRun) sendWhole(part order.PayRun) error {
+	var paid paidSoFar
+	paid.add(part, r.payer.region.ID)
+	err := r.s.sendAndReport(r.payer, r.Spend.Order, part, "%s", paid.text(r.s))
+	if err == nil {
+		return nil
+	}
+	refusal := suggestProposing(err)
+	if refusal.Code == "payee_closed" || refusal.Code == client.CodeUnknownPayee {
+		if err := r.LookUp(r.s.ctx, r.books, r.payer.region.ID); err != nil {
+			refusal.hinting("not every row could be checked: %s", cause(err))
+		}
+	}
+	return r.nameUnpayable(refusal)
+}
