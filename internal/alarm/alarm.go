@@ -29,6 +29,7 @@ var advised = map[string]advice{
 	RegionAtRisk: {now, "Bring another node back, and stop none: one more failure stops payments."},
 	RegionDown:   {now, "Start every node that you can, and see what each waits for. Keep every disk as it is."},
 
+	"follower_awaited":    {now, "Start the backup follower, and read `journalctl -u islandline-follower` on its machine. If it is lost, run `islandline backup allow --none`."},
 	"backup_contradicted": {now, "Keep every disk as it is. Run `islandline backup verify` on both of the follower's histories, and tell the trustees."},
 	"charter_forked":      {now, "Fetch the rival amendment with `islandline evidence DIR`, and tell the trustees."},
 	"disk_full":           {now, "Make room on the disk, or move to a larger one. Never delete anything in data/log or data/store."},
@@ -46,7 +47,6 @@ var advised = map[string]advice{
 	"cap_reached":            {today, "Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
 	"clock_wrong":            {today, "Set the clock of the node that is named."},
 	"follower_copy_damaged":  {today, "Make a backup now. Then read `journalctl -u islandline-follower` on the follower's machine, and check its drive."},
-	"follower_refused":       {today, "Run `islandline backup allow` again. If nobody has restored the region, it may have gone back: tell the trustees."},
 	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},
 	"key_missing":            {today, "Restart the node. If the alarm stays, rotate its keys again."},
 	"ledger_replaced":        {today, "Give the kept ledger to the trustees, and test the machine's memory."},

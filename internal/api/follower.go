@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 
@@ -11,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // maxBaseRequest has room to describe 4 TiB of volumes.
@@ -99,7 +101,9 @@ func (s *Server) contradict(ctx context.Context, w http.ResponseWriter, entry co
 }
 
 func (s *Server) allowFollower(ctx context.Context, in *struct{ Body client.FollowerGrant }) (done, error) {
-	if err := s.node.AllowFollower(ctx, in.Body); err != nil {
+	if err := s.node.AllowFollower(ctx, in.Body); errors.Is(err, replica.ErrBusy) || errors.Is(err, replica.ErrUnknown) {
+		return done{}, err
+	} else if err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
 	s.log.Warn("an operator named the backup follower", "follower", in.Body.Follower, "key", bearer(ctx))

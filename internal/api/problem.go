@@ -104,8 +104,8 @@ func (s *Server) problemOf(err error) *problem {
 	switch {
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
-	case errors.Is(err, node.ErrContradicted):
-		return refuse(client.CodeCannot, "%v", node.ErrContradicted)
+	case errors.Is(err, replica.ErrNotCopied):
+		return refuse(client.CodeCannot, "%v", err).hint(`"islandline status" says what an operator can do`)
 	case errors.Is(err, ingress.ErrDiskFull):
 		return errDiskFull
 	case errors.Is(err, replica.ErrBusy) && !s.node.Lagging() && s.node.Consensus().Ready:

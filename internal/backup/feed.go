@@ -17,6 +17,8 @@ type Request struct {
 	// KeyID names the recipients of its copy, and Head that copy's last entry. Before its first base, Head has only a lineage.
 	KeyID string           `json:"key_id"`
 	Head  consensus.Cursor `json:"head"`
+	// Tail is the region's when it sent Head. It shows a rollback once the log has been trimmed.
+	Tail store.Tail `json:"tail,omitzero"`
 	// AsOf is the region's time when Head was the newest entry.
 	AsOf charter.Time `json:"as_of"`
 	// Site is the follower's building, if it names one.
@@ -33,6 +35,9 @@ type Request struct {
 	Last *Summary      `json:"last,omitempty"`
 }
 
+// Newest is the index of the last entry that the request knows to be committed.
+func (r Request) Newest() uint64 { return max(r.Head.Index, r.Tail.Index) }
+
 // A verdict ends each answer.
 type verdict struct {
 	Outcome outcome `json:"outcome"`
@@ -42,6 +47,7 @@ type verdict struct {
 	// AsOf is the region's time when the last entry sent was the newest, or zero if that is not known.
 	AsOf charter.Time `json:"as_of,omitempty"`
 	Base *Summary     `json:"base,omitempty"`
+	Tail store.Tail   `json:"tail,omitzero"`
 	// Whole tells a follower that is Lacking that the node has every volume.
 	Whole bool `json:"whole,omitempty"`
 }
@@ -89,11 +95,14 @@ func (f *Feed) judge(asked Request, log consensus.CommittedLog) (v verdict, err 
 	}
 	if asked.Head.ClusterID == v.Lineage && asked.Head.Index > 0 { // A rollback may have changed the recipients too.
 		err = log.Check(asked.Head)
+		if err == nil && (asked.Head.Hash == 0 || log.Trimmed(asked.Head.Index)) && f.books.Denies(asked.Tail) {
+			err = consensus.ErrContradicted
+		}
 	}
 	return v, err
 }
 
-// WriteLog answers a request for the log. If the request's head is beyond the log, the node must first
+// WriteLog answers a request for the log. If the request's Newest is beyond the log, the node must first
 // have passed a barrier, or a node that is merely behind would contradict the follower.
 // Once it has written anything, only a write can fail.
 func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog, now charter.Time) error {
@@ -103,7 +112,9 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 	}
 	excerpt, err := log.After(asked.Head, runBytes)
 	if err == nil && len(excerpt.Entries) > 0 {
-		err = f.writeRun(to, asked, excerpt)
+		if v.Tail, err = f.books.Tail(); err == nil {
+			err = f.writeRun(to, asked, excerpt)
+		}
 	}
 	v.AsOf, v.Whole = now, asked.Lacking && f.isWhole()
 	if excerpt.Last.Index < log.End() {
@@ -155,6 +166,9 @@ func (f *Feed) WriteBase(to io.Writer, asked Request, log consensus.CommittedLog
 		return err
 	}
 	defer increment.Close()
+	if v.Tail, err = f.books.Tail(); err != nil {
+		return err
+	}
 	v.Base = &Summary{Time: now}
 	files := fileSender{to, openFrame(0)}
 	v.Base.SnapshotInfo, err = encryption{f.recipients, &counter{Reader: increment}, held, asked.Last, nil, files.send}.run()

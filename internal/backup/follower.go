@@ -140,6 +140,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 		return AtOnce, f.heed(v)
 	}
 	if next != nil {
+		f.copy.tail = cmp.Or(v.Tail, f.copy.tail)
 		if err := f.copy.append(*next, f.limits); err != nil {
 			return Soon, f.leaveAtFault(err)
 		}
@@ -182,7 +183,7 @@ func (f *Follower) Damage() error {
 // compareEarlier asks whether the region still has the last entry of a history that is no longer followed.
 func (f *Follower) compareEarlier(from Node) error {
 	h := f.earlier[0]
-	_, v, err := askLog(from, Request{Head: h.end()})
+	_, v, err := askLog(from, Request{Head: h.end(), Tail: h.tail})
 	if err != nil {
 		return err
 	}
@@ -208,7 +209,7 @@ func (f *Follower) request() Request {
 	if c == nil {
 		return Request{}
 	}
-	return Request{KeyID: c.keyID, Head: c.head, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
+	return Request{KeyID: c.keyID, Head: c.head, Tail: c.tail, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
 }
 
 func askLog(from Node, asked Request) (next *run, v verdict, err error) {
@@ -336,6 +337,9 @@ func (f *Follower) FinishBase(job *BaseJob) error {
 		return f.leaveAtFault(fileFault{c.Path, job.err})
 	case job.err != nil:
 		return job.err
+	}
+	if job.verdict.Tail.Index > c.tail.Index {
+		c.tail = job.verdict.Tail
 	}
 	if err := c.rebase(job.number, job.verdict.Base); err != nil {
 		return f.leaveAtFault(err)

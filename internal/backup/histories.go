@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // A follower's directory holds a Dir for each history that it has followed. It begins another when the
@@ -26,6 +27,7 @@ type History struct {
 	Contradicted *consensus.Cursor
 	// Reached is the last entry that the follower may have called copied, or zero if there is no note of that.
 	Reached consensus.Cursor
+	tail    store.Tail // is noted with that
 
 	number, baseNumber int
 	keyID              string
@@ -87,7 +89,7 @@ func (h *History) readNotes() error {
 	if err != nil && !errors.Is(err, ErrNeedsKey) {
 		return err
 	}
-	h.Reached, h.baseNumber = reached, number
+	h.Reached, h.tail, h.baseNumber = reached.Cursor, reached.Tail, number
 	h.Base, h.closed = base, err != nil || why != "" || h.Contradicted != nil || base != nil && h.keyID == ""
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // A log that has lost its end looks just like one that was torn by a power cut. So a follower notes each head apart
@@ -19,20 +20,25 @@ const (
 	reachedBytes = 512
 )
 
-// readReached returns the zero Cursor, and false, if there is no sound note.
-func (d Dir) readReached() (reached consensus.Cursor, found bool, err error) {
+type reachedNote struct {
+	consensus.Cursor
+	Tail store.Tail `json:"tail,omitzero"`
+}
+
+// readReached returns zeros, and false, if there is no sound note.
+func (d Dir) readReached() (reached reachedNote, found bool, err error) {
 	if err = d.readNote(reachedName, &reached); errors.Is(err, errBadNote) {
 		err = d.readNote(reachedName, &reached) // A running follower may have been writing it.
 	}
 	if isAbsentOrBad(err) {
-		return consensus.Cursor{}, false, nil
+		return reachedNote{}, false, nil
 	}
 	return reached, err == nil, err
 }
 
-func (d Dir) writeReached(head consensus.Cursor) (kept keptFile, err error) {
+func (d Dir) writeReached(reached reachedNote) (kept keptFile, err error) {
 	var text bytes.Buffer
-	if err := note(head)(&text); err != nil {
+	if err := note(reached)(&text); err != nil {
 		return kept, err
 	}
 	text.Write(bytes.Repeat([]byte{' '}, reachedBytes-text.Len()))

@@ -25,11 +25,10 @@ func (c allowFollowerCommand) Run(s *session) error {
 	if err := by.Ready(s.patience()); err != nil {
 		return err
 	}
-	// It is numbered by the time, so that it also replaces a grant which the nodes have forgotten and a follower still keeps.
 	grant.Number = 1
 	for _, node := range askNodes(s.ctx, by.Client) {
 		if node.Backups != nil {
-			grant.Number = max(grant.Number, node.Backups.GrantNumber+1, uint64(node.Time))
+			grant.Number = max(grant.Number, node.Backups.GrantNumber+1)
 		} else if node.Full {
 			return failf("node %d runs a release that cannot feed a follower, so none was allowed", node.Node).hinting("upgrade every node first")
 		}
@@ -38,7 +37,7 @@ func (c allowFollowerCommand) Run(s *session) error {
 		return err
 	}
 	if c.None {
-		return s.report(fields{"region": by.region.Name}, "No key may follow the log of %s.", by.region.Name)
+		return s.report(fields{"region": by.region.Name}, "No key may follow the log of %s, and nothing there waits for a follower. A fire or a rollback can now undo exports and revocations.", by.region.Name)
 	}
 	return s.report(fields{"region": by.region.Name, "follower": grant.Follower},
 		"The key %s may follow the log of %s, in place of any other. Start \"islandline backup follow\" on its machine.", grant.Follower, by.region.Name)

@@ -23,7 +23,7 @@ type followBackupCommand struct {
 
 func (followBackupCommand) Help() string {
 	return `Run it in another building, with --region and a key of its own that an operator has named with "backup allow". ` +
-		`It cannot read what it keeps. It runs until it is stopped, and no payment waits for it.`
+		`It cannot read what it keeps. It runs until it is stopped. Once it has a copy, exports wait for it, though no local payment does.`
 }
 
 func (c followBackupCommand) Run(s *session) error {

@@ -101,6 +101,12 @@ func (l CommittedLog) Check(c Cursor) error {
 	return err
 }
 
+// Trimmed reports whether the log no longer has an entry, so that Check can go only by its term.
+func (l CommittedLog) Trimmed(index uint64) bool {
+	first, _ := l.log.FirstIndex()
+	return index < first
+}
+
 // CursorAt returns the cursor of a Machine's applied state, which is of this log.
 func (l CommittedLog) CursorAt(machineState []byte) (Cursor, error) {
 	at, err := decodeAppliedState(machineState)

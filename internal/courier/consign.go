@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier/spool"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // consignments is how far a session has got with parcels.
@@ -111,7 +112,7 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 	s.noteServed(now)
 	s.offerUnansweredAgain(now)
 	own, err := s.ownLacking(now)
-	if err != nil {
+	if err := s.unlessUncopied(err); err != nil {
 		return false, err
 	}
 	home, held := s.node.Region(), s.heldFor()
@@ -120,6 +121,9 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 		if source == home {
 			weight = 1
 			busy, err = s.consignOwn(now, own)
+			if errors.Is(err, replica.ErrNotCopied) {
+				busy, err = false, s.unlessUncopied(err)
+			}
 		} else {
 			busy, err = s.consignHeld(now, source, held[source])
 		}
@@ -129,6 +133,16 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// unlessUncopied keeps the call up while this region's own cargo waits for its backup follower, since notices and relayed cargo need not.
+func (s *session) unlessUncopied(err error) error {
+	if !errors.Is(err, replica.ErrNotCopied) {
+		return err
+	}
+	now := time.Now()
+	s.reached(now, now.Add(time.Second))
+	return nil
 }
 
 // consignOwn sends control first, unless exports are owed their share, and the streams

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -25,13 +23,14 @@ import (
 // What a region knows of its backups is not in its ledger: it has to outlast a rollback of that, and to work
 // beside nodes of an older release. Each node keeps it in its home and gossips it. Merging only ever
 // moves a note forward, so the nodes agree once they have all heard each other.
+// The ledger has only a [ledger.FollowerNote], for when the homes are older than it.
 
 const backupNotesFile = "backups.json"
 
 type backupNotes struct {
-	Grant          client.FollowerGrant `json:"grant,omitzero"`
-	Made           backupMade           `json:"made,omitzero"`
-	Contradictions []contradiction      `json:"contradictions,omitempty"`
+	Grant          heldGrant       `json:"grant,omitzero"`
+	Made           backupMade      `json:"made,omitzero"`
+	Contradictions []contradiction `json:"contradictions,omitempty"`
 }
 
 // backupMade is the newest backup. Backups are numbered, because both of the region's clocks can go back.
@@ -50,10 +49,9 @@ type contradiction struct {
 // maxContradictions bounds the notes. Only an operator's word makes room for more than a few.
 const maxContradictions = 256
 
-// merged returns the newer of each note. A grant that is in force outranks one that is not.
-func (own backupNotes) merged(heard backupNotes, inForce func(client.FollowerGrant) bool) backupNotes {
-	newer := cmp.Or(cmp.Compare(heard.Grant.Number, own.Grant.Number), bytes.Compare(heard.Grant.Signature[:], own.Grant.Signature[:]))
-	if newer != 0 && inForce(heard.Grant) && (newer > 0 || !inForce(own.Grant)) {
+// merged returns the newer of each note. noted is the id of the grant that the ledger names.
+func (own backupNotes) merged(heard backupNotes, noted uint64) backupNotes {
+	if heard.Grant.outranks(own.Grant, noted) {
 		own.Grant = heard.Grant
 	}
 	if cmp.Or(cmp.Compare(heard.Made.Number, own.Made.Number), cmp.Compare(heard.Made.Time, own.Made.Time)) > 0 {
@@ -123,32 +121,31 @@ func (n *Node) loadBackupNotes() {
 		n.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
 	}
 	n.backupNotes.notes.Store(&notes)
+	n.following.cutOff = time.Now()
 }
 
 // hearBackupNotes acts on what it hears even if that cannot be saved. It tries to save it again the next time.
 func (n *Node) hearBackupNotes(heard backupNotes) error {
+	note, err := n.followerNote()
+	if err != nil {
+		return err
+	}
 	book := &n.backupNotes
 	book.mu.Lock()
 	defer book.mu.Unlock()
 	before := *book.read()
-	after := before.merged(heard, func(grant client.FollowerGrant) bool {
-		return n.isOperator(grant.Operator) && grant.Verify(n.Charter().Network, n.Region())
-	})
+	after := before.merged(heard, note.Grant)
 	if reflect.DeepEqual(before, after) && !book.unsaved {
 		return nil
 	}
 	book.notes.Store(&after)
+	n.follower() // Another follower ends the last one's claim.
 	text, err := json.Marshal(after)
 	if err == nil {
 		err = durable.WriteFile(n.config.backupNotesPath(), text, 0o600)
 	}
 	book.unsaved = err != nil
 	return err
-}
-
-func (n *Node) isOperator(key charter.Key) bool {
-	region := n.Charter().Region(n.Region())
-	return region != nil && slices.Contains(region.Operators, key)
 }
 
 // addBackupNotes returns once this node has saved some news, and the others in reach have heard it.
@@ -162,9 +159,21 @@ func (n *Node) addBackupNotes(ctx context.Context, news backupNotes) error {
 }
 
 func (n *Node) gossipBackupNotes(ctx context.Context) {
-	if notes := n.backupNotes.read(); !reflect.DeepEqual(*notes, backupNotes{}) {
-		n.tellPeers(ctx, backupNews{Notes: notes})
+	if !reflect.DeepEqual(*n.backupNotes.read(), backupNotes{}) {
+		n.swapBackupNotes(ctx)
 	}
+}
+
+// spreadBackupNotes is a task. The ledger may lack a grant that was made before level 3, or whose maker was cut short.
+func (n *Node) spreadBackupNotes(ctx context.Context) {
+	if n.gossipBackupNotes(ctx); n.Leads() {
+		_ = n.updateFollowerNote(ctx, 0) // It is soon due again.
+	}
+}
+
+// swapBackupNotes returns how many nodes took part, this one included.
+func (n *Node) swapBackupNotes(ctx context.Context) int {
+	return 1 + n.tellPeers(ctx, backupNews{Notes: n.backupNotes.read()})
 }
 
 // backupNews is what a peerRequest carries.
@@ -176,16 +185,25 @@ type backupNews struct {
 // gossipTimeout is short, since whatever is lost is soon said again.
 const gossipTimeout = 500 * time.Millisecond
 
-func (n *Node) tellPeers(ctx context.Context, news backupNews) {
+// tellPeers returns how many answered, and takes in the notes that they answer with.
+func (n *Node) tellPeers(ctx context.Context, news backupNews) int {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	var telling sync.WaitGroup
+	var answered atomic.Int32
 	for _, peer := range n.runner.Status().Peers {
-		if peer.Heard {
-			telling.Go(func() { n.ask(ctx, peer.ID, peerRequest{Backups: news}) })
+		if !peer.Heard {
+			continue
 		}
+		telling.Go(func() {
+			if replied, err := n.tryAsk(ctx, peer.ID, peerRequest{Backups: news}); err == nil {
+				n.hearOfBackups(backupNews{Notes: replied.BackupNotes})
+				answered.Add(1)
+			}
+		})
 	}
 	telling.Wait()
+	return int(answered.Load())
 }
 
 func (n *Node) hearOfBackups(news backupNews) {

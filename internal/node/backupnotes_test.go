@@ -11,19 +11,30 @@ import (
 )
 
 func TestNotesOfBackupsMergeAlikeInEitherOrder(t *testing.T) {
-	serving, dismissed := charter.Key{1}, charter.Key{2}
-	inForce := func(grant client.FollowerGrant) bool { return grant.Operator == serving }
+	earlier := grantNumbered(9)
+	later := earlier.replacedBy(client.FollowerGrant{Number: 3}, 0)
 	first, second := consensus.Cursor{ClusterID: 7, Index: 10}, consensus.Cursor{ClusterID: 7, Index: 20}
-	a := backupNotes{client.FollowerGrant{Number: 9, Operator: dismissed}, backupMade{Number: 2, Time: 5}, []contradiction{{first, true}}}
-	b := backupNotes{client.FollowerGrant{Number: 3, Operator: serving}, backupMade{Number: 1, Time: 900}, []contradiction{{first, false}, {second, false}}}
+	a := backupNotes{earlier, backupMade{Number: 2, Time: 5}, []contradiction{{first, true}}}
+	b := backupNotes{later, backupMade{Number: 1, Time: 900}, []contradiction{{first, false}, {second, false}}}
 	want := backupNotes{b.Grant, a.Made, []contradiction{{first, true}, {second, false}}}
-	for _, got := range []backupNotes{a.merged(b, inForce), b.merged(a, inForce), want.merged(a, inForce).merged(b, inForce)} {
+	for _, got := range []backupNotes{a.merged(b, 0), b.merged(a, 0), want.merged(a, 0).merged(b, 0)} {
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	}
 	if len(want.unaccepted(7)) != 1 || len(want.unaccepted(8)) != 0 {
 		t.Error("a contradiction must stop its own lineage until it is accepted, and no other")
+	}
+}
+
+func grantNumbered(number uint64) heldGrant {
+	return heldGrant{}.replacedBy(client.FollowerGrant{Number: number}, 0)
+}
+
+func TestTheGrantThatTheLedgerNamesOutranksOneOfAForgottenHistory(t *testing.T) {
+	forgotten, named := grantNumbered(1<<60), grantNumbered(1)
+	if forgotten.outranks(named, named.id()) || !named.outranks(forgotten, named.id()) {
+		t.Error("the higher number won")
 	}
 }
 

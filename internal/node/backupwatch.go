@@ -41,8 +41,7 @@ func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, 
 func (n *Node) BackupStatus() *client.BackupStatus {
 	notes := n.backupNotes.read()
 	age, _ := n.backupAge()
-	newestGrant := max(notes.Grant.Number, n.following.shownGrant.Load())
-	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: newestGrant, Follower: n.followerStatus()}
+	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: notes.Grant.Number, Follower: n.followerStatus()}
 }
 
 // backupOverdue spares a region that may have come from level 1 just now, where no backup was noted.
@@ -60,21 +59,24 @@ func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 	if n.backupOverdue() {
 		raise("backup_overdue", "no backup is known to have been made in the last %.0f hours: run `islandline backup make`, and see why the timer did not", maxBackupAge.Hours())
 	}
-	shown := n.following.shownGrant.Load()
-	grant, _ := n.follower()
-	if shown > grant.Number {
-		raise("follower_refused", "the region has forgotten its backup follower's grant, whose signer is no operator by its charter: run `islandline backup allow` again")
-	}
-	switch follower := n.followerStatus(); {
-	case follower == nil:
-	case n.following.latest().Damaged:
+	if n.following.latest().Damaged {
 		raise("follower_copy_damaged", "the backup follower has found its copy damaged, and a fire could lose payments until it has fetched a new base")
-	case follower.LagMillis <= maxFollowerLag.Milliseconds():
-	case n.isOperator(grant.Operator):
-		raise("backup_follower_behind", "the backup follower is more than a minute behind, so a fire would lose payments: see its log")
-	default:
-		raise("backup_follower_behind", "the operator who allowed the backup follower has left office: run `islandline backup allow` again")
 	}
+	if awaits, _ := n.awaitsFollower(); awaits && n.following.isAbsent() {
+		raise("follower_awaited", "no payment to or from another region settles, and no revocation, freeze or recovery is confirmed, until the backup follower is back: "+
+			"%s. To go on without one, run `islandline backup allow --none`", n.followerAdvice())
+	}
+	if follower := n.followerStatus(); follower != nil && follower.LagMillis > maxFollowerLag.Milliseconds() && !n.following.latest().Damaged {
+		raise("backup_follower_behind", "the backup follower is more than a minute behind, so a fire would lose payments: %s", n.followerAdvice())
+	}
+}
+
+func (n *Node) followerAdvice() string {
+	grant, _ := n.follower()
+	if why := n.whyLapsed(grant); why != "" {
+		return why + ", so run `islandline backup allow` again"
+	}
+	return "see its log"
 }
 
 func (n *Node) backupWarnings(warn func(code, text string)) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -21,7 +22,7 @@ func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (sign
 		return nil, ErrContradicted
 	}
 	for range signingAttempts {
-		if signed, err = n.certify(ctx, streams); err == nil {
+		if signed, err = n.certify(ctx, streams); err == nil || errors.Is(err, replica.ErrNotCopied) {
 			break
 		}
 	}
@@ -44,8 +45,8 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 		signed[i].Checkpoint = checkpoint
 		stale, notes = append(stale, &signed[i]), append(notes, checkpoint)
 	}
-	quorums, err := n.gatherSignatures(ctx, notes)
-	if len(notes) > 0 && ctx.Err() == nil {
+	quorums, err := n.signForOthers(ctx, notes)
+	if len(notes) > 0 && ctx.Err() == nil && !errors.Is(err, replica.ErrNotCopied) { // Another leader would wait as long.
 		n.noteSigning(err)
 	}
 	if err != nil {
@@ -102,10 +103,10 @@ func (n *Node) sealStatement(ctx context.Context) error {
 		if statement == nil {
 			return err
 		}
-		quorums, err := n.gatherSignatures(ctx, []certificate.Note{statement})
+		quorums, err := n.signForOthers(ctx, []certificate.Note{statement})
 		if err != nil {
 			// Another node may have sealed or superseded it meanwhile.
-			if attempt == signingAttempts || n.CatchUp(ctx) != nil {
+			if attempt == signingAttempts || errors.Is(err, replica.ErrNotCopied) || n.CatchUp(ctx) != nil {
 				return err
 			}
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
@@ -26,9 +27,12 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, refused
 		}
 		var quorums []certificate.Quorum
-		quorums, err = n.gatherSignatures(ctx, []certificate.Note{confirmation})
+		quorums, err = n.signForOthers(ctx, []certificate.Note{confirmation})
 		if err == nil {
 			return confirmation.Seal(quorums[0], proofs), nil
+		}
+		if errors.Is(err, replica.ErrNotCopied) {
+			break
 		}
 	}
 	return nil, err

@@ -25,8 +25,6 @@ const (
 	followerHeartbeat = 500 * time.Millisecond
 	// followerSilence is how long a follower may go unheard before it is taken to be away.
 	followerSilence = 3 * time.Second
-	// copiedTimeout is how long a member waits to hear that her order has been copied.
-	copiedTimeout = 2 * time.Second
 )
 
 // followerProgress is what the follower has said is on its disk. It is kept
@@ -36,6 +34,8 @@ type followerProgress struct {
 	Index     uint64              `json:"index"`
 	AsOf      charter.Time        `json:"as_of"`
 	Site      string              `json:"site,omitempty"`
+	// Head is the entry at Index. An earlier release leaves it out.
+	Head consensus.Cursor `json:"head,omitzero"`
 	// Withdrawn means that it claims nothing just now, and Damaged that this is because its copy is.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	Damaged   bool `json:"damaged,omitempty"`
@@ -47,16 +47,15 @@ type followerProgress struct {
 type following struct {
 	advanced broadcast.Signal
 	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
-	// shownGrant is the number of the last grant that the follower showed, and that this node did not have.
-	shownGrant atomic.Uint64
 
 	mu       sync.Mutex
 	progress followerProgress
 	heard    time.Time // of that
 	untold   bool      // this node heard it first, and the others have yet to
-	grant    client.FollowerGrant
+	grant    heldGrant
 	granted  time.Time // when this run of the node first saw that
 	feed     *backup.Feed
+	cutOff   time.Time // when this node was last out of touch with the others, and so could not expect to hear
 }
 
 func (f *following) advance(to followerProgress) {
@@ -76,12 +75,21 @@ func (f *following) latest() followerProgress {
 	return f.progress
 }
 
+func (f *following) isAbsent() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return min(time.Since(f.heard), time.Since(f.granted), time.Since(f.cutOff)) > followerAbsence
+}
+
 // follower returns the grant of the region's follower, with its feed, or nil if it has none.
-func (n *Node) follower() (client.FollowerGrant, *backup.Feed) {
+func (n *Node) follower() (heldGrant, *backup.Feed) {
 	f := &n.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if grant := n.backupNotes.read().Grant; grant != f.grant {
+	if grant := n.backupNotes.read().Grant; grant.id() != f.grant.id() {
+		if grant.Follower != f.grant.Follower || grant.Recipients != f.grant.Recipients {
+			f.progress, f.heard = followerProgress{}, time.Time{}
+		}
 		f.grant, f.granted, f.feed = grant, time.Now(), nil
 		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
 			f.feed = backup.NewFeed(recipients, n.Store)
@@ -90,41 +98,19 @@ func (n *Node) follower() (client.FollowerGrant, *backup.Feed) {
 	return f.grant, f.feed
 }
 
-// IsFollower reports whether a serving operator has allowed a key to follow the log.
-func (n *Node) IsFollower(key charter.Key) bool {
-	grant, feed := n.follower()
-	return feed != nil && key == grant.Follower && n.isOperator(grant.Operator)
-}
-
-// AllowFollower takes an operator's grant in place of any earlier one.
-func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
-	if _, err := backup.ParseRecipients(grant.Recipients); err != nil && grant.Follower != (charter.Key{}) {
-		return fmt.Errorf("the grant's recipients: %w", err)
-	}
-	if n.Charter().InOffice(grant.Follower) {
-		return errors.New("that key holds an office, and whoever takes the follower's machine would have it: make the follower a key of its own")
-	}
-	if err := n.addBackupNotes(ctx, backupNotes{Grant: grant}); err != nil {
-		return err
-	}
-	if held, _ := n.follower(); held != grant {
-		return fmt.Errorf("the grant must be signed by a serving operator, and be numbered above %d", held.Number)
-	}
-	return nil
-}
-
 // feedFor returns what to answer a follower from. A node that is cut off must not tell it that there
 // is nothing new, and one that is behind must not deny what the follower has from another.
 func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
-	_, feed := n.follower()
-	if feed == nil {
-		return nil, consensus.CommittedLog{}, replica.ErrBusy
-	}
+	admitted, _ := n.follower()
 	var err error
-	if n.freshness.Stale() || asked.Head.Index > n.runner.CommittedLog(ctx, 0).End() {
+	if n.freshness.Stale() || asked.Newest() > n.runner.CommittedLog(ctx, 0).End() {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
 		err = n.CatchUp(waiting)
+	}
+	grant, feed := n.follower()
+	if feed == nil || grant.Follower != admitted.Follower || n.whyLapsed(grant) != "" { // It may just have heard.
+		return nil, consensus.CommittedLog{}, replica.ErrBusy
 	}
 	return feed, n.runner.CommittedLog(ctx, 0), err
 }
@@ -138,11 +124,14 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 	if !feed.Continues(asked, log) {
 		n.noteCopied(followerProgress{Withdrawn: true, Damaged: asked.Damaged})
 	} else {
-		n.noteCopied(followerProgress{
-			ClusterID: asked.Head.ClusterID, Index: asked.Head.Index, AsOf: min(asked.AsOf, n.Now()), Site: asked.Site, Contradicted: n.isContradicted(),
-		})
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
+		if n.updateFollowerNote(waiting, asked.Head.ClusterID) == nil { // Otherwise the next claim counts.
+			n.noteCopied(followerProgress{
+				ClusterID: asked.Head.ClusterID, Index: asked.Head.Index, Head: asked.Head,
+				AsOf: min(asked.AsOf, n.Now()), Site: asked.Site, Contradicted: n.isContradicted(),
+			})
+		}
 		log = n.runner.CommittedLog(waiting, asked.Head.Index)
 	}
 	if n.Lagging() {
@@ -172,8 +161,11 @@ func (n *Node) noteCopied(progress followerProgress) {
 
 // tellOfFollower is a task of the node that the follower is asking.
 func (n *Node) tellOfFollower(ctx context.Context) {
-	f := &n.following
+	f, stale := &n.following, n.freshness.Stale()
 	f.mu.Lock()
+	if stale {
+		f.cutOff = time.Now()
+	}
 	progress, untold := f.progress, f.untold
 	f.untold = false
 	f.mu.Unlock()
@@ -209,32 +201,9 @@ func (n *Node) followerStatus() *client.FollowerStatus {
 	return status
 }
 
-// AwaitCopied reports whether the follower soon holds all that any node had acknowledged before the call.
-// Nothing is copied in a region that has contradicted it, since the trustees may yet restore the other history.
-func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
-	if err := n.CatchUp(ctx); err != nil {
-		return client.Copied{}, err
-	}
-	own := n.runner.Status()
-	ctx, cancel := context.WithTimeout(ctx, copiedTimeout)
-	defer cancel()
-	for {
-		advanced := n.following.advanced.Next()
-		follower := n.followerStatus()
-		answer := client.Copied{Lineage: own.ClusterID.String(), Following: follower != nil}
-		if n.isContradicted() {
-			return answer, nil
-		}
-		answer.Copied = answer.Following && follower.Index >= own.Applied && !n.following.latest().Contradicted
-		if answer.Copied || !answer.Following || follower.LagMillis > followerSilence.Milliseconds() || !broadcast.Await(ctx, n.life, advanced) {
-			return answer, nil
-		}
-	}
-}
-
 // ErrContradicted means that the region signs no checkpoint, because it has forgotten
 // some of its history. Another region may already hold a checkpoint that a new one would fork.
-var ErrContradicted = fmt.Errorf("%w: the region has contradicted its backup follower, and certifies nothing until its operator has looked", replica.ErrBusy)
+var ErrContradicted = fmt.Errorf("%w: the region has contradicted its backup follower, and certifies nothing until its operator has looked", replica.ErrNotCopied)
 
 // Contradict takes the follower's word that the region has denied an entry which it once committed.
 func (n *Node) Contradict(ctx context.Context, entry consensus.Cursor) error {

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -23,10 +24,12 @@ import (
 // A followed region has a follower that the test steps, and stands for the node that it asks.
 type followed struct {
 	*nodetest.Region
-	t        *testing.T
-	dir      backup.Dir
-	follower *backup.Follower
-	claimed  uint64 // by the last request
+	t          *testing.T
+	dir        backup.Dir
+	follower   *backup.Follower
+	asked      backup.Request
+	claimed    uint64 // by the last request
+	rolledBack bool
 }
 
 func (f *followed) ok(err error) {
@@ -36,7 +39,7 @@ func (f *followed) ok(err error) {
 }
 
 func newFollowed(t *testing.T) *followed {
-	f := &followed{Region: nodetest.Found(t, nodetest.Network(t, 1), 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
+	f := &followed{Region: nodetest.Found(t, nodetest.Network(t, 2), 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
 	f.StopAll()
 	for id, config := range f.Configs {
 		config.VolumeBytes = 1 << 10
@@ -48,14 +51,32 @@ func newFollowed(t *testing.T) *followed {
 	f.ok(err)
 	f.dir.Key, err = backup.ParseKey(text)
 	f.ok(err)
-	grant := client.FollowerGrant{Number: 1, Follower: charter.NewSecret().Key(), Recipients: f.dir.Key.Recipients().String()}
-	f.ok(f.Nodes[1].AllowFollower(t.Context(), grant.Sign(f.Network.Regions[1].Operator, f.Network.Charter.Network, 1)))
+	f.allow(1, charter.NewSecret().Key())
 	return f
+}
+
+func (f *followed) allow(number uint64, follower charter.Key) {
+	f.allowAs(f.Network.Regions[1].Operator, number, follower)
+}
+
+func (f *followed) allowAs(operator *charter.Secret, number uint64, follower charter.Key) {
+	grant := client.FollowerGrant{Number: number, Follower: follower, Recipients: f.dir.Key.Recipients().String()}
+	f.ok(f.unlessBusy(func(ctx context.Context) error {
+		return f.Nodes[1].AllowFollower(ctx, grant.Sign(operator, f.Network.Charter.Network, 1))
+	}))
+}
+
+func (f *followed) unlessBusy(call func(context.Context) error) (err error) {
+	nodetest.Eventually(f.t, "the node answers", func(ctx context.Context) bool {
+		err = call(ctx)
+		return !errors.Is(err, replica.ErrBusy) && !errors.Is(err, replica.ErrUnknown)
+	})
+	return err
 }
 
 func (f *followed) Log(asked backup.Request) ([]byte, error) {
 	var answer bytes.Buffer
-	f.claimed = asked.Head.Index
+	f.asked, f.claimed = asked, asked.Head.Index
 	err := f.Nodes[1].FeedLog(nodetest.Patience(f.t), &answer, asked)
 	return answer.Bytes(), err
 }
@@ -67,8 +88,10 @@ func (f *followed) Base(asked backup.Request) (io.ReadCloser, error) {
 }
 
 func (f *followed) Contradict(entry consensus.Cursor) error {
-	f.t.Errorf("the follower says that the region has forgotten entry %d", entry.Index)
-	return nil
+	if !f.rolledBack {
+		f.t.Errorf("the follower says that the region has forgotten entry %d", entry.Index)
+	}
+	return f.Nodes[1].Contradict(nodetest.Patience(f.t), entry)
 }
 
 func (f *followed) open() {
@@ -77,15 +100,19 @@ func (f *followed) open() {
 	f.ok(err)
 }
 
+func (f *followed) step() {
+	if job := f.follower.DueBase(); job != nil {
+		job.Run(f)
+		_ = f.follower.FinishBase(job) // It is due again.
+	}
+	f.claimed = 0
+	_, _ = f.follower.Poll(f)
+}
+
 // stepUntil takes at least one step.
 func (f *followed) stepUntil(what string, holds func() bool) {
 	nodetest.Eventually(f.t, what, func(context.Context) bool {
-		if job := f.follower.DueBase(); job != nil {
-			job.Run(f)
-			_ = f.follower.FinishBase(job) // It is due again.
-		}
-		f.claimed = 0
-		_, _ = f.follower.Poll(f)
+		f.step()
 		return holds()
 	})
 }
@@ -210,37 +237,4 @@ func TestADamagedCopyIsAnAlarmAndNothingIsCopiedUntilItIsMended(t *testing.T) {
 		return warns(n, "follower_copy_damaged", "") && n.BackupStatus().Follower.Index == 0
 	})
 	f.stepUntil("the alarm ends", func() bool { return !warns(n, "follower_copy_damaged", "") && n.BackupStatus().Follower.Index > 0 })
-}
-
-func TestAFollowerBringsBackItsGrantAndNoOlderOne(t *testing.T) {
-	f := newFollowed(t)
-	n, ctx, successor := f.Nodes[1], t.Context(), charter.NewSecret().Key()
-	first := n.BackupStatus().Follower.Key
-	nodetest.CatchUp(t, n)
-	sealed, err := n.ExchangeGrant(ctx, first, nil)
-	if f.ok(err); len(sealed) == 0 || bytes.Contains(sealed, []byte("age1")) {
-		t.Fatalf("the follower is given %q", sealed)
-	}
-	f.StopAll()
-	for _, config := range f.Configs {
-		f.ok(os.RemoveAll(filepath.Join(config.HomeDir, "backups.json")))
-	}
-	f.StartAll()
-	n = f.Nodes[1]
-	nodetest.CatchUp(t, n)
-	show := func(key charter.Key) {
-		_, err := n.ExchangeGrant(ctx, key, sealed)
-		f.ok(err)
-	}
-	if show(successor); n.BackupStatus().Follower != nil {
-		t.Error("another key brought the grant back")
-	}
-	if show(first); !n.IsFollower(first) {
-		t.Error("the follower is still refused")
-	}
-	grant := client.FollowerGrant{Number: 2, Follower: successor, Recipients: f.dir.Key.Recipients().String()}
-	f.ok(n.AllowFollower(ctx, grant.Sign(f.Network.Regions[1].Operator, f.Network.Charter.Network, 1)))
-	if show(first); n.IsFollower(first) || warns(n, "follower_refused", "") {
-		t.Error("a follower that was replaced came back, or raised an alarm")
-	}
 }

@@ -1,60 +1,159 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	"encoding/json"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/replica"
 )
 
-// A restore or a rollback may bring back homes that are older than the follower's grant, so the follower keeps that too.
-// It is sealed, since with the recipients in it the follower's keeper could add files of his own to the copy.
-// The seal's key comes from the ledger, so every backup and snapshot since the region's first order has it.
-
-// grantSeal returns nil if the region has had no order yet.
-func (n *Node) grantSeal() (cipher.AEAD, error) {
-	if known := n.following.seal.Load(); known != nil {
-		return *known, nil
-	}
-	secret, err := n.Store.LastingSecret("islandline follower's grant v1")
-	if secret == nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(secret)
-	if err != nil {
-		return nil, err
-	}
-	seal, err := cipher.NewGCMWithRandomNonce(block)
-	if err == nil {
-		n.following.seal.Store(&seal)
-	}
-	return seal, err
+// A heldGrant is an operator's grant with its ancestry. Numbers cannot put grants in order,
+// since a restore or a rollback takes them back, and nor can clocks.
+type heldGrant struct {
+	client.FollowerGrant
+	// Nonce tells it from the same grant in a history that was forgotten. An earlier release's has none, and goes by its number.
+	Nonce uint64 `json:"nonce,omitempty"`
+	// Replaces has the ids of the grants before it, newest last.
+	Replaces []uint64 `json:"replaces,omitempty"`
 }
 
-// ExchangeGrant takes back the sealed grant that a key has kept, if that is newer than the node's.
-// It returns what the key is to keep, which only a follower may be shown.
-func (n *Node) ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error) {
-	seal, err := n.grantSeal()
-	if seal == nil {
-		return sealed, err
+// maxReplaced is how many grants a home may have missed, and still know the follower's for a newer one.
+const maxReplaced = 32
+
+// id is zero for no grant at all.
+func (g heldGrant) id() uint64 { return binary.BigEndian.Uint64(g.Signature[:]) ^ g.Nonce }
+
+// continues reports whether the grant is the one with that id, or is known to be later.
+func (g heldGrant) continues(id uint64) bool {
+	return id == 0 || id == g.id() || slices.Contains(g.Replaces, id)
+}
+
+// isLaterThan is false of two grants that nothing puts in order. noted is the id of the one that the ledger names.
+func (g heldGrant) isLaterThan(other heldGrant, noted uint64) bool {
+	if g.continues(noted) != other.continues(noted) {
+		return g.continues(noted)
 	}
-	var kept client.FollowerGrant
-	if text, err := seal.Open(nil, nil, sealed, nil); err != nil || json.Unmarshal(text, &kept) != nil || kept.Follower != key {
-		kept = client.FollowerGrant{}
+	return g.id() != other.id() && g.continues(other.id()) || other.Nonce == 0 && g.Number > other.Number
+}
+
+// outranks also decides between those, since the nodes must agree.
+func (g heldGrant) outranks(other heldGrant, noted uint64) bool {
+	higher := cmp.Or(cmp.Compare(g.Number, other.Number), bytes.Compare(g.Signature[:], other.Signature[:]), cmp.Compare(g.Nonce, other.Nonce)) > 0
+	return g.isLaterThan(other, noted) || higher && !other.isLaterThan(g, noted)
+}
+
+func (g heldGrant) replacedBy(next client.FollowerGrant, noted uint64) heldGrant {
+	replaced := append(slices.Clone(g.Replaces), g.id())
+	if !g.continues(noted) {
+		replaced = append(replaced, noted)
 	}
-	if held, _ := n.follower(); kept.Number > held.Number {
-		if err := n.addBackupNotes(ctx, backupNotes{Grant: kept}); err != nil {
-			n.log.Warn("the follower has brought its grant back", "error", err) // It holds, and is saved later.
+	return heldGrant{next, rand.Uint64(), replaced[max(0, len(replaced)-maxReplaced):]}
+}
+
+// followerNote is as far as this node has applied.
+func (n *Node) followerNote() (note ledger.FollowerNote, err error) {
+	err = n.ViewStale(func(view ledger.View) error {
+		note = view.FollowerNote()
+		return nil
+	})
+	return note, err
+}
+
+// whyLapsed returns "" for a grant that is in force.
+func (n *Node) whyLapsed(grant heldGrant) string {
+	if note, err := n.followerNote(); err != nil || !grant.continues(note.Grant) {
+		return "the nodes have lost its newest grant"
+	}
+	if !n.isOperator(grant.Operator) {
+		return "the operator who allowed it has left office"
+	}
+	return ""
+}
+
+func (n *Node) isOperator(key charter.Key) bool {
+	region := n.Charter().Region(n.Region())
+	return region != nil && slices.Contains(region.Operators, key)
+}
+
+// IsFollower reports whether a serving operator has allowed a key to follow the log.
+func (n *Node) IsFollower(key charter.Key) bool {
+	grant, feed := n.follower()
+	return feed != nil && key == grant.Follower && n.whyLapsed(grant) == ""
+}
+
+// AllowFollower takes an operator's grant in place of any earlier one. After ErrBusy or ErrUnknown, the same may be given again.
+func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
+	if _, err := backup.ParseRecipients(grant.Recipients); err != nil && grant.Follower != (charter.Key{}) {
+		return fmt.Errorf("the grant's recipients: %w", err)
+	}
+	if n.Charter().InOffice(grant.Follower) {
+		return errors.New("that key holds an office, and whoever takes the follower's machine would have it: make the follower a key of its own")
+	}
+	if !n.isOperator(grant.Operator) || !grant.Verify(n.Charter().Network, n.Region()) {
+		return errors.New("the grant must be signed by a serving operator")
+	}
+	held, note, err := n.newestGrant(ctx)
+	if err != nil {
+		return err
+	}
+	inForce := n.whyLapsed(held) == ""
+	if inForce && held.FollowerGrant != grant && grant.Number <= held.Number {
+		return fmt.Errorf("the grant must be numbered above %d", held.Number)
+	}
+	if !inForce || held.FollowerGrant != grant {
+		held = held.replacedBy(grant, note.Grant)
+	}
+	if err := n.addBackupNotes(ctx, backupNotes{Grant: held}); err != nil {
+		return err
+	}
+	if err := n.updateFollowerNote(ctx, 0); err != nil {
+		return replica.ErrUnknown
+	}
+	if held, _ = n.follower(); held.FollowerGrant != grant {
+		return errors.New("another grant was made at the same time")
+	}
+	return nil
+}
+
+// newestGrant asks the other nodes first, since this one may have lost its notes, or been away.
+func (n *Node) newestGrant(ctx context.Context) (held heldGrant, note ledger.FollowerNote, err error) {
+	if err := n.CatchUp(ctx); err != nil {
+		return held, note, err
+	}
+	if heard := n.swapBackupNotes(ctx); heard < charter.Majority {
+		return held, note, fmt.Errorf("%w: fewer than three nodes said which follower is allowed", replica.ErrBusy)
+	}
+	held, _ = n.follower()
+	note, err = n.followerNote()
+	return held, note, err
+}
+
+// updateFollowerNote returns once the ledger names the grant that is in force, and any lineage of which its follower has a whole copy.
+func (n *Node) updateFollowerNote(ctx context.Context, copied consensus.ClusterID) error {
+	for n.Level() >= charter.Level3 {
+		was, err := n.followerNote()
+		grant, feed := n.follower()
+		next := ledger.FollowerNote{Grant: grant.id()}
+		if feed != nil {
+			next.AwaitedIn = cmp.Or(uint64(copied), was.AwaitedIn)
 		}
-		n.following.shownGrant.Store(kept.Number)
+		if err != nil || next == was || !grant.continues(was.Grant) {
+			return err
+		}
+		if _, err := n.runner.Propose(ctx, replica.ProposeFollowerNote(was, next), consensus.Urgent); consensus.Failure(err) != nil {
+			return replica.BusyOrUnknown(err)
+		}
 	}
-	held, _ := n.follower()
-	if kept == held || kept.Number > held.Number {
-		return sealed, nil
-	}
-	text, err := json.Marshal(held)
-	return seal.Seal(nil, nil, text, nil), err
+	return nil
 }

@@ -26,7 +26,7 @@ type peerRequest struct {
 	Compare *agreement.Report `json:"compare,omitempty"`
 	// Inventory asks which closed volumes the other node has.
 	Inventory bool `json:"stock,omitempty"`
-	// Backups is gossip, and has no reply.
+	// Backups is gossip. Notes are answered with the other node's.
 	Backups backupNews `json:"backups,omitzero"`
 	// HealthWithin asks how the other node's store is, by a scrub no older than this.
 	HealthWithin time.Duration `json:"health_within,omitempty"`
@@ -50,6 +50,8 @@ type peerReply struct {
 	Compare    *agreement.Report       `json:"compare,omitempty"`
 	Digests    []agreement.Digest      `json:"digests,omitempty"`
 	Inventory  *replica.Inventory      `json:"stock,omitempty"`
+
+	BackupNotes *backupNotes `json:"backup_notes,omitempty"`
 }
 
 func (n *Node) signingRequest(notes []certificate.Note) peerRequest {
@@ -115,6 +117,9 @@ func (n *Node) reply(ctx context.Context, asked peerRequest) (replied peerReply)
 		return peerReply{}
 	}
 	n.hearOfBackups(asked.Backups)
+	if asked.Backups.Notes != nil {
+		replied.BackupNotes = n.backupNotes.read()
+	}
 	for _, item := range asked.Sign {
 		var signature certificate.Signature
 		var checkpoint certificate.Checkpoint

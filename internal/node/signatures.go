@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,12 +21,28 @@ const (
 // ErrUnsigned is an ErrBusy that waiting may not end, since nodes may lack their keys.
 var ErrUnsigned = fmt.Errorf("%w: fewer than three nodes would sign", replica.ErrBusy)
 
-// gatherSignatures asks all five nodes to sign, and returns a quorum for each
-// note as soon as it can.
-func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
+// signForOthers is gatherSignatures for notes that other regions will act on. It keeps the signatures to itself until the
+// backup follower has all that they vouch for. It signs first, since the nodes can sign only what is still their newest.
+func (n *Node) signForOthers(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
 	if len(notes) == 0 {
 		return nil, nil
 	}
+	if err := n.awaitFollower(ctx, 0); err != nil && !errors.Is(err, errFollowerBehind) {
+		return nil, err
+	}
+	quorums, err := n.gatherSignatures(ctx, notes)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.awaitFollower(ctx, followerAbsence); err != nil {
+		return nil, err
+	}
+	return quorums, nil
+}
+
+// gatherSignatures asks all five nodes to sign, and returns a quorum for each
+// note as soon as it can.
+func (n *Node) gatherSignatures(ctx context.Context, notes []certificate.Note) ([]certificate.Quorum, error) {
 	ctx, cancel := context.WithTimeout(ctx, signingTime)
 	defer cancel()
 	held, members := n.Charter(), n.Members()

@@ -38,7 +38,7 @@ func (n *Node) startTasks() {
 	n.every(programTimeout, n.comparePrograms)
 	n.every(100*time.Millisecond, n.checkRoom)
 	n.every(time.Second, n.noteGrowth)
-	n.every(time.Second, n.gossipBackupNotes)
+	n.every(time.Second, n.spreadBackupNotes)
 	n.every(100*time.Millisecond, n.tellOfFollower)
 	n.every(500*time.Millisecond, n.scrubber.GiveUpIfSafe)
 	n.every(250*time.Millisecond, func(ctx context.Context) { _ = n.imports.AnswerLeftParts(ctx) })

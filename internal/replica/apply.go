@@ -152,6 +152,8 @@ func (r *Replica) read(work *preparation, now charter.Time, proposal []byte, ahe
 		next, err = prepareFence(payload)
 	case kindReopen:
 		next, err = prepareReopen(payload)
+	case kindFollower:
+		next, err = prepareFollowerNote(payload)
 	case kindPause:
 		next, err = preparePause(payload)
 	case kindSeal:

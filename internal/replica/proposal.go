@@ -24,6 +24,7 @@ const (
 	kindSeal        = 11 // a volume's seal
 	kindReopen      = 12 // the elapsed time at which the hold that is to end began
 	kindNoteCancels = 16 // a slice of control records, some of which cannot be answered yet; from level 2
+	kindFollower    = 20 // the note of the backup follower as it was, and as it is to be; from level 3
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

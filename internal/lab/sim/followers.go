@@ -125,7 +125,7 @@ func (n followed) feed(asked backups.Request) (*backups.Feed, consensus.Committe
 		return nil, consensus.CommittedLog{}, errNoAnswer
 	}
 	log := b.core.CommittedLog()
-	if log.End() < min(asked.Head.Index, n.region.witness.seen) {
+	if log.End() < min(asked.Newest(), n.region.witness.seen) {
 		return nil, log, errNoAnswer
 	}
 	if n.feeds[b] == nil {

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/broadcast"
+	"kestrelsound.coop/islandline/internal/replica"
+)
+
+// The follower is the one machine that a fire or a rollback of the nodes leaves as it was. So what must never be taken back
+// waits for it: signatures that other regions act on, and receipts for orders that stop a thief. No local payment does.
+// See journal/waiting-for-the-follower.md.
+
+const (
+	// copiedTimeout is how long one request waits to hear that an order has been copied.
+	copiedTimeout = 2 * time.Second
+	// followerAbsence is how long a follower may claim nothing before requests stop waiting for it. It allows for a restart.
+	followerAbsence = 10 * time.Second
+)
+
+var errFollowerBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
+
+// awaitsFollower reports whether a follower has had a whole copy of this lineage, and no operator has since chosen to have none.
+func (n *Node) awaitsFollower() (bool, error) {
+	note, err := n.followerNote()
+	lineage := uint64(n.runner.Status().ClusterID)
+	return note.AwaitedIn != 0 && (note.AwaitedIn == lineage || lineage == 0), err
+}
+
+// awaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.
+func (n *Node) awaitFollower(ctx context.Context, patience time.Duration) error {
+	if awaits, err := n.awaitsFollower(); !awaits {
+		return err
+	}
+	return n.awaitCopy(ctx, patience)
+}
+
+// awaitCopy returns nil once the follower holds all that this node had applied before the call.
+// Nothing is copied in a region that has contradicted it, since the trustees may yet restore the other history.
+func (n *Node) awaitCopy(ctx context.Context, patience time.Duration) error {
+	applied := n.Store.Applied().Index
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		advanced := n.following.advanced.Next()
+		switch progress := n.following.latest(); {
+		case n.isContradicted():
+			return ErrContradicted
+		case progress.Index >= applied && n.isOwnHistory(ctx, progress):
+			return nil
+		case n.following.isAbsent():
+			return fmt.Errorf("%w: it is away, or has no sound copy", replica.ErrNotCopied)
+		case !broadcast.Await(waiting, n.life, advanced):
+			return errFollowerBehind
+		}
+	}
+}
+
+// isOwnHistory checks a claim against this node's log, since the node that heard it may have been put back to another moment.
+func (n *Node) isOwnHistory(ctx context.Context, progress followerProgress) bool {
+	ctx, cancel := context.WithTimeout(ctx, followerHeartbeat)
+	defer cancel()
+	log := n.runner.CommittedLog(ctx, max(progress.Index, 1)-1)
+	return !progress.Contradicted && progress.ClusterID == log.ClusterID() && (progress.Head.Index == 0 || log.Check(progress.Head) == nil)
+}
+
+// AwaitCopied reports whether the follower soon holds all that any node had acknowledged before the call.
+func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
+	if err := n.CatchUp(ctx); err != nil {
+		return client.Copied{}, err
+	}
+	_, feed := n.follower()
+	copied := feed != nil && n.awaitCopy(ctx, copiedTimeout) == nil
+	return client.Copied{Copied: copied, Following: feed != nil, Lineage: n.runner.Status().ClusterID.String()}, nil
+}
