@@ -45,6 +45,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The follower keeps its grant](the-follower-keeps-its-grant.md) | Sealed by the nodes, so that it outlasts their homes |
 | [Recovery by one command](one-command-recovery.md) | One signing before members pay, and confirmations that travel between offices |
 | [Three buildings](sites.md) | A payment costs two round trips between them, and a restart caused needless elections |
+| [Accounting for the old machines](accounting-for-old-machines.md) | Why no wait reopens a restored region, and the trustees' word does |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
 | [A recall is a register](recall-register.md) | Why home may repeat a recall for ever, and what that costs |

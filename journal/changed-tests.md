@@ -975,3 +975,7 @@ The same reader found the courier's test of turns looser, since it no longer awa
 | `TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce` | The same file is three orders and not 103, so it is cut after two and not twenty |
 | `TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo` | The same payment again takes an answer, and not a period |
 | `TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused` | `562,50;1041` with no header is now refused |
+## A lift must speak of the old machines
+
+`longoff.txtar`, `recover_new_homes.txtar` and the outside check's restores waited out the term, which [is now an override](accounting-for-old-machines.md). They give `--unaccounted`, and demand what they did.
+`node.TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment` now first lifts the fence on a false statement, which is what is left of that limit. It still fails.

@@ -56,7 +56,7 @@ func historyLater(t *trial) {
 	if !t.waitOutTheTerm(restored) {
 		rig.Fail("the fence cannot be lifted")
 	}
-	lift := t.signLift(restored, fence)
+	lift := t.signLift(restored, fence, "--unaccounted")
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
 	fenced.End = t.Record.Now()

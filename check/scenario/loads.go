@@ -139,14 +139,14 @@ func (t *trial) liftOnlyWithTheCap(r, source *rig.Region, fence string, limit ch
 		rig.Fail("the fence cannot be lifted")
 	}
 	trial := t.NewFile("lift")
-	t.Do("reconcile", r.Name, "--fence", fence, "--reason", "never submitted", "-o", trial)
+	t.Do("reconcile", r.Name, "--fence", fence, "--unaccounted", "--reason", "never submitted", "-o", trial)
 	result := t.Run("sign", "--yes", "--as", "trustee-1", trial)
 	t.Record.Expect(promise.Caps, result.Exit != 0 && strings.Contains(result.Output, "--caps-checked"), "a trustee who had signed a forgotten cap, signing to lift the fence: %v", result)
 	result = t.Run("sign", "--yes", "--caps-checked", "--as", "trustee-1", trial)
 	t.Record.Expect(promise.Restore, result.Exit == 0, "sign --caps-checked: %v", result)
 
 	t.Do("submit", t.signCap(r, source, limit))
-	lift := t.signLift(r, fence)
+	lift := t.signLift(r, fence, "--unaccounted")
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
 	status, _ := r.Leader().Status()

@@ -90,7 +90,7 @@ func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGi
 		rig.Fail("the fence cannot be lifted")
 	}
 	t.say("%s: the fence is lifted", lost.Name)
-	lift := t.signLift(restored, fence)
+	lift := t.signLift(restored, fence, "--unaccounted")
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
 	fenced.End = t.Record.Now()
@@ -134,9 +134,9 @@ func (t *trial) startFrom(backup string, spares *rig.Region) {
 }
 
 // signLift returns the file of the trustees' order to lift a fence.
-func (t *trial) signLift(r *rig.Region, fence string) (file string) {
+func (t *trial) signLift(r *rig.Region, fence string, flags ...string) (file string) {
 	file = t.NewFile("lift")
-	t.Do("reconcile", r.Name, "--fence", fence, "--reason", "a trial", "-o", file)
+	t.Do(append([]string{"reconcile", r.Name, "--fence", fence, "--reason", "a trial", "-o", file}, flags...)...)
 	t.Sign(file)
 	return file
 }

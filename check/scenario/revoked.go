@@ -45,7 +45,7 @@ func revokedKeys(t *trial) {
 	t.Amend(restored, lost.Name, "--restart", "--fence", fence)
 	t.correct(restored, restored, abroad)
 	t.waitOutTheTerm(restored) // Nobody gives an order meanwhile.
-	lift := t.signLift(restored, fence)
+	lift := t.signLift(restored, fence, "--unaccounted")
 	origin.Lifted = t.Record.Now()
 	t.Do("submit", lift)
 

@@ -25,10 +25,8 @@ type amendCommand struct {
 	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
 	Since     moment         `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
 	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
-	// Destroyed saves a restored region the charter's term of waiting, which is a day by default. It is off since old
-	// machines that start after all could spend the same money again. Use it once their disks are out. See
-	// journal/bugs/lost-machines-spent-after-a-restore.md.
-	Destroyed bool       `help:"With --fence: state that the former machines can never start again, so that the region need not wait to spend."`
+	// Destroyed is as in oldMachinesFlags.
+	Destroyed bool       `help:"With --fence: state that all but two of the old machines are destroyed or in hand, and that none in hand knows more than the backup."`
 	Draft     draftFlags `embed:""`
 }
 

@@ -21,7 +21,7 @@ type initCharterCommand struct {
 
 	InflowCap string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
 	Treasury  treasuryLimitFlag `embed:""`
-	MaxOutage time.Duration     `default:"24h" help:"A region that was off for longer waits for its operator, and a restored one waits this long before it spends."`
+	MaxOutage time.Duration     `default:"24h" help:"A region that was off for longer waits for its operator, and one that is restored with --unaccounted waits this long before it spends."`
 }
 
 func (c initCharterCommand) Run(s *session) error {

@@ -26,8 +26,7 @@ type recoverRegionCommand struct {
 	// UntilDamage is as for backup restore.
 	UntilDamage bool `group:"On each machine" help:"If a follower's log is damaged, restore all that comes before the damage."`
 
-	// Destroyed is as for amend.
-	Destroyed bool `group:"In the office" help:"Have the trustees state that the old machines can never start again, which spares the day's wait."`
+	Old oldMachinesFlags `group:"In the office" embed:""`
 	// Reopen has no gain to measure. It is off since a forgotten revocation lets a thief spend as soon as the fence is
 	// lifted. Use it once the registrars have run resend. See journal/one-command-recovery.md.
 	Reopen  bool              `group:"In the office" help:"The registrars have given their revocations, freezes and recoveries again, so members may pay."`

@@ -68,7 +68,10 @@ func (r *recovery) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	round := correctionsCommand{In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason, fenced: !reopened, drafting: r.noteRulings, ending: r.checkCollected}
+	round := correctionsCommand{
+		In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason,
+		fenced: !reopened, drafting: r.noteRulings, booked: r.folder.bookedRulings(), ending: r.checkCollected,
+	}
 	for number := 1; round.Out == ""; number++ {
 		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
 			round.Out = r.folder.path("%s", name)

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -120,14 +121,28 @@ func (r *recovery) noteRulings(draft *order.Signed) error {
 	return durable.WriteFile(r.folder.rulingsPath(draft), text, 0o644)
 }
 
+func (f recoveryFolder) rulingsOf(draft *order.Signed) (rulings []string) {
+	if text, err := durable.ReadFile(f.rulingsPath(draft)); err == nil {
+		_ = json.Unmarshal(text, &rulings) // A damaged note proves no ruling.
+	}
+	return rulings
+}
+
+func (f recoveryFolder) bookedRulings() (rulings []string) {
+	for _, path := range f.glob("corrections-*.booked") {
+		text, _ := home.ReadDocument(path)
+		if booked, err := decodeOrder(text); err == nil {
+			rulings = append(rulings, f.rulingsOf(booked)...)
+		}
+	}
+	return rulings
+}
+
 func (r *recovery) checkDraftedRulings(draft bundle) error {
 	if draft.order == nil {
 		return nil
 	}
-	var drafted []string
-	if text, err := durable.ReadFile(r.folder.rulingsPath(draft.order)); err == nil {
-		_ = json.Unmarshal(text, &drafted) // A damaged note proves no ruling.
-	}
+	drafted := r.folder.rulingsOf(draft.order)
 	for _, ruling := range r.rulings {
 		if !slices.Contains(drafted, ruling) {
 			return draftedWithout(ruling, drafted)

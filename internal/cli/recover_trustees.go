@@ -23,16 +23,19 @@ func (r *recovery) liftFence(fence client.Fence) error {
 	if fence.Generation > r.by.region.Generation {
 		return r.learnAmendments()
 	}
+	if r.flags.Old.Unaccounted && statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
+		return errStatedDestroyed()
+	}
 	bundleFor := func(generation uint32) string { return r.folder.path("reopen-%d-g%d", fence.Number, generation) }
 	generation := r.by.region.Generation
-	if fence.Generation == 0 && !r.restartedFor(fence) || fence.WaitSeconds > 0 && r.flags.Destroyed && fence.Generation == generation || exists(bundleFor(generation+1)) {
+	if fence.Generation == 0 && !r.restartedFor(fence) || fence.WaitSeconds > 0 && r.flags.Old.Destroyed && fence.Generation == generation || exists(bundleFor(generation+1)) {
 		generation++
 	}
 	path := bundleFor(generation)
 	if !exists(path) {
 		return r.draftReopening(fence, generation, path)
 	}
-	signed, err := r.readSignedBundle(path, r.checkDraftedCaps)
+	signed, err := r.readSignedBundle(path, func(draft bundle) error { return cmp.Or(r.checkDraftedCaps(draft), r.checkDraftedOldMachines(draft)) })
 	if err != nil {
 		return err
 	}
@@ -41,7 +44,7 @@ func (r *recovery) liftFence(fence client.Fence) error {
 	}
 	if fence.WaitSeconds > 0 {
 		return needf("waiting", "%s\nThe old machines could still start and spend, so the region must run for about %v more. Then run this with --reopen.\n"+
-			"If they are destroyed, run this with --destroyed, and the trustees can sign that.", askRegistrars, roundUp(fence.WaitSeconds))
+			"Once they are accounted for, run this with --destroyed, and the trustees can sign that.", askRegistrars, roundUp(fence.WaitSeconds))
 	}
 	if !r.flags.Reopen {
 		return needf("registrars", "%s\nThen run this with --reopen.", askRegistrars)
@@ -89,21 +92,27 @@ func (r *recovery) restart(amendments [][]byte) error {
 
 // draftReopening puts in one file all that the trustees must sign before members can pay.
 func (r *recovery) draftReopening(fence client.Fence, generation uint32, path string) error {
+	// A statement that came later would restart the region again, and void what had been drafted meanwhile.
+	if r.flags.Old == (oldMachinesFlags{}) && !statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
+		return needf("old_machines", "%s", askForOldMachines(r.charter, r.by.region.ID))
+	}
 	var bundle []byte
+	amended := r.charter
 	if generation > r.by.region.Generation {
 		if err := r.learnAmendments(); err != nil || r.by.region.Generation >= generation {
 			return err
 		}
 		entry := *r.by.region
 		entry.Generation = generation
-		restart := r.charter.Next(charter.Amendment{Reason: recoveryReason, Region: &entry, Fence: fence.Number, Destroyed: r.flags.Destroyed})
-		if _, err := r.charter.Preview(restart); err != nil {
+		restart := r.charter.Next(charter.Amendment{Reason: recoveryReason, Region: &entry, Fence: fence.Number, Destroyed: r.flags.Old.Destroyed})
+		next, err := r.charter.Preview(restart)
+		if err != nil {
 			return err
 		}
-		bundle = restart.Draft()
+		amended, bundle = next, restart.Draft()
 	}
 	lift := order.Reconcile{Fence: fence.Number, Reason: recoveryReason}
-	if err := r.stateCaps(&lift, r.by.region, r.flags.Cap); err != nil {
+	if err := cmp.Or(r.flags.Old.state(amended, r.by.region.ID, &lift), r.stateCaps(&lift, r.by.region, r.flags.Cap)); err != nil {
 		return err
 	}
 	unsigned, err := r.draftOrder(r.by.region.ID, lift)
@@ -144,7 +153,7 @@ func (r *recovery) readSignedBundle(path string, fits func(bundle) error) (bundl
 		default:
 			signed = false
 		}
-		if r.flags.Destroyed && amendment.Fence != 0 && !amendment.Destroyed {
+		if r.flags.Old.Destroyed && amendment.Fence != 0 && !amendment.Destroyed {
 			caveat = "\nIt does NOT state that the old machines are destroyed. If nobody has signed it, delete it, and run this again."
 		}
 	}

@@ -54,7 +54,7 @@ func (f rulingFlags) read() (*rulings, error) {
 // spelledOut returns each ruling as the flag that gives it.
 func (r *rulings) spelledOut() (flags []string) {
 	for _, name := range slices.Sorted(maps.Keys(r.named)) {
-		flags = append(flags, fmt.Sprintf("--%s %s", r.named[name], name))
+		flags = append(flags, spellOut(name, r.named[name]))
 	}
 	if r.flags.Unproved {
 		flags = append(flags, "--unproved")
@@ -63,6 +63,12 @@ func (r *rulings) spelledOut() (flags []string) {
 		flags = append(flags, "--spent-loads")
 	}
 	return flags
+}
+
+func spellOut(name string, answer audit.Answer) string { return fmt.Sprintf("--%s %s", answer, name) }
+
+func (r *rulings) countAsUsed(flags []string) {
+	maps.DeleteFunc(r.unused, func(name string, answer audit.Answer) bool { return slices.Contains(flags, spellOut(name, answer)) })
 }
 
 func expandNames(given []string) (names []string, err error) {

@@ -76,7 +76,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "capture": capture, "eventually": eventually, "approve": approve, "flip": flip, "each": each, "wipe": wipe, "roll": roll,
 			"dns": dns, "unzip": unzip, "rewind": rewind, "address": address, "mount": mount,
-			"clocks": clocks, "namesake": namesake, "ahead": ahead, "interrupt": interrupt,
+			"clocks": clocks, "namesake": namesake, "ahead": ahead, "interrupt": interrupt, "relentlessly": relentlessly,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
 			"trade": trade, "stuck": stuck, "recover": onStage((*stage).recoverRegion),

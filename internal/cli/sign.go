@@ -203,6 +203,11 @@ func (s *session) readDraftOrder(document []byte) (draft, error) {
 		return draft{}, failf("the order is for generation %d of %s, and by your charter that is in generation %d", signed.Generation, region.Name, region.Generation).
 			hinting("bring your charter up to date; if it is so already, the order would lie in wait for a restore, so do not sign it")
 	}
+	if lift, is := signed.Body.(order.Reconcile); is {
+		if err := checkOldMachines(s.charter, region.ID, lift); err != nil {
+			return draft{}, err
+		}
+	}
 	entitled := region.Registrars
 	if signed.Body.Kind() >= order.KindIssue {
 		entitled = s.charter.Trustees.Keys

@@ -86,8 +86,9 @@ func (*stage) ports(ts *testscript.TestScript, args []string) {
 func (*stage) layout(ts *testscript.TestScript, args []string) {
 	count, _ := strconv.Atoi(args[0])
 	level, _ := strconv.Atoi(ts.Getenv("LEVEL"))
+	term, _ := strconv.Atoi(ts.Getenv("MAX_OUTAGE_SECONDS"))
 	network, err := localnet.Create(localnet.Plan{
-		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count), Level: charter.Level(level),
+		Dir: ts.MkAbs("office"), Regions: localnet.Regions(count), Level: charter.Level(level), MaxOutageSeconds: uint32(term),
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small, config.RunDir, config.MarkDir = true, "", append(args, "")[1]
 			config.Rehearsal = config.MarkDir != "" // There is no second device here.

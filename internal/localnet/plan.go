@@ -52,6 +52,8 @@ type Plan struct {
 	InflowCap charter.Amount
 	// TreasuryLimit is the charter's. By default one treasurer may spend everything.
 	TreasuryLimit charter.Amount
+	// MaxOutageSeconds is the charter's.
+	MaxOutageSeconds uint32
 	// Tune has the last word on each node's config. Nodes are numbered from 1.
 	Tune func(region string, node int, config *home.Config)
 }
@@ -123,7 +125,8 @@ func (l *layout) create() (*Network, error) {
 		Name:     cmp.Or(l.Name, "Kestrel Sound Cooperative"),
 		Currency: charter.Currency{Code: "KSD", Decimals: 2},
 
-		NumberedInOrder: charter.MaxAccounts,
+		NumberedInOrder:  charter.MaxAccounts,
+		MaxOutageSeconds: l.MaxOutageSeconds,
 	}
 	if l.Level != charter.Level1 {
 		l.charter.Level = cmp.Or(l.Level, charter.NewestLevel)

@@ -57,6 +57,7 @@ func TestARegionThatWasLongOffSpendsOnlyOnItsOperatorsWord(t *testing.T) {
 	wantBalance(t, region.Any().Node, 1, 989)
 }
 
+// The trustees state that they are destroyed, and are wrong.
 func TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment(t *testing.T) {
 	if knownbug.StillFails(t, "lost-machines-that-cannot-know-still-spend", `the lost machines acknowledged a payment`) {
 		return
@@ -73,6 +74,7 @@ func TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment(t *testing.T) {
 		region.Configs[id] = config
 	}
 	region.StartAll()
+	liftFence(t, region)
 
 	region.Configs = lost
 	blackOut(region, time.Until(time.Unix(0, 0)))

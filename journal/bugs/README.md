@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
@@ -177,6 +178,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
+- [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
 - [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
 - [`recover` said that it was done while a visitor had her money twice](recover-said-done-with-a-debt-uncollected.md)
 - [`recover` said that it was done while no node had some of the history](recover-said-done-with-history-missing.md)

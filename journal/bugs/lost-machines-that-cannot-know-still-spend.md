@@ -23,8 +23,9 @@ A lease from the peers or the trustees would close all of them, and would stop l
 ## Why no fix is possible
 
 A region must go on paying through a split of weeks, and through a power cut within it, with no word from outside. The machines in these cases have seen nothing but that.
-A rule that stopped them would stop every cut-off region too. So the only cure is on the other side: not to let the restored region spend until somebody has seen the old machines' disks taken out, which is what the runbook asks.
+A rule that stopped them would stop every cut-off region too. So the only cure is on the other side, and [it is made](a-days-wait-freed-a-region-whose-old-machines-still-paid.md): the restored region waits for the trustees' word on the old machines.
+No program can check that word. The restored region hears the same silence whether the machines have burnt or are cut off, and must reopen if they have burnt.
 
 ## Known issue
 
-If a region is restored while three of its old machines still run, or start within a day, or start with no three clocks that agree on the true date, those take payments until they hear of the restore, and the same money can be spent twice. Take their disks out before you restore.
+If the trustees reopen a region with a false `--destroyed`, or with `--unaccounted`, three old machines can take payments until they hear of the restore. The same money can then be spent twice.

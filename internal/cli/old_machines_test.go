@@ -1,0 +1,11 @@
+package cli_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
+)
+
+func TestNoWaitLetsARestoredRegionSpendWhileItsOldMachinesAreUnaccountedFor(t *testing.T) {
+	runScripts(t, "testdata/unaccounted", "LEVEL=2", "PREVIOUS="+releasetest.ProgramOf(t, 2))
+}
