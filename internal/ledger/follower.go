@@ -2,7 +2,7 @@ package ledger
 
 import "kestrelsound.coop/islandline/charter"
 
-const followerTable Table = 100 // 0
+const followerTable Table = 104 // 0
 
 // A FollowerNote is what every backup and snapshot must know of the region's backup follower.
 // No rule about money reads it. The books have none below level 3.
