@@ -29,6 +29,7 @@ const (
 var attacks = map[string]func(*victim){
 	"ids clash with a payroll":        clashWithAPayroll,
 	"refunds walk among payrolls":     refundAmongPayrolls,
+	"long runs, here and abroad":      payLongRuns,
 	"an account with every feature":   useEveryFeature,
 	"small loads of a full purse":     loadFullPurses,
 	"purses without number":           openPurses,
@@ -119,6 +120,25 @@ func refundAmongPayrolls(v *victim) {
 		v.export(abroad, 30) // These turn the page.
 	}
 	v.allow(costOfAWalk, func() { v.as(trudy, order.Refund{Posting: 2, Amount: 1}) })
+}
+
+// payLongRuns has the shortest rows, each to another payee where it can.
+func payLongRuns(v *victim) {
+	if !v.switched() {
+		return
+	}
+	for follows := range uint64(4) {
+		run := order.PayRun{Run: "may", Follows: follows}
+		for i := range charter.Amount(order.MaxList) {
+			round := charter.Amount(follows / 2)
+			row := order.RunRow{To: charter.Address{Region: home, Account: trudy}, Before: round*order.MaxList + i, Amount: 1}
+			if follows%2 == 1 {
+				row.To, row.Before = charter.Address{Region: abroad, Account: charter.AccountID(i)}, round
+			}
+			run.Rows = append(run.Rows, row)
+		}
+		v.as(mallory, run)
+	}
 }
 
 // useEveryFeature gives the remaining kinds of order, for an account that has had a hundred
