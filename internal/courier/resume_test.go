@@ -91,7 +91,9 @@ func TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel(t *testing.
 	}
 
 	window(true, relay, east)
-	east.awaitBalance(purse + 2*parcels*records) // The hold may not empty yet, since a cut can lose a receipt.
+	east.awaitBalance(purse + 2*parcels*records)
+	// The hold need not be empty: ten seconds into the window, east hands it outcomes for the two sources.
+	nodetest.Eventually(t, "the relay to let go", func(context.Context) bool { return len(relay.couriers[1].spool.SourcesFor(east.ID)) == 0 })
 	mu.Lock()
 	defer mu.Unlock()
 	for round := range slices.Chunk(sources, 2) { // Turns go by bytes, so either may be first in a round.
