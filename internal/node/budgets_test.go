@@ -45,8 +45,15 @@ func longPayroll(last charter.AccountID) order.PayMany {
 	return order.PayMany{Shares: shares}
 }
 
-// offer gives orders to one node that is up to date, once.
+// offer gives orders to one node that is up to date, and outlasts an election.
 func offer(t *testing.T, n *node.Node, orders ...*order.Signed) []replica.Answer {
+	t.Helper()
+	nodetest.CatchUp(t, n)
+	return nodetest.Patient(n).Submit(nodetest.Patience(t), orders...)
+}
+
+// offerOnce is for orders that compete for a place, where a second try would get one.
+func offerOnce(t *testing.T, n *node.Node, orders ...*order.Signed) []replica.Answer {
 	t.Helper()
 	nodetest.CatchUp(t, n)
 	return n.Submit(nodetest.Patience(t), orders...)
@@ -167,7 +174,7 @@ func TestWhatProtectsAnAccountPassesOverBudgetButOnlyIfItTakesEffect(t *testing.
 		for range 20 {
 			copies = append(copies, region.Sign(1, body, member))
 		}
-		answers := offer(t, region.Any().Node, copies...)
+		answers := offerOnce(t, region.Any().Node, copies...)
 		kept := slices.DeleteFunc(answers, func(answer replica.Answer) bool { return errors.Is(answer.Err, replica.ErrBusy) })
 		if len(kept) != 1 || kept[0].Err != nil || kept[0].Receipt.Refusal != ledger.Accepted {
 			t.Fatalf("of twenty orders to %s, these were let in: %+v", kind, kept)
@@ -207,7 +214,7 @@ func TestOneRegistrarCannotFillTheRoomThatRecoveriesNeed(t *testing.T) {
 		orders = append(orders, region.Sign(charter.Treasury, order.Freeze{Account: 3}, registrars[0], charter.NewSecret()))
 	}
 	orders = append(orders, region.Sign(charter.Treasury, order.Recover{Account: 1, Key: charter.NewSecret().Key()}, registrars...))
-	if recovery := offer(t, region.Any().Node, orders...)[600]; recovery.Err != nil {
+	if recovery := offerOnce(t, region.Any().Node, orders...)[600]; recovery.Err != nil {
 		t.Errorf("the recovery gets %v", recovery.Err)
 	}
 }
@@ -236,6 +243,23 @@ func TestNearAFullDiskTheHeaviestWriterWaitsFirst(t *testing.T) {
 	mustPass(t, region, "a shopper", pay(region, 3, 2, 1))
 	disks.leave(100*floor, consensus.Ample, 1, 2, 3)
 	mustPass(t, region, "with room again, the employer", pay(region, 1, 2, 1))
+}
+
+func TestBudgetsStayTightWhileANodeIsOutOfTouch(t *testing.T) {
+	region := withBudget(t, 20*smallBudget)
+	disks := pretendDisks(t, region)
+	region.Do(1, longPayroll(2), region.Member(1))
+	disks.leave(floor*5/4, consensus.Low, 1, 2, 3, 4, 5)
+	mustWait(t, region, "the employer", pay(region, 1, 2, 1))
+	for _, id := range []charter.NodeID{3, 4, 5} {
+		region.Stop(id)
+	}
+	n := region.Nodes[1]
+	nodetest.Eventually(t, "the node to lose touch", func(context.Context) bool { return !n.Consensus().RoomKnown })
+	n.CheckRoom()
+	if !warns(n, "over_budget", "budget for writing") {
+		t.Errorf("its alarms are %v", n.Status().Alarms)
+	}
 }
 
 func TestWritersWhoHaveTakenHalfTheRoomWaitBeforeTheDisksAreLow(t *testing.T) {

@@ -55,6 +55,8 @@ func (n *Node) CallsForSignatures() int64 { return n.asking.Load() }
 
 func (n *Node) Rooms() (own, region consensus.Room) { return n.ownRoom(), n.regionRoom() }
 
+func (n *Node) CheckRoom() { n.checkRoom(n.life) }
+
 func (n *Node) CanSpareStore(ctx context.Context) bool {
 	return n.scrubber.CanSpareStore(ctx, n.Store.Damage().Found)
 }

@@ -66,7 +66,7 @@ func TestOneRegionsPursesShareABudgetThatHoldsUpNobodyElse(t *testing.T) {
 	small := order.Pay{To: charter.Address{Region: 1, Account: 2}, Amount: 1}
 	mustWait(t, here, "a heavy purse's payment", here.Sign(purses[2], small, secret))
 	mustWait(t, here, "one more purse's payroll", here.Sign(shopper, longPayroll(2), secret))
-	both := offer(t, here.Any().Node, here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
+	both := offerOnce(t, here.Any().Node, here.Sign(shopper, small, secret), here.Sign(shopper, small, secret))
 	if both[0].Err != nil || both[1].Err != replica.ErrBusy {
 		t.Errorf("two payments at once, from a purse that has written nothing, get %+v", both)
 	}

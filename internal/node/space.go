@@ -30,7 +30,10 @@ func (n *Node) checkRoom(context.Context) {
 	n.runner.SetDiskHealth(consensus.DiskHealth{Room: own, SpareBytes: disk.SpareBytes(), Damaged: n.Store.Damage() != nil})
 
 	status := n.runner.Status()
-	n.Budgets.SetRoom(budget.Room{Low: status.Room >= consensus.Low, SpareBytes: status.SpareBytes})
+	// Otherwise the last reading stands, since orders that wait for a quorum are judged the moment that it is back.
+	if status.RoomKnown {
+		n.Budgets.SetRoom(budget.Room{Low: status.Room >= consensus.Low, SpareBytes: status.SpareBytes})
+	}
 	before := consensus.Room(n.rooms.region.Swap(uint32(status.Room)))
 	if (before >= consensus.Full) != (status.Room >= consensus.Full) {
 		n.log.Warn("the region's disks have crossed the floor", "takes_new_orders", status.Room < consensus.Full)
