@@ -979,3 +979,18 @@ The same reader found the courier's test of turns looser, since it no longer awa
 
 `longoff.txtar`, `recover_new_homes.txtar` and the outside check's restores waited out the term, which [is now an override](accounting-for-old-machines.md). They give `--unaccounted`, and demand what they did.
 `node.TestLostMachinesWhoseClocksWereWipedAcknowledgeNoPayment` now first lifts the fence on a false statement, which is what is left of that limit. It still fails.
+## Waits for health and shared thaws, read by someone else
+
+| Change | Verdict, and what was done |
+|---|---|
+| `status --wait` in `blackout`, `crossing` and `overview` (7953ce2c) | **Softer** than meant: `--wait` also excuses the alarm `no_cap`. Each now forbids that alarm. Ill health that passes by itself is excused, as it must be where an election can come at any time |
+| The same in `healthy` | **Softer.** No script was left in which a plain `status` had to exit 0. This one now awaits just that |
+| `eventually` for `status --all` in `overview` | As strict. The exit status is still demanded, the patterns are the same, and the registrar's secret is sought in an output that matched |
+| The witness follows a shared thaw (061f0f03) | Softer by itself, since a thaw of any purse in an earlier proposal would do. With 7953ce2c it is as strict: it takes only a thaw of the current purse, in the same proposal, at level 3. As before, it does not demand that a freeze be inherited |
+
+That reader then changed these, and **nobody else has checked them.**
+
+| Test | Change |
+|---|---|
+| `TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel` | Stricter again: the relay must let go of all its cargo for the destination. An empty hold [was a wrong demand](flaky-tests.md#the-hold-that-stayed-full) |
+| The tests of budgets and rejections in `node` | Their `offer` outlasts an election, as `Region.Any` does. It never repeats an order that was told of its budget. The three batches whose orders compete for a place are still sent once. No assertion changed |

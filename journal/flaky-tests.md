@@ -24,6 +24,19 @@ For the last, the other nodes' status shows that the node had started and sent i
 `demo.txtar` did give up the claim on its ports while its demo was stopped, and now holds it.
 A child process between fork and exec also holds a port that its parent has just probed, but for 28 ms at most in 606 such cases, which is too short.
 
+## The hold that stayed full
+
+The courier's test of turns once awaited an empty hold, and under load it waited in vain. The guess was a lost receipt, and the wait was dropped.
+With the wait put back, it failed once in 118 runs, and printed the hold. All eight parcels had gone. What remained was the destination's outcomes for the two sources, which never run in that test.
+Ten seconds into a window a region gives up on the direct route, and the test usually ends just before that. So nothing had stalled.
+
+## Budgets
+
+The tests of budgets run on the region's real time, so we printed every wait that they are told. The shortest is 3 minutes, the next 45, and most are hours. A refill explains no failure.
+
+Two other things could look like one. A node that heard no quorum for two seconds [forgot that the disks were low](bugs/a-node-out-of-touch-loosened-its-budgets.md).
+And the orders that spend a budget were sent once, with their answers unread, so an election left it unspent. Both are mended. The failed run's logs are gone, so which it met is not known.
+
 ## What was tried and dropped
 
 - Lowering the priority of the repeated suites starved the tests under the race detector so badly that every region lost its leader. That says nothing about any one test.

@@ -678,6 +678,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
+- [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
 
 ## Checks that excused too much
 
