@@ -39,6 +39,8 @@ type call struct {
 	last     *Problem
 	// doubt is set once any attempt may have been applied without our hearing.
 	doubt bool
+	// uncopied is a node's word that the order is in force, which says more than any other node's failure.
+	uncopied *Problem
 }
 
 type reply struct {
@@ -56,6 +58,9 @@ func (c *Client) call(ctx context.Context, r *request) (body []byte, doubt bool,
 	answer := attempts.run(ctx)
 	if answer.problem != nil && answer.problem.Answer == Busy && attempts.old.isMostOfARegion() {
 		answer.problem = NewProblem(CodeFenced, "the region has been restored from a backup, and only its old machines answer at its addresses")
+	}
+	if answer.problem != nil && attempts.uncopied != nil {
+		answer.problem = attempts.uncopied
 	}
 	doubt = attempts.doubt || r.changes && attempts.running > 0
 	if answer.problem != nil && doubt {
@@ -198,9 +203,12 @@ func (c *call) settles(r reply) bool {
 	if r.problem.LeftBehind {
 		c.old |= r.from.alone()
 	}
-	// Waiting does not cure a certificate from the wrong authority.
+	if r.problem.Code == CodeNotCopied {
+		c.uncopied = r.problem
+	}
+	// Waiting does not cure a certificate from the wrong authority, or soon bring a backup follower back.
 	_, distrusted := errors.AsType[*tls.CertificateVerificationError](r.problem)
-	return c.once || allFailed && (distrusted || c.old.isMostOfARegion()) || notWorthRepeating(r.problem)
+	return c.once || allFailed && (distrusted || c.uncopied != nil || c.old.isMostOfARegion()) || notWorthRepeating(r.problem)
 }
 
 // pause is the wait after a failure. A broken node is left at once, but a busy

@@ -53,6 +53,7 @@ const (
 	CodeDiskFull    Code = "disk_full"   // the region takes no new orders until an operator makes room
 	CodeOverBudget  Code = "over_budget" // the signing key has written too much lately, and must wait
 	CodeUnknown     Code = "unknown"
+	CodeNotCopied   Code = "not_copied" // a revocation, freeze or recovery is in force, but a restore would undo it
 )
 
 type meaning struct {
@@ -98,6 +99,7 @@ var meanings = map[Code]meaning{
 	CodeDiskFull:    {Busy, http.StatusInsufficientStorage},
 	CodeOverBudget:  {Busy, http.StatusTooManyRequests},
 	CodeUnknown:     {Unknown, http.StatusGatewayTimeout},
+	CodeNotCopied:   {Unknown, http.StatusGatewayTimeout},
 }
 
 // recorded is the meaning of every other code: the ledger's own refusals, whose

@@ -63,7 +63,7 @@ type Problem struct {
 	Detail     string       `json:"detail"`
 	Hint       string       `json:"hint,omitempty" doc:"What to do next"`
 	Receipt    *Receipt     `json:"receipt,omitempty" doc:"Present if the ledger recorded the refusal, which the same id now replays for ever"`
-	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time"`
+	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time. With not_copied, when the order was applied"`
 	RetryAfter int          `json:"retry_after,omitempty" doc:"With over_budget, the seconds to wait. The Retry-After header says the same"`
 	LeftBehind bool         `json:"left_behind,omitempty" doc:"With unavailable: the node is in an earlier generation than the request's Region-Generation"`
 	Differs    Difference   `json:"differs,omitempty" enum:"deadline,content" doc:"With id_conflict, for an order that was sent alone: how the order that has the id differs from it"`

@@ -84,6 +84,7 @@ type backupSource interface {
 	IsFollower(key charter.Key) bool
 	FeedBase(ctx context.Context, to io.Writer, asked backup.Request) error
 	FeedLog(ctx context.Context, to io.Writer, asked backup.Request) error
+	ConfirmCopied(ctx context.Context, signed *order.Signed, receipt ledger.Receipt) error
 	AwaitCopied(ctx context.Context) (client.Copied, error)
 	Contradict(ctx context.Context, entry consensus.Cursor) error
 	ClosedVolumes() uint64

@@ -102,6 +102,9 @@ func (s *Server) problemOf(err error) *problem {
 		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
 	}
 	switch {
+	case errors.Is(err, node.ErrUnconfirmed):
+		return refuse(client.CodeNotCopied, "the order is in force, but the backup follower does not have it, so a restore of the region would undo it").
+			hint("tell the region's operator, and send exactly the same again once the follower is back")
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
 	case errors.Is(err, replica.ErrNotCopied):

@@ -14,7 +14,11 @@ import (
 
 func (s *Server) verdict(from *sender, signed *order.Signed, answer replica.Answer) client.Verdict {
 	if answer.Err != nil {
-		return client.Verdict{Problem: (*client.Problem)(s.problemOf(answer.Err))}
+		problem := (*client.Problem)(s.problemOf(answer.Err))
+		if problem.Code == client.CodeNotCopied {
+			problem.Time = answer.Receipt.Time
+		}
+		return client.Verdict{Problem: problem}
 	}
 	withheld, err := s.withholdsBalance(from, signed, answer)
 	if err != nil {

@@ -277,8 +277,13 @@ func (f *Follower) choose(v verdict) error {
 			f.contradictions = append(f.contradictions, *h.Contradicted)
 		}
 	}
-	if known := slices.IndexFunc(histories, func(h History) bool { return h.takes(v) }); known >= 0 {
-		chosen = histories[known]
+	for _, h := range slices.Backward(histories) { // The last of a lineage must be the one that goes furthest.
+		if h.takes(v) {
+			chosen = h
+		}
+		if h.end().ClusterID == v.Lineage {
+			break
+		}
 	}
 	chosen.keyID = v.KeyID
 	c := &copying{History: chosen, head: consensus.Cursor{ClusterID: v.Lineage}}

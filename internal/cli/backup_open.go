@@ -42,6 +42,8 @@ func describeHistories(histories []backup.History) string {
 		}
 		if h.Contradicted != nil {
 			line += fmt.Sprintf("; it reaches entry %d, which the region has forgotten", h.Contradicted.Index)
+		} else if h.Reached.Index > 0 {
+			line += fmt.Sprintf("; it goes as far as entry %d", h.Reached.Index)
 		}
 		lines = append(lines, line)
 	}

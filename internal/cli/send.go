@@ -163,6 +163,9 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 		return receipt, nil
 	}
 	problem, _ := errors.AsType[*client.Problem](err)
+	if problem.Code == client.CodeNotCopied {
+		return receipt, s.keepUnconfirmed(region, saved, problem)
+	}
 	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.
 	decided := problem.Receipt != nil || problem.Code == client.CodeIDConflict || problem.Code == client.CodeInvitationUsed
 	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)

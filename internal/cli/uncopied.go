@@ -33,16 +33,6 @@ type uncopiedOrder struct {
 	applied charter.Time
 }
 
-func protects(body order.Body) bool {
-	switch body := body.(type) {
-	case order.RevokeKey, order.Recover:
-		return true
-	case order.Freeze:
-		return body.Frozen
-	}
-	return false
-}
-
 // supersedes reports whether an order undoes an earlier one, or takes its place.
 func supersedes(later, earlier *order.Signed) bool {
 	if later.Region != earlier.Region || later.Account != earlier.Account {
@@ -66,7 +56,7 @@ func supersedes(later, earlier *order.Signed) bool {
 // keepUntilCopied is for an order that has just been applied.
 func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
 	path := s.path(uncopiedDir, fmt.Sprintf(uncopiedForm, receipt.Time, signed.ID.String()+".order"))
-	if protects(signed.Body) && !s.isCopied(region) {
+	if order.Protects(signed.Body) && !s.isCopied(region) {
 		err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700)
 		if err == nil {
 			err = durable.WriteFile(path, encodeOrder(signed), 0o600)
@@ -85,6 +75,15 @@ func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, r
 			earlier.forget()
 		}
 	}
+}
+
+// keepUnconfirmed moves an order out of the outbox once its region has said that it is in force, and is not copied.
+func (s *session) keepUnconfirmed(region *client.Client, saved savedOrder, problem *client.Problem) error {
+	s.keepUntilCopied(region, saved.order, client.Receipt{Time: problem.Time, Replayed: true}) // It may be.
+	_ = saved.discard()                                                                        // One that stays is only sent again.
+	f := failureOf(problem)
+	f.Message, f.ID = sentence(problem.Detail), saved.order.ID.String()
+	return f.hinting(`tell the operator of %s. Run "islandline resend" once the follower is back, or after a restore`, s.regionName(saved.order.Region))
 }
 
 func (s *session) isCopied(region *client.Client) bool {
@@ -155,7 +154,7 @@ func (s *session) repeatIn(id charter.RegionID, kept []uncopiedOrder) (repeated 
 		default:
 			f := failureOf(err)
 			f.Message = fmt.Sprintf("%s did not confirm that it remembers this order, which stays in %s: %s\n%s", s.regionName(id), next.path, s.describe(next.Order), f.Message)
-			if failures = append(failures, f); !client.Declined(err) {
+			if failures = append(failures, f); !client.Declined(err) && code != client.CodeNotCopied {
 				return repeated, failures // The others would wait as long.
 			}
 			continue

@@ -14,7 +14,9 @@ import (
 // Submit carries out orders, each at most once however often it is sent, and
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
-	return n.orders.Submit(ctx, orders...)
+	answers := n.orders.Submit(ctx, orders...)
+	n.withholdUncopied(ctx, orders, answers)
+	return answers
 }
 
 // Import takes in one slice, or certificate, and returns when it is applied. It
