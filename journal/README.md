@@ -105,6 +105,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Small savings](small-savings.md) | A peak that the drill bounded, memtables that took the whole block cache, and commands on large inputs |
 | [Where a flood's load falls](import-load.md) | One node that did everything, requests screened in bursts, seals hashed in vain, and less garbage |
 | [What bounds the peaks](batch-limit.md) | All the processor time and no one stage, and signatures in eight lanes that were taken out again |
+| [Starved regions](starved-regions.md) | Time limits that stretch when most nodes are slow, and a ration of handovers |
 | [The failure detector](failure-detector.md) | A quick fixed timeout against an adaptive one, and what needless elections cost |
 | [Slow leaders](slow-leaders.md) | Telling a slow machine from a hard office, and handing over without flapping |
 | [Pacing imports](pacing.md) | Whom a flood waits for, and a window that steers itself |

@@ -81,8 +81,11 @@ func (c *Core) behind() bool {
 	return c.lag.FarBehind(c.applying.at.Index, c.last, c.gap())
 }
 
-// lagging reports whether a client would do better at another node.
-func (c *Core) lagging() bool { return c.behind() || c.latency.SeverelySlow() && c.leading == nil }
+// lagging reports whether a client would do better at another node. A slow leader
+// that must stay sends its clients away too, and so keeps its processor for the log.
+func (c *Core) lagging() bool {
+	return c.behind() || c.latency.SeverelySlow() && (c.leading == nil || !c.latency.HandOverMayHelp(c.now))
+}
 
 // gap returns how many more entries the leader was last heard to have applied.
 func (c *Core) gap() uint64 {
@@ -114,7 +117,7 @@ func (c *Core) tickLoad() {
 		sample.Wait = processor.Wait()
 	}
 	c.self.Load = c.loadMeter.Measure(sample, c.config.Steady())
-	if c.lagging() {
+	if c.lagging() && c.leading == nil {
 		c.self.Load = flow.Load{} // It has sent its clients elsewhere.
 	}
 }

@@ -33,6 +33,7 @@ func (c *Core) SetPenalty(penalty Penalty) {
 func (c *Core) considerHandOver() bool {
 	l := c.leading
 	stalled := l.stalledTicks > stuckTicks
+	mayHelp := c.latency.HandOverMayHelp(c.now)
 	quicker := func(p *peer) bool { return view{c}.of(p).Outdoes(c.self.Health) }
 	farQuicker := func(p *peer) bool { return view{c}.of(p).FarOutdoes(c.self.Health) }
 	switch {
@@ -47,15 +48,15 @@ func (c *Core) considerHandOver() bool {
 	case l.matchTooHigh:
 		c.HandOver() // Only a new term makes raft forget what a follower has lost.
 	case c.leaveIfBarred():
-	case c.writingFor(stuckTicks), c.applying.stuck(c.now) && c.outrun(0), c.outrun(flow.MaxLagEntries):
+	case c.isStuckLeader(), c.outrun(flow.MaxLagEntries):
 		c.HandOver() // It is stuck or far behind, so any other will do.
-	case c.latency.SeverelySlow() && c.now >= l.retryAt && c.handOverAmong(farQuicker):
+	case mayHelp && c.latency.SeverelySlow() && c.now >= l.retryAt && c.handOverAmong(farQuicker):
 		l.retryAt = c.now + 2*quorumTicks // Raft holds proposals up for quorumTicks, should it fail.
 		c.hurryHandOver()
 		c.noteSlowHandOver(c.self.RecentMicros)
 	case !c.reportDue():
 		return false // The other reasons can wait a second.
-	case c.latency.MildlySlow() && c.handOverAmong(quicker):
+	case mayHelp && c.latency.MildlySlow() && c.handOverAmong(quicker):
 		c.latency.StandAside(c.now)
 		c.noteSlowHandOver(c.self.UsualMicros)
 	case c.savingRoom, c.damaged:
@@ -67,6 +68,11 @@ func (c *Core) considerHandOver() bool {
 		return false
 	}
 	return true
+}
+
+func (c *Core) isStuckLeader() bool {
+	extra := c.detector.Stretch(stuckTicks) - stuckTicks
+	return c.writingFor(stuckTicks+extra) || c.applying.stuck(c.now-extra) && c.outrun(0)
 }
 
 func (c *Core) isFit(p *peer) bool { return view{c}.of(p).Fit() }

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -190,7 +189,7 @@ func (c *Core) hearClaim(p *peer, m *Message) {
 // gets another.
 func (c *Core) proposeRejoins() {
 	for _, p := range c.peers {
-		if p.dismissed || !c.heardWithin(p, flow.LeaseTicks) || !c.isMember(p.id) {
+		if p.dismissed || !c.heardWithin(p, c.leaseTicks()) || !c.isMember(p.id) {
 			continue
 		}
 		if p.metAt == c.last {

@@ -15,7 +15,7 @@ func (v view) of(p *peer) flow.Node {
 	c := v.core
 	n := flow.Node{
 		Peer: &p.Peer, Trusted: p.trust == Clean, Applied: p.applied,
-		Present: c.heardWithin(p, presentTicks), Active: c.heardWithin(p, flow.LeaseTicks),
+		Present: c.heardWithin(p, presentTicks), Active: c.heardWithin(p, c.leaseTicks()),
 	}
 	if p == c.self {
 		n.Applied = c.applying.at.Index

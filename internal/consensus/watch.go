@@ -127,6 +127,7 @@ func (c *Core) resetDetector(newTerm bool) {
 // tickLatency reports at once any change in whether this node is unfit, so that all the
 // nodes take their turns in an election in the same order.
 func (c *Core) tickLatency() {
+	c.detector.MeasureSlowdown(view{c})
 	if c.latency.Tick(view{c}, &c.self.Health, c.config.Steady(), c.detector.LeastTimeoutMs(c.now)) {
 		c.probe()
 	}

@@ -8,8 +8,9 @@ import (
 const (
 	// PulseMs is how often a follower that waits for its leader takes a pulse.
 	PulseMs = 10
-	// LeaseTicks is how long a leader may be silent: four heartbeats and a half.
+	// LeaseTicks is how long a leader may be silent in a sound region: four heartbeats and a half.
 	LeaseTicks = 9
+	leaseMs    = LeaseTicks * TickMs
 	// A slow answer is half forgotten after about halfLifeTicks.
 	halfLifeTicks = 100
 	// A region may begin FreeTerms terms in quick succession, and earns one back every
@@ -29,6 +30,7 @@ const (
 // answers, and otherwise it sends probes. It goes on following until a majority suspect
 // the leader, so a minority's suspicion costs nothing.
 type Detector struct {
+	Slowdown
 	cluster       Cluster
 	baseTimeoutMs int64
 	// calmAt is the tick at which the terms begun so far will all have been earned back.
@@ -59,10 +61,11 @@ func NewDetector(cluster Cluster, baseTimeoutMs int64) Detector {
 
 // TimeoutMs is how long the leader may take to answer. It is twice what answers have
 // lately taken, and never less than an election would take, which is two round trips and
-// two syncs. So a busy or distant region is slow to blame its leader.
+// two syncs. So a busy or distant region is slow to blame its leader. It also gains
+// whatever the lease has gained from the Slowdown.
 func (d *Detector) TimeoutMs(tick int64) int64 {
-	usualMs := ofMajority(d.cluster, func(n Node) int64 { return int64(n.UsualMicros / 1000) })
-	return d.backedOff(max(d.baseTimeoutMs, 2*int64(d.longestMs), 4*usualMs), tick)
+	timeoutMs := d.backedOff(max(d.baseTimeoutMs, 2*int64(d.longestMs), 4*usualDelayMs(d.cluster)), tick)
+	return timeoutMs + d.Stretch(leaseMs) - leaseMs
 }
 
 // LeastTimeoutMs is what TimeoutMs would be if every answer came at once.
@@ -90,7 +93,7 @@ func (d *Detector) SilentTicks(tick int64) int64 { return tick - d.heard }
 // Tick is due at each tick in which there is a leader to follow.
 func (d *Detector) Tick(tick int64) (leaseExpired bool) {
 	d.longestMs *= 1 - 0.7/halfLifeTicks
-	return d.SilentTicks(tick) >= LeaseTicks
+	return d.SilentTicks(tick) >= d.Stretch(LeaseTicks)
 }
 
 // IgnoreLeader is for a leader that has been given up. For a moment, what comes from it

@@ -23,7 +23,9 @@
 //
 // Followers depose a leader that leaves them unanswered for 60 ms or more, and a leader that is
 // slower than most hands over. A minority's doubt, or a stall of all the nodes, deposes nobody. If
-// every leader seems slow, the lead moves only twice in ten minutes. A leader also hands over if it
-// lacks its new key, gets no checkpoint signed for a minute, or is the only node that reaches no
-// other region.
+// every leader seems slow, the lead moves twice, and then at most once a minute. A leader also hands
+// over if it lacks its new key, gets no checkpoint signed for a minute, or is the only node that
+// reaches no other region.
+//
+// While most nodes are slow, every time limit by which they judge a leader is longer: see [Slowdown].
 package flow

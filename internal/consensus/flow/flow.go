@@ -16,7 +16,7 @@ type Peer struct {
 type Node struct {
 	*Peer
 	// Present is set if its periodic reports are arriving, and Active if it was
-	// heard within LeaseTicks. The local node is always both.
+	// heard within a lease. The local node is always both.
 	Present, Active bool
 	// Trusted is set if its disk is known to be current.
 	Trusted bool

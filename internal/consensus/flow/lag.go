@@ -47,8 +47,8 @@ func (l *Lag) AppendedBulk(index uint64) { l.bulk = append(l.bulk, index) }
 func (l *Lag) Applied(upTo uint64) { l.bulk = dropUpTo(l.bulk, upTo) }
 
 // Tick is due at every tick.
-func (l *Lag) Tick(tick int64, applied, gap uint64) {
-	late := tick-l.since > maxLagTicks
+func (l *Lag) Tick(tick int64, applied, gap uint64, slowdown Slowdown) {
+	late := tick-l.since > slowdown.Stretch(maxLagTicks)
 	if applied >= l.target {
 		l.target, l.since, l.late = applied+gap, tick, late
 	} else if late {

@@ -22,6 +22,9 @@ const (
 	// If it was leading that made it slow, the next leader will be slow too, but
 	// after two have stood aside no majority is left to outdo a third.
 	asideTicks = 12_000
+	// A region that is short of processor makes each leader in turn the slowest node. So only
+	// freeHandOvers leaders in a row leave for being slow, and then one every handOverTicks.
+	freeHandOvers, handOverTicks = 2, 1200
 )
 
 // A LatencyMonitor tells whether the local node is slower than most.
@@ -47,6 +50,8 @@ type LatencyMonitor struct {
 	slowMs       int64
 	severelySlow bool
 	asideUntil   int64 // tick
+	// settledAt is the tick at which the region's handovers will all have been earned back.
+	settledAt int64
 }
 
 // Tick measures the last tick's latency into the local node's Health, and compares it with
@@ -95,6 +100,16 @@ func (m *LatencyMonitor) MildlySlow() bool { return m.strikes >= slowStrikes }
 func (m *LatencyMonitor) StandAside(tick int64) {
 	m.strikes = 0
 	m.asideUntil = tick + asideTicks
+}
+
+// NoteUnfitLeaderLeft notes that a leader, this node or another, has been replaced while it called itself unfit.
+func (m *LatencyMonitor) NoteUnfitLeaderLeft(tick int64) {
+	m.settledAt = min(max(m.settledAt, tick)+handOverTicks, tick+freeHandOvers*handOverTicks)
+}
+
+// HandOverMayHelp reports false while the last leaders have left for being slow, as this one would.
+func (m *LatencyMonitor) HandOverMayHelp(tick int64) bool {
+	return m.settledAt-tick <= (freeHandOvers-1)*handOverTicks
 }
 
 // TooSlowToLead reports whether the node is slow in either way, or still stands aside.

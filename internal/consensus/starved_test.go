@@ -1,0 +1,81 @@
+package consensus
+
+import "testing"
+
+// A node that is short of processor gets to each message, write and timer late.
+var starvations = map[string]func(*member){
+	"messages wait 400 ms": func(n *member) { n.extraNetworkMs = 400 },
+	"everything waits":     func(n *member) { n.extraNetworkMs = 250; n.diskMs = 300; n.stall(400, 400) },
+}
+
+func TestARegionThatIsStarvedEverywhereKeepsItsLeaderAndAnswers(t *testing.T) {
+	t.Parallel()
+	for name, starve := range starvations {
+		for seed := range uint64(4) {
+			r := newRegion(t, seed)
+			r.settle()
+			r.run(warmUpMs)
+			crowd := r.payEvery(50)
+			for _, n := range r.nodes[1:] {
+				starve(n)
+			}
+			r.run(30_000)
+			term, unread := r.nodes[1].core.term, 0
+			crowd.busy = 0
+			for second := range 30 {
+				r.nodes[1+second%5].step(func(c *Core) {
+					c.Barrier(func(err error) {
+						if err != nil {
+							unread++
+						}
+					})
+				})
+				r.run(1000)
+			}
+			if terms := r.nodes[1].core.term - term; terms > 0 || crowd.busy > 6 || unread > 0 {
+				t.Errorf("%s, seed %d: %d terms began, and %d payments and %d reads failed", name, seed, terms, crowd.busy, unread)
+			}
+		}
+	}
+}
+
+func TestPatienceEndsWithTheStarvation(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	r.settle()
+	crowd := r.payEvery(10)
+	for _, delayMs := range []int64{400, 0} {
+		for _, n := range r.nodes[1:] {
+			n.extraNetworkMs = delayMs
+		}
+		r.run(40_000)
+	}
+	freeze(r.leader())
+	if terms := crowd.measure(400); terms != 1 || crowd.gapMs > 150 {
+		t.Errorf("%d terms began, and the gap was %d ms", terms, crowd.gapMs)
+	}
+}
+
+func TestLeadersStopHandingOverOnceEachHasBeenSlowInTurn(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	r.settle()
+	r.run(warmUpMs)
+	crowd := r.payEvery(10)
+	for _, n := range r.nodes[1:] {
+		n.afterStep = func() {
+			if n.extraApplyMs = 0; n.core.leading != nil {
+				n.extraApplyMs = 80
+			}
+		}
+	}
+	if terms := crowd.measure(50_000); terms != 2 {
+		t.Errorf("%d terms began at first", terms)
+	}
+	if !r.leader().core.lagging() {
+		t.Error("the slow leader that stays does not send its clients elsewhere")
+	}
+	if terms := crowd.measure(60_000); terms != 1 {
+		t.Errorf("%d terms began in the next minute", terms)
+	}
+}
