@@ -126,12 +126,13 @@ func (c *call) submit(isFirst bool) error {
 		return err
 	}
 	receipt, err := c.ledger.Submit(c.ctx, signed)
+	problem, isProblem := errors.AsType[*client.Problem](err)
 	switch {
 	case err == nil || receipt.Refusal != "":
 		return c.record(receipt)
 	case client.CodeOf(err) == client.CodeIDConflict:
 		return c.readOutcome()
-	case isFirst && !errors.Is(err, client.ErrUnknown):
+	case isProblem && !problem.LeavesDoubt(client.EarlierIf(!isFirst, client.SameID)):
 		return c.turnedAway(err)
 	}
 	return nil

@@ -53,6 +53,9 @@ type Reply<Value> = { answer: "applied"; value: Value } | Problem;
 
 const answers: unknown[] = ["refused", "not_now", "busy", "unknown"];
 
+/** Whether an order may have been applied. Only a refusal speaks for an earlier copy that got no answer. See client/testdata/doubt.json. */
+export const leavesDoubt = (answer: Answer, afterDoubt = false): boolean => (afterDoubt ? answer !== "refused" : answer === "unknown");
+
 // In milliseconds. A leader is replaced well within the first wait, which doubles in case the link is only slow.
 const [firstWait, firstPause, longestPause] = [2000, 50, 2000];
 
@@ -85,11 +88,10 @@ export class Region {
     for (let n = 0; ; n++) {
       const node = this.#node;
       const reply = await this.#attempt<Value>(node, call, Math.min(firstWait * 2 ** n, end - performance.now()));
-      // Only these two speak for other attempts than their own.
-      if (reply.answer === "applied" || reply.answer === "refused") return reply;
-      inDoubt ||= reply.answer === "unknown";
+      if (reply.answer === "applied") return reply;
+      inDoubt = leavesDoubt(reply.answer, inDoubt);
       const pause = 1000 * (reply.retry_after ?? 0) + Math.min(firstPause * 2 ** n, longestPause) * (0.5 + Math.random() / 2);
-      const declined = reply.answer === "not_now" && reply.code !== "pass_expired";
+      const declined = reply.answer === "refused" || (reply.answer === "not_now" && reply.code !== "pass_expired");
       // No later attempt can do better, so the caller must be able to tell this doubt from one that will end.
       if (inDoubt && reply.code === "before_restore") return { ...reply, answer: "unknown" };
       if (declined || performance.now() + pause >= end)

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { mock, test } from "node:test";
 import { type Charter, formatAmount, parseAddress } from "../src/charter.js";
 import { Key, newID, pay, refund, signOrder } from "../src/order.js";
+import { type Answer, leavesDoubt } from "../src/region.js";
 import { requestOf } from "../src/sale.js";
 import { verifyWebhook } from "../src/webhook.js";
 
@@ -60,4 +61,11 @@ test("a webhook is believed only with its signature, and only while it is fresh"
   assert.throws(() => verifyWebhook(secret, { ...headers, "webhook-id": "another" }, body), /signature/);
   assert.throws(() => verifyWebhook(secret, {}, body), /signature/);
   assert.throws(() => verifyWebhook("whsec_", headers, body), /empty/);
+});
+
+test("doubt ends as the vectors say, for a client that only ever resends the same bytes", () => {
+  const { rows } = load<{ rows: { earlier: string; answer: Answer; verdict: string }[] }>("client/testdata/doubt.json");
+  assert.ok(rows.length);
+  for (const row of rows.filter(({ earlier }) => earlier !== "same id"))
+    assert.equal(leavesDoubt(row.answer, row.earlier !== "none"), row.verdict === "unknown", JSON.stringify(row));
 });
