@@ -9,10 +9,11 @@ import (
 
 // A Member is what a registrar may know of an account that was opened in the region.
 type Member struct {
-	Address string      `json:"address"`
-	Name    string      `json:"name,omitempty"`
-	Key     charter.Key `json:"key" doc:"The account's first key, which may have been revoked since"`
-	Closed  bool        `json:"closed,omitempty"`
+	Address   string        `json:"address"`
+	Name      string        `json:"name,omitempty"`
+	Key       charter.Key   `json:"key" doc:"The account's first key, which may have been revoked since"`
+	LaterKeys []charter.Key `json:"later_keys,omitempty" doc:"The other keys that can spend it now"`
+	Closed    bool          `json:"closed,omitempty"`
 }
 
 // A MemberPage has some of a region's members, in the order of their accounts.
@@ -24,4 +25,10 @@ type MemberPage struct {
 // Members reads, for a registrar, the page that follows another's Next. An empty one gives the first.
 func (c *Client) Members(ctx context.Context, after string) (MemberPage, error) {
 	return fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?after="+url.QueryEscape(after)))
+}
+
+// MembersWith reads, for a registrar, the accounts that have or once had a key.
+// A node of the last release gives the first page of all members instead.
+func (c *Client) MembersWith(ctx context.Context, key charter.Key) (MemberPage, error) {
+	return fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?key="+key.String()))
 }

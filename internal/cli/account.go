@@ -2,11 +2,14 @@ package cli
 
 import (
 	"cmp"
-	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -61,26 +64,34 @@ func (c openCommand) Run(s *session) error {
 	return c.openOne(s, by, order.Member{Key: key, Name: c.Name})
 }
 
-// openOne opens another account if the one that this command opened before has been closed.
+// openOne opens another account only if the member's last has been closed.
 func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
-	for after := ""; ; {
-		opened, err := s.open(by, []order.Member{member}, after)
+	if err := s.finishOpenings(by, func(open order.Open) bool { return slices.Equal(open.Members, []order.Member{member}) }); err != nil {
+		return err
+	}
+	page, err := by.MembersWith(s.patience(), member.Key)
+	if err != nil && client.CodeOf(err) != client.CodeNotFound {
+		return err
+	}
+	account := openedAccount{Member: member}
+	if other := account.findAmong(page.Members); other != nil && account.isNamed(other.Name) {
+		return usagef("%s. Nothing was opened.", keyIsTaken(other)).hinting("a second account takes another --name")
+	}
+	for account.address == "" || account.closed {
+		s.forgetReported()
+		opened, err := s.open(by, []order.Member{member}, account.address)
 		if err != nil {
 			return err
 		}
-		account := opened[0]
-		if !account.closed {
-			if err := s.rememberAccount(c.Key, account.address); err != nil {
-				return err
-			}
-			if err := s.forgetOtherAccounts(opened); err != nil {
-				return err
-			}
-			return s.reportOpened(account)
-		}
-		s.forgetReported()
-		after = account.address
+		account = opened[0]
 	}
+	if err := s.rememberAccount(c.Key, account.address); err != nil {
+		return err
+	}
+	if err := s.forgetOtherAccounts([]openedAccount{account}); err != nil {
+		return err
+	}
+	return s.reportOpened(account)
 }
 
 type openedAccount struct {
@@ -89,11 +100,37 @@ type openedAccount struct {
 	closed  bool
 }
 
+// findAmong takes the account that the member's key opened under her name. If there is none, it returns one that her key opened
+// under another name, or was added to under hers. The latter may be a stranger's, since anyone can add any key to his own.
+func (a *openedAccount) findAmong(accounts []client.Member) (other *client.Member) {
+	for _, account := range accounts {
+		switch {
+		case account.Key == a.Key && a.isNamed(account.Name):
+			if a.address == "" || a.closed {
+				a.address, a.closed = account.Address, account.Closed
+			}
+		case (account.Key == a.Key || slices.Contains(account.LaterKeys, a.Key) && !account.Closed && a.isNamed(account.Name)) && (other == nil || a.isNamed(account.Name)):
+			other = &account
+		}
+	}
+	if a.address != "" {
+		return nil
+	}
+	return other
+}
+
+func (a *openedAccount) isNamed(name string) bool {
+	return sheet.PlainWords(name) == sheet.PlainWords(a.Name)
+}
+
+func keyIsTaken(by *client.Member) string {
+	return fmt.Sprintf("that key already has the account %s, under the name %q", by.Address, by.Name)
+}
+
 // open names its order for the members, and for the closed account that it comes after, so that none is opened twice.
 func (s *session) open(by *actor, members []order.Member, after string) (opened []openedAccount, err error) {
 	open := order.Open{Members: members}
-	digest := sha256.Sum256(order.AppendBody([]byte(after), open))
-	receipt, err := s.send(by, derivedID(by, order.ID(digest[:16])), open)
+	receipt, err := s.send(by, derivedID(by, ledger.OpeningID(open, after)), open)
 	if err != nil {
 		return nil, err
 	}

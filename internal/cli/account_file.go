@@ -7,7 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -23,7 +23,7 @@ func (c openCommand) openFile(s *session, by *actor) error {
 	if err != nil {
 		return err
 	}
-	if err := s.finishOpenings(by); err != nil {
+	if err := s.finishOpenings(by, func(order.Open) bool { return true }); err != nil {
 		return err
 	}
 	if err := c.findOpened(s, by, listed); err != nil {
@@ -66,11 +66,11 @@ func (s *session) readMembers(path string) (listed []*listedMember, err error) {
 
 // finishOpenings learns the answers that earlier runs did not see. Otherwise a
 // later resend could open a row that this run has opened meanwhile.
-func (s *session) finishOpenings(by *actor) error {
+func (s *session) finishOpenings(by *actor, matters func(order.Open) bool) error {
 	box := s.readOutbox()
 	for _, signed := range slices.Concat(box.abandoned, box.sending) {
-		if signed.Region == by.region.ID && signed.Body.Kind() == order.KindOpen {
-			if _, err := s.deliver(by.Client, signed, true); err != nil {
+		if open, is := signed.Body.(order.Open); is && signed.Region == by.region.ID && matters(open) {
+			if _, err := s.deliver(by.Client, signed, true); err != nil && string(failureOf(err).Code) != ledger.AlreadyMember.Code() {
 				return err
 			}
 			s.forgetReported()
@@ -81,7 +81,7 @@ func (s *session) finishOpenings(by *actor) error {
 
 // findOpened gives each row the account that was opened for its key, by anyone and from any file.
 func (c openCommand) findOpened(s *session, by *actor, listed []*listedMember) error {
-	accounts, err := s.accountsByFirstKey(by)
+	accounts, err := s.accountsByKey(by)
 	if err != nil && failureOf(err).Code != client.CodeNotFound {
 		return err
 	} else if err != nil && !c.Again {
@@ -89,26 +89,22 @@ func (c openCommand) findOpened(s *session, by *actor, listed []*listedMember) e
 			hinting("finish the upgrade, or if every row is a new member, add --again")
 	}
 	for _, member := range listed {
-		held := accounts[member.Key]
-		for _, account := range held {
-			if sheet.PlainWords(account.Name) == sheet.PlainWords(member.Name) && (member.address == "" || member.closed) {
-				member.address, member.closed = account.Address, account.Closed
-			}
-		}
-		if member.address == "" && len(held) > 0 && !c.Again {
-			return usagef("%s, line %d: that key already has the account %s, under the name %q. Nothing was opened.", c.File, member.line, held[0].Address, held[0].Name).
+		if other := member.findAmong(accounts[member.Key]); other != nil && !c.Again {
+			return usagef("%s, line %d: %s. Nothing was opened.", c.File, member.line, keyIsTaken(other)).
 				hinting("delete the row, or add --again to give it a second account")
 		}
 	}
 	return nil
 }
 
-func (s *session) accountsByFirstKey(by *actor) (map[charter.Key][]client.Member, error) {
+func (s *session) accountsByKey(by *actor) (map[charter.Key][]client.Member, error) {
 	accounts := map[charter.Key][]client.Member{}
 	for after := ""; ; {
 		page, err := by.Members(s.patience(), after)
 		for _, member := range page.Members {
-			accounts[member.Key] = append(accounts[member.Key], member)
+			for _, key := range append(member.LaterKeys, member.Key) {
+				accounts[key] = append(accounts[key], member)
+			}
 		}
 		if after = page.Next; err != nil || after == "" {
 			return accounts, err

@@ -49,6 +49,7 @@ const (
 	AlreadyRun
 	SignatureReplaced
 	NeedsRun
+	AlreadyMember
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -94,6 +95,7 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyRun:         {"already_run", "the account has paid a payroll since this order was planned, perhaps these very rows"},
 	NeedsRun:           {"needs_run", "a payroll now names its run, and a proposal holds one order; use a program of this release"},
 	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
+	AlreadyMember:      {"already_member", "one of those keys has opened an account of that name already; run the command again for the others"},
 }
 
 // Refusals lists every refusal.

@@ -83,13 +83,7 @@ func (v View) MayReadRetired(purse Account, key charter.Key) bool {
 // FormerPurses returns the retired purses of a current one's address that a key may read, oldest first.
 // Anyone can list any key, so it looks at only the oldest so many accounts that have ever had it.
 func (v View) FormerPurses(purse Account, key charter.Key, most int) (former []charter.AccountID) {
-	var had []charter.AccountID
-	for record := range under[keyRecord](v, keyTable, key[:]) {
-		if had = append(had, record.account); len(had) == most {
-			break
-		}
-	}
-	return slices.DeleteFunc(had, func(id charter.AccountID) bool {
+	return slices.DeleteFunc(v.everListing(key, most), func(id charter.AccountID) bool {
 		other, _ := v.Account(id)
 		return !other.Retired || other.Home != purse.Home || !v.MayReadRetired(other, key)
 	})

@@ -346,6 +346,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`/live?after=0` left lines out and did not say so](live-feed-dropped-lines-after-zero.md)
 - [A device that may only look said "Not confirmed yet" for ever](look-only-device-left-an-order-in-doubt.md)
 - [A new node joined machines that were given up for lost, and status called them healthy](lost-machines-passed-for-the-region.md)
+- [Members got second accounts](members-got-second-accounts.md)
 - [A memo reversed the amount beside it](memo-reversed-an-amount.md)
 - [`confirm` blamed load when the nodes lacked their keys](missing-keys-were-called-a-busy-node.md)
 - [Next week's wages were taken for a corrected memo](next-weeks-wages-were-taken-for-a-corrected-memo.md)
