@@ -123,7 +123,7 @@ func notWorthRepeating(err error) bool { return Declined(err) && CodeOf(err) != 
 // inDoubt returns the problem as it stands when another attempt may have been
 // applied. Only a refusal speaks for attempts other than its own.
 func (p *Problem) inDoubt() *Problem {
-	if p.Answer == Unknown || p.Answer == Refused {
+	if p.Answer == Unknown || !p.LeavesDoubt(SameBytes) {
 		return p
 	}
 	return &Problem{Answer: Unknown, Code: CodeUnknown, Latest: p, cause: p.cause,

@@ -43,3 +43,31 @@ func TestARevocationAtAPurseOutlastsThePurseAndItsSigner(t *testing.T) {
 		t.Error("the revoked key pays from the next purse")
 	}
 }
+
+func TestAPurseThatIsCurrentAgainTakesOverARevocation(t *testing.T) {
+	s := tell(t)
+	stolen := with(s.ada, s.Secret("stolen phone"))
+	s.accepted(s.ada.Order(order.AddKey{Key: stolen.Secret.Key()}))
+	first := s.newPurse()
+	backup := s.skerry.Books.Clone()
+	s.accepted(s.newPurse().Order(order.RevokeKey{Key: stolen.Secret.Key()}))
+	s.skerry.Restart(backup)
+	s.skerry.Unload([][]byte{s.NewGeneration(1)})
+	s.Settle()
+	if purse, _ := s.holm.Account(first.Account); purse.Retired || !purse.MayRead(nil, s.ada.Secret.Key()) || purse.MayRead(nil, stolen.Secret.Key()) {
+		t.Errorf("the first purse is %+v", purse)
+	}
+	s.passesTheDeepAudit()
+}
+
+func TestACancelForAReplacedPursePassesItsBudget(t *testing.T) {
+	s := tellOf(t, ledgertest.New(3))
+	dan := s.Ledgers[2].Member("dan", 0)
+	cancel := order.Cancel{Destination: dan.Region.ID, Index: s.accepted(s.newPurse().Pay(dan, 20))}
+	newest := s.outgrowDeed()
+	s.skerry.Sail(s.holm)
+	asked := &order.Order{Account: s.ada.In(s.holm).Account, Body: cancel}
+	if !s.holm.View.Protects(s.Now, asked, s.ada.Secret.Key()) || s.holm.View.Protects(s.Now, asked, newest.Key()) {
+		t.Error("the cancel must pass for a key that can make it, and for no other")
+	}
+}

@@ -95,9 +95,12 @@ func (l *Ledger) mayCancelFor(signed *order.Signed, payer charter.AccountID) boo
 	if payer == signed.Account || l.Level() < charter.Level3 || !l.Exists(payer) {
 		return payer == signed.Account
 	}
-	former, purse := l.accounts.get(payer), l.accounts.get(signed.Account)
+	return l.view.actsForFormer(l.accounts.get(signed.Account), l.accounts.get(payer), signed.Keys())
+}
+
+func (v View) actsForFormer(purse, former *Account, signers []charter.Key) bool {
 	return former.Retired && former.Home == purse.Home &&
-		anySigner(signed, func(key charter.Key) bool { return purse.spends(key) && l.view.MayReadRetired(*former, key) })
+		slices.ContainsFunc(signers, func(key charter.Key) bool { return purse.spends(key) && v.MayReadRetired(*former, key) })
 }
 
 // currentPurse returns nil if an address has no purse here.

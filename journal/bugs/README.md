@@ -256,6 +256,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
+- [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
@@ -585,6 +586,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
+- [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)

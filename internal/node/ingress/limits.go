@@ -67,7 +67,7 @@ func (o *Orders) checkBudget(signed *order.Signed) (effect string, err error) {
 		return fmt.Sprintf("%d draws on the reserve", signed.Account), nil
 	}
 	err = o.replica.ViewStale(func(view ledger.View) error {
-		if goesHome || view.Protects(now, &signed.Order) {
+		if goesHome || view.Protects(now, &signed.Order, signed.Keys()...) {
 			effect = effectOf(signed)
 		}
 		return nil
