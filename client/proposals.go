@@ -13,7 +13,7 @@ type Proposal struct {
 	Title    string          `json:"title" doc:"The proposer's own words"`
 	By       charter.Key     `json:"by"`
 	Made     charter.Time    `json:"made"`
-	State    string          `json:"state" enum:"waiting,approved,declined,refused,lapsed,mixed" doc:"It is waiting while any of its orders is, and mixed if they ended in different ways"`
+	State    string          `json:"state" enum:"waiting,approved,declined,refused,lapsed,unknown,mixed" doc:"It is waiting while any of its orders is, and mixed if they ended in different ways"`
 	Payments int             `json:"payments"`
 	Total    charter.Amount  `json:"total" doc:"A standing allowance counts as its cap"`
 	Waiting  charter.Amount  `json:"waiting" doc:"The part of the total that still waits"`
@@ -28,13 +28,14 @@ const (
 	ProposalDeclined = "declined"
 	ProposalRefused  = "refused" // It was approved, and could not be carried out.
 	ProposalLapsed   = "lapsed"
+	ProposalUnknown  = "unknown" // It pays another region, and a restore may have forgotten its approval.
 )
 
 // A ProposedOrder is one order of a proposal.
 type ProposedOrder struct {
 	Order    []byte            `json:"order" doc:"As signed. To approve it, add a signature and send it. To decline it, send it as it is"`
 	Kind     string            `json:"kind" enum:"pay,pay_many,pay_run,refund,standing"`
-	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed" doc:"lapsed: it has expired, the region has been restarted, or another order took its id or paid its rows"`
+	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed,unknown" doc:"lapsed: it has expired, the region has been restarted, or another order took its id or paid its rows. unknown: it pays another region, and a restore may have forgotten its approval"`
 	Refusal  string            `json:"refusal,omitempty" doc:"Why it was refused, in words"`
 	Payments []ProposedPayment `json:"payments"`
 }

@@ -24,39 +24,46 @@ func AllProposals(ctx context.Context, from ProposalReader) (all []Proposal, err
 }
 
 // WaitingOrders returns every order that waits for a second officer.
-func WaitingOrders(ctx context.Context, from ProposalReader) (waiting []*order.Signed, err error) {
+func WaitingOrders(ctx context.Context, from ProposalReader) ([]*order.Signed, error) {
+	return ProposedOrders(ctx, from, ProposalWaiting)
+}
+
+// ProposedOrders returns the orders in some state, of the proposals in that state.
+func ProposedOrders(ctx context.Context, from ProposalReader, state string) (orders []*order.Signed, err error) {
 	all, err := AllProposals(ctx, from)
 	if err != nil {
 		return nil, err
 	}
 	for _, listed := range all {
-		if listed.State != ProposalWaiting {
+		if listed.State != state {
 			continue
 		}
 		proposal, err := from.Proposal(ctx, listed.Number)
 		if err != nil {
 			return nil, err
 		}
-		drafts, err := proposal.WaitingOrders()
+		drafts, err := proposal.ordersIn(state)
 		if err != nil {
 			return nil, err
 		}
-		waiting = append(waiting, drafts...)
+		orders = append(orders, drafts...)
 	}
-	return waiting, nil
+	return orders, nil
 }
 
 // WaitingOrders returns those of one proposal.
-func (p Proposal) WaitingOrders() (waiting []*order.Signed, err error) {
+func (p Proposal) WaitingOrders() ([]*order.Signed, error) { return p.ordersIn(ProposalWaiting) }
+
+func (p Proposal) ordersIn(state string) (orders []*order.Signed, err error) {
 	for _, proposed := range p.Orders {
-		if proposed.State != ProposalWaiting {
+		if proposed.State != state {
 			continue
 		}
 		draft, err := order.Parse(proposed.Order)
 		if err != nil {
 			return nil, err
 		}
-		waiting = append(waiting, draft)
+		orders = append(orders, draft)
 	}
-	return waiting, nil
+	return orders, nil
 }

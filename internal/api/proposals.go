@@ -124,6 +124,8 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalDeclined, ""
 	case decided:
 		return client.ProposalRefused, receipt.Refusal.Error()
+	case draft.Generation < s.node.Charter().RestoredGeneration(draft.Region) && paysAbroad(view, draft):
+		return client.ProposalUnknown, ""
 	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
 		return client.ProposalLapsed, ""
 	case view.UsedByTreasury(draft.ID.AsPayroll()): // At level 2, the same file was run in the moment that it was proposed.
@@ -132,6 +134,15 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalLapsed, ""
 	}
 	return client.ProposalWaiting, ""
+}
+
+// paysAbroad picks out an order whose payment would outlast a restore that forgot it.
+func paysAbroad(view *store.View, draft *order.Signed) bool {
+	if refund, is := draft.Body.(order.Refund); is {
+		original, found := view.Posting(charter.Treasury, refund.Posting)
+		return found && original.Counterparty.Region != draft.Region
+	}
+	return slices.ContainsFunc(order.PaymentsOf(draft.Body, draft.Region), func(row order.RunRow) bool { return row.To.Region != draft.Region })
 }
 
 // isStale picks out rows of a run whose payees it has paid since they were proposed.

@@ -116,6 +116,9 @@ func (s *session) describeProposal(region *charter.Region, proposal client.Propo
 		total += order.Commits(draft.Body)
 	}
 	p.line("That is %s, of %s in all.", count(payments, "payment"), s.money(total))
+	if proposal.State == client.ProposalUnknown {
+		p.line("The region has since been restored. If it had been approved, its payees in other regions have the money: ask them.")
+	}
 	return &p, nil
 }
 

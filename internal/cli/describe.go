@@ -19,6 +19,9 @@ func (s *session) describe(o order.Order) string {
 	local := func(account charter.AccountID) string {
 		return s.charter.FormatAddress(charter.Address{Region: o.Region, Account: account})
 	}
+	if draft := soleDraft(o); draft != nil {
+		return "A proposal, for a second officer: " + s.describe(draft.Order)
+	}
 	switch body := o.Body.(type) {
 	case order.Pay:
 		return fmt.Sprintf("%s pays %s to %s.", local(o.Account), s.money(body.Amount), s.charter.FormatAddress(body.To))

@@ -291,8 +291,11 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 	return nil
 }
 
-// intention returns what two runs of one command have in common.
+// intention returns what two runs of one command have in common, even if one of them proposes it.
 func intention(o order.Order) []byte {
+	if draft := soleDraft(o); draft != nil {
+		o = draft.Order
+	}
 	o = withoutDeadlines(o)
 	o.ID = order.ID{}
 	o.Generation = 0

@@ -46,7 +46,7 @@ func (s *session) spend(by *actor, flags spendFlags, body order.Body, done strin
 		}
 	}
 	if flags.Propose {
-		return s.propose(by, "", []order.Body{body})
+		return s.proposeOne(by, body)
 	}
 	if err := s.sendAndReport(by, flags.Order, body, done, args...); err != nil {
 		return suggestProposing(err)
@@ -86,18 +86,39 @@ func (s *session) checkNotWaiting(by *actor, o order.Order) error {
 	if err := s.readOutbox().checkNoTwin(unsent); err != nil {
 		return err
 	}
-	waiting, err := s.waitingOrders(by)
-	if err != nil {
-		return s.explainUnsent(err, unsent, false, false)
+	return s.explainUnsent(s.checkNotProposed(by, o), unsent, false, false)
+}
+
+// checkNotProposed passes an order whose id has been decided, which is only a retry.
+func (s *session) checkNotProposed(by *actor, o order.Order) error {
+	if by.account != charter.Treasury || order.Commits(o.Body) == 0 {
+		return nil
 	}
 	isSame := func(draft *order.Signed) bool {
 		return bytes.Equal(intention(draft.Order), intention(o)) || payroll.ShareARow(o.Body, draft.Body, o.Region)
 	}
-	if slices.ContainsFunc(waiting, isSame) {
-		return usagef("the same has been proposed, and waits for a second officer. Nothing new was sent.").
-			hinting(`"islandline approval list" shows it. If both are meant, give this one another memo`)
+	waiting, err := s.waitingOrders(by)
+	var forgotten []*order.Signed
+	if err == nil && s.charter.RestoredGeneration(o.Region) != 0 && s.charter.TreasuryLimit != 0 {
+		forgotten, err = client.ProposedOrders(s.patience(), by.Client, client.ProposalUnknown)
 	}
-	return nil
+	var repeat *failure
+	switch {
+	case err != nil:
+		return err
+	case slices.ContainsFunc(waiting, isSame):
+		repeat = usagef("the same has been proposed, and waits for a second officer. Nothing new was sent.").
+			hinting(`"islandline approval list" shows it. If both are meant, give this one another memo`)
+	case slices.ContainsFunc(forgotten, isSame):
+		repeat = usagef("the same was proposed before a restore, and may have been approved and paid. Nothing new was sent.").
+			hinting("ask the payee. If it did not come, give this one another memo")
+	default:
+		return nil
+	}
+	if _, err := by.Order(s.patience(), by.account, o.ID); client.CodeOf(err) != client.CodeNotFound {
+		return err
+	}
+	return repeat
 }
 
 // partLife is short since a part is kept in no outbox: soon after its run ends, it is either in the history or void.
@@ -126,7 +147,30 @@ func (s *session) sendPart(by *actor, body order.Body) error {
 	return err
 }
 
-// propose makes a proposal of each order, so that each is approved or declined whole.
+// proposeOne goes through the outbox. Unlike a payroll's, the ledger would take a second proposal of the same for a new one.
+func (s *session) proposeOne(by *actor, body order.Body) error {
+	draft, err := s.signPart(by, order.NewDraftID(body.Kind()), body, order.ProposalLife)
+	if err == nil {
+		_, err = s.send(by, orderFlags{}, order.Propose{Orders: draft.Bytes()})
+	}
+	if err != nil && failureOf(err).exit == exitUnknown {
+		return failureOf(err).hinting(`run "islandline resend"; it is never proposed twice`)
+	} else if err != nil {
+		return err
+	}
+	return s.reportProposed(1, order.Commits(body))
+}
+
+// soleDraft returns what a proposal holds, or nil for any other order.
+func soleDraft(o order.Order) *order.Signed {
+	proposal, _ := o.Body.(order.Propose)
+	if drafts, _ := proposal.Drafts(o.Network, o.Region); len(drafts) == 1 {
+		return drafts[0]
+	}
+	return nil
+}
+
+// propose makes a proposal of each of a payroll's orders, so that each is approved or declined whole.
 func (s *session) propose(by *actor, title string, bodies []order.Body) error {
 	var total charter.Amount
 	for i, body := range bodies {
@@ -148,9 +192,13 @@ func (s *session) propose(by *actor, title string, bodies []order.Body) error {
 		}
 		total += order.Commits(body)
 	}
-	return s.report(fields{"proposals": len(bodies), "total": total},
+	return s.reportProposed(len(bodies), total)
+}
+
+func (s *session) reportProposed(made int, total charter.Amount) error {
+	return s.report(fields{"proposals": made, "total": total},
 		"Proposed %s, in %s. Nothing is paid until another treasurer or a registrar approves, within 7 days.\nIt waits in the console, and in \"islandline approval list\".",
-		s.money(total), count(len(bodies), "proposal"))
+		s.money(total), count(made, "proposal"))
 }
 
 // afterSomeSuccess gives a command that is partly done the only status that does not say that nothing happened.

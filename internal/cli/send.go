@@ -69,7 +69,12 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 			return client.Receipt{}, err
 		}
 	}
-	receipt, err := s.deliver(by.Client, signed, flags.ID != nil)
+	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() error {
+		if flags.ID == nil {
+			return nil // spend has asked.
+		}
+		return s.checkNotProposed(by, signed.Order)
+	})
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
 		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))
 	}
@@ -148,6 +153,11 @@ func (s *session) explainUnsent(err error, unsent *order.Signed, inDoubt, notFre
 // answer is in doubt, or if it is decided, until the command has reported that.
 // An order that is not fresh may have been sent from elsewhere too.
 func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh bool) (client.Receipt, error) {
+	return s.deliverUnless(region, signed, notFresh, func() error { return nil })
+}
+
+// deliverUnless asks for an objection once the order is saved, unless it was saved already.
+func (s *session) deliverUnless(region *client.Client, signed *order.Signed, notFresh bool, objection func() error) (client.Receipt, error) {
 	save := s.saveFresh
 	if notFresh {
 		save = s.save
@@ -155,6 +165,12 @@ func (s *session) deliver(region *client.Client, signed *order.Signed, notFresh 
 	saved, err := save(signed)
 	if err != nil {
 		return client.Receipt{}, err
+	}
+	if !saved.earlier {
+		if err := objection(); err != nil {
+			saved.leaveAsFound()
+			return client.Receipt{}, s.explainUnsent(err, signed, false, notFresh)
+		}
 	}
 	receipt, err := s.submit(region, saved.order)
 	if err == nil {

@@ -64,10 +64,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
 - [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
+- [A proposal that had been paid was called lapsed after a restore](a-paid-proposal-was-called-lapsed.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
+- [A payment was made beside its own proposal](a-payment-was-made-beside-its-own-proposal.md)
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
+- [A proposal whose answer was lost was made again after its approval](a-proposal-in-doubt-was-made-again.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)

@@ -24,6 +24,7 @@ const states = {
   declined: ["plain", "Declined"],
   refused: ["bad", "Not paid"],
   lapsed: ["plain", "Lapsed"],
+  unknown: ["bad", "May have been paid"],
   mixed: ["bad", "Mixed"],
 };
 
@@ -101,6 +102,7 @@ export async function proposal({ network, keys }, query, signal) {
   const abroad = payments.filter(({ to }) => !to.startsWith(`${here.name}-`)).length;
   return [
     heading(`Proposal ${number}`, "#approvals"),
+    state === "unknown" && note("bad", "The region has since been restored. If this had been approved, its payees on other islands have the money: ask them."),
     obstacle && note("bad", `It cannot be approved now: ${obstacle}.`),
     trouble && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
     h(
