@@ -994,3 +994,7 @@ That reader then changed these, and **nobody else has checked them.**
 |---|---|
 | `TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel` | Stricter again: the relay must let go of all its cargo for the destination. An empty hold [was a wrong demand](flaky-tests.md#the-hold-that-stayed-full) |
 | The tests of budgets and rejections in `node` | Their `offer` outlasts an election, as `Region.Any` does. It never repeats an order that was told of its budget. The three batches whose orders compete for a place are still sent once. No assertion changed |
+
+## A refund that was made again
+
+`audit.TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForgot` had been weakened. It again demands that [the trader keeps 5](bugs/a-refund-made-again-cost-the-whole-price.md).

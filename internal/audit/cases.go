@@ -149,7 +149,7 @@ func (j *judge) isDuplicate(d *deal) bool {
 // a sale paid, so that is the one with the smallest remainder. A whole one lets the buyer pay
 // again, so such a payment comes last, even if its refund came back.
 func (j *judge) rank(a, b *deal) int {
-	released := func(d *deal) bool { return d.refunded+d.refundsBack >= d.amount }
+	released := func(d *deal) bool { return d.fitting()+d.refundsBack >= d.amount }
 	return cmp.Or(
 		falseFirst(released(a), released(b)),
 		cmp.Compare(a.remainder(), b.remainder()),
@@ -207,7 +207,7 @@ func (j *judge) judgePayer(d *deal) {
 		j.exposed[d.Peer] = true
 	}
 	hadBack := d.refunded - d.adjusted()
-	over := hadBack - d.paid()
+	over := hadBack - min(d.fitting()+d.received, d.paid())
 	claimed := min(j.claims[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}], d.received) + d.overRefunded() - d.sent
 	switch {
 	case claimed > max(over, 0):

@@ -30,6 +30,8 @@ type deal struct {
 
 	// refunded and refundsBack are the refunds that stand, and those that came back to the payee.
 	refunded, refundsBack charter.Amount
+	// refunds has the amount of each one that stands, unless the payment was local.
+	refunds []charter.Amount
 	// sent and received are the adjustments that stand.
 	sent, received charter.Amount
 	duplicateOf    charter.PaymentName
@@ -52,10 +54,34 @@ func (d *deal) paid() charter.Amount {
 }
 
 // remainder is what is left of the payment after its refunds. The payee meant those that level 1 made void, too.
-func (d *deal) remainder() charter.Amount { return max(d.paid()-d.refunded-d.voided, 0) }
+func (d *deal) remainder() charter.Amount { return max(d.paid()-d.fitting()-d.voided, 0) }
 
-// overRefunded is by how much the refunds exceed the payment.
-func (d *deal) overRefunded() charter.Amount { return max(d.refunded-d.paid(), 0) }
+// overRefunded is the sum of the refunds that do not fit in the payment.
+func (d *deal) overRefunded() charter.Amount { return d.refunded - d.fitting() }
+
+// maxRefundSums bounds the work of fitting. It allows every choice among ten refunds.
+const maxRefundSums = 1 << 10
+
+// fitting is the most of the refunds that one history could have taken. A ledger refuses whole any that would
+// exceed the payment, so such a refund was made in ignorance of another. Among very many, the payment is the bound.
+func (d *deal) fitting() charter.Amount {
+	if d.refunded <= d.paid() || len(d.refunds) < 2 {
+		return min(d.refunded, d.paid())
+	}
+	sums := []charter.Amount{0}
+	for _, refund := range d.refunds {
+		for _, sum := range sums {
+			if sum+refund <= d.paid() {
+				sums = append(sums, sum+refund)
+			}
+		}
+		slices.Sort(sums)
+		if sums = slices.Compact(sums); len(sums) > maxRefundSums {
+			return d.paid()
+		}
+	}
+	return slices.Max(sums)
+}
 
 // adjusted is what adjustments have taken from the account, in all.
 func (d *deal) adjusted() charter.Amount { return d.sent - d.received }
@@ -185,7 +211,7 @@ func (ds *deals) add(c ledger.Crossed) {
 		d.refundsBack = bounded(d.refundsBack + e.Amount)
 	case e.Purpose == certificate.Refund:
 		if c.Remedy != order.VoidRefund {
-			d.refunded = bounded(d.refunded + e.Amount)
+			d.refunded, d.refunds = bounded(d.refunded+e.Amount), append(d.refunds, e.Amount)
 		}
 	case c.Outward:
 		d.addSent(c)

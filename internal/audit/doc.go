@@ -222,7 +222,8 @@
 //     that went back as a duplicate stays a duplicate while the other stands.
 //  2. A payer has had no more back than she paid. Her own region charges her, and never for more
 //     than it saw come back. If a payment is no longer a duplicate, the payee's region lists a
-//     claim in its confirmation.
+//     claim in its confirmation. If refunds from several histories exceed the payment, only the
+//     largest sum of whole refunds that fits in it counts, for both of these targets.
 //  3. A purse owes nothing while money that it sent home is uncollected. Home pays the debt that
 //     the purse's region confirms, up to the homecomings and returned loads in its own books. No
 //     load will repay a purse that is retired or of level 1. For those, the trustees may approve by

@@ -345,5 +345,5 @@ func TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForg
 	d.recover(d.holm, d.refundAgainWhatBothForgot())
 	d.correct(d.skerry)
 	d.correct(d.holm)
-	d.ends(100, 100, 100)
+	d.ends(95, 100, 105)
 }

@@ -96,6 +96,11 @@ var families = []*family{
 		more: "pay purse purse part part whole bank cure:1 cure:2 cure:2 rollback:1 rollback:2" + twoLosses,
 	},
 	{
+		name: "again", found: ledgertest.New, regions: 2, opening: abroad + " pay settle backup most", // Two such refunds exceed the price.
+		few:  "most whole pay exports:2 settle backup reopened:1 reopened:2 older:2 runbook",
+		more: "most most most part pay purse cancel bank exports:2 reopened:2" + twoForks + twoLosses,
+	},
+	{
 		name: "keys", found: ledgertest.New, regions: 2, opening: abroad,
 		few:  "swap recover freeze thaw load settle backup reopened:1 reopened:2",
 		more: "add add swap swaps drop dismiss freeze thaw load load ask spend:1 spend:2 cure:1 cure:2 rollback:1 rollback:2" + twoLosses,

@@ -22,6 +22,7 @@ var moves = map[string]func(*world) bool{
 	"disallow": (*world).disallow,
 	// Cai's.
 	"part":   func(w *world) bool { return w.refund("part", partRefund) },
+	"most":   func(w *world) bool { return w.refund("part", 2*partRefund) },
 	"whole":  func(w *world) bool { return w.refund("whole", price) },
 	"cancel": func(w *world) bool { return w.cancel(w.cai) },
 	"close":  (*world).closeShop,

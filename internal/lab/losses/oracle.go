@@ -175,6 +175,11 @@ func (w *world) judgeSale() {
 	if sales := w.all("sale"); len(sales) == 1 {
 		refunded, _ := w.bounds(w.all("part", "whole"), sales[0].signed.Region)
 		demand(kept <= max(price-refunded, 0), "sale: the trader keeps what he has refunded", kept, refunded)
+		refunds := w.all("part", "whole")
+		allAlike := !slices.ContainsFunc(refunds, func(t told) bool { return t.amount != refunds[0].amount })
+		if arrived, _ := w.shown(sales[0], w.cai.Region); arrived && len(refunds) > 0 && allAlike {
+			demand(kept >= price%refunds[0].amount, "sale: the trader pays for a refund that no one history would have taken", kept)
+		}
 	}
 }
 

@@ -42,6 +42,7 @@ func TestSearchAfterASalePaidTwice(t *testing.T)         { search(t, "twice") }
 func TestSearchAfterAPurseWentHomeInDebt(t *testing.T)   { search(t, "debt") }
 func TestSearchAfterALoadSpentTwice(t *testing.T)        { search(t, "spent") }
 func TestSearchWaivedRefunds(t *testing.T)               { search(t, "spared") }
+func TestSearchRefundsMadeAgain(t *testing.T)            { search(t, "again") }
 func TestSearchKeysAndFreezes(t *testing.T)              { search(t, "keys") }
 func TestSearchWhatARevivedKeyDoes(t *testing.T)         { search(t, "revived") }
 func TestSearchFreezesOfReplacedPurses(t *testing.T)     { search(t, "barred") }

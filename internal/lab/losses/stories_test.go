@@ -30,6 +30,11 @@ func TestAForgedLoadThatLevel1SparedIsCollectedAfterARestoreToo(t *testing.T) {
 	endsWell(t, "legacy load settle reopened:2 runbook splurge:1 spend:1 thief:1 runbook", nil) // Nothing went home, but her payments came back.
 }
 
+func TestARefundThatWasMadeAgainAndNoLongerFitsGoesBackWhole(t *testing.T) {
+	endsWell(t, "again settle backup older:1 older:2 most settle reopened:2", nil)
+	endsWell(t, "again settle reopened:2 most", nil)
+}
+
 func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
 	stage(t, 2, func(a attack) {
 		a.play("set-out settle ask settle restart:2 settle")
