@@ -96,7 +96,7 @@ func (c *copying) watchSegment(kept *keptSegment) {
 
 // reach moves the head to an entry that is durable.
 func (c *copying) reach(head consensus.Cursor) (err error) {
-	if c.reachedFile, err = c.writeReached(reachedNote{head, c.tail}); err != nil {
+	if c.reachedFile, err = c.writeReached(reachedNote{head, c.tail, c.proof}); err != nil {
 		return fileFault{c.path(reachedName), err}
 	}
 	c.head = head

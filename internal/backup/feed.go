@@ -19,6 +19,8 @@ type Request struct {
 	Head  consensus.Cursor `json:"head"`
 	// Tail is the region's when it sent Head. It shows a rollback once the log has been trimmed.
 	Tail store.Tail `json:"tail,omitzero"`
+	// Proof is of the newest entry that it was sent.
+	Proof Proof `json:"proof,omitzero"`
 	// AsOf is the region's time when Head was the newest entry.
 	AsOf charter.Time `json:"as_of"`
 	// Site is the follower's building, if it names one.
@@ -45,9 +47,10 @@ type verdict struct {
 	KeyID   string              `json:"key_id"`
 	Lineage consensus.ClusterID `json:"lineage"`
 	// AsOf is the region's time when the last entry sent was the newest, or zero if that is not known.
-	AsOf charter.Time `json:"as_of,omitempty"`
-	Base *Summary     `json:"base,omitempty"`
-	Tail store.Tail   `json:"tail,omitzero"`
+	AsOf  charter.Time `json:"as_of,omitempty"`
+	Base  *Summary     `json:"base,omitempty"`
+	Tail  store.Tail   `json:"tail,omitzero"`
+	Proof Proof        `json:"proof,omitzero"`
 	// Whole tells a follower that is Lacking that the node has every volume.
 	Whole bool `json:"whole,omitempty"`
 }
@@ -112,6 +115,7 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 	}
 	excerpt, err := log.After(asked.Head, runBytes)
 	if err == nil && len(excerpt.Entries) > 0 {
+		v.Proof = f.prove(excerpt.Last)
 		if v.Tail, err = f.books.Tail(); err == nil {
 			err = f.writeRun(to, asked, excerpt)
 		}
@@ -174,6 +178,7 @@ func (f *Feed) WriteBase(to io.Writer, asked Request, log consensus.CommittedLog
 	v.Base.SnapshotInfo, err = encryption{f.recipients, &counter{Reader: increment}, held, asked.Last, nil, files.send}.run()
 	if err == nil {
 		v.Base.Cursor, err = log.CursorAt(v.Base.Position.Consensus)
+		v.Proof = f.prove(v.Base.Cursor)
 	}
 	v.Base.Digest = 0 // as in Dir.finish
 	return v.write(to, err)

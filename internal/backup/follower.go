@@ -140,7 +140,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 		return AtOnce, f.heed(v)
 	}
 	if next != nil {
-		f.copy.tail = cmp.Or(v.Tail, f.copy.tail)
+		f.copy.tail, f.copy.proof = cmp.Or(v.Tail, f.copy.tail), v.Proof
 		if err := f.copy.append(*next, f.limits); err != nil {
 			return Soon, f.leaveAtFault(err)
 		}
@@ -207,9 +207,9 @@ func (f *Follower) contradict(h History, entry consensus.Cursor) error {
 func (f *Follower) request() Request {
 	c := f.copy
 	if c == nil {
-		return Request{}
+		return Request{Proof: f.keptProof()}
 	}
-	return Request{KeyID: c.keyID, Head: c.head, Tail: c.tail, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
+	return Request{KeyID: c.keyID, Head: c.head, Tail: c.tail, Proof: c.proof, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
 }
 
 func askLog(from Node, asked Request) (next *run, v verdict, err error) {
@@ -345,6 +345,9 @@ func (f *Follower) FinishBase(job *BaseJob) error {
 	}
 	if job.verdict.Tail.Index > c.tail.Index {
 		c.tail = job.verdict.Tail
+	}
+	if job.verdict.Proof.Index > c.proof.Index {
+		c.proof = job.verdict.Proof
 	}
 	if err := c.rebase(job.number, job.verdict.Base); err != nil {
 		return f.leaveAtFault(err)

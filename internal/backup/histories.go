@@ -27,7 +27,9 @@ type History struct {
 	Contradicted *consensus.Cursor
 	// Reached is the last entry that the follower may have called copied, or zero if there is no note of that.
 	Reached consensus.Cursor
-	tail    store.Tail // is noted with that
+	// These are noted with that.
+	tail  store.Tail
+	proof Proof
 
 	number, baseNumber int
 	keyID              string
@@ -89,7 +91,7 @@ func (h *History) readNotes() error {
 	if err != nil && !errors.Is(err, ErrNeedsKey) {
 		return err
 	}
-	h.Reached, h.tail, h.baseNumber = reached.Cursor, reached.Tail, number
+	h.Reached, h.tail, h.proof, h.baseNumber = reached.Cursor, reached.Tail, reached.Proof, number
 	h.Base, h.closed = base, err != nil || why != "" || h.Contradicted != nil || base != nil && h.keyID == ""
 	return nil
 }

@@ -22,7 +22,8 @@ const (
 
 type reachedNote struct {
 	consensus.Cursor
-	Tail store.Tail `json:"tail,omitzero"`
+	Tail  store.Tail `json:"tail,omitzero"`
+	Proof Proof      `json:"proof,omitzero"`
 }
 
 // readReached returns zeros, and false, if there is no sound note.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ func (n *Node) follower() (heldGrant, *backup.Feed) {
 // is nothing new, and one that is behind must not deny what the follower has from another.
 func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
 	admitted, _ := n.follower()
+	n.heedProof(asked.Proof)
 	var err error
 	if n.freshness.Stale() || asked.Newest() > n.runner.CommittedLog(ctx, 0).End() {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
@@ -113,6 +115,16 @@ func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed,
 		return nil, consensus.CommittedLog{}, replica.ErrBusy
 	}
 	return feed, n.runner.CommittedLog(ctx, 0), err
+}
+
+// heedProof needs no leader. It passes over a history that the region has already left.
+func (n *Node) heedProof(proof backup.Proof) {
+	wasLeft := func(c contradiction) bool {
+		return c.Entry.ClusterID == proof.ClusterID && proof.Term <= c.Entry.Term && proof.Index <= c.Entry.Index
+	}
+	if _, feed := n.follower(); n.Leader() == 0 && feed != nil && feed.IsGenuine(proof) && !slices.ContainsFunc(n.backupNotes.read().Contradictions, wasLeft) {
+		n.runner.HearOfCommit(proof.Entry())
+	}
 }
 
 // FeedLog writes the follower its next entries, encrypted. If there are none, it waits a moment for some.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -49,20 +50,27 @@ func (f *followed) snapshot(dirs ...string) (rollBack func()) {
 	for _, config := range f.Configs {
 		dirs = append(dirs, config.HomeDir, config.DataDir, config.RunDir)
 	}
-	copies := map[string]string{}
 	f.StopAll()
+	putBack := f.copyDirs(dirs...)
+	f.StartAll()
+	return func() {
+		f.StopAll()
+		putBack()
+		f.rolledBack = true
+		f.StartAll()
+	}
+}
+
+func (f *followed) copyDirs(dirs ...string) (putBack func()) {
+	copies := map[string]string{}
 	for _, dir := range dirs {
 		copies[dir] = f.t.TempDir()
 		f.ok(os.CopyFS(copies[dir], os.DirFS(dir)))
 	}
-	f.StartAll()
 	return func() {
-		f.StopAll()
 		for dir, copied := range copies {
 			f.ok(errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(copied))))
 		}
-		f.rolledBack = true
-		f.StartAll()
 	}
 }
 
@@ -188,5 +196,40 @@ func TestNothingIsSignedForOtherRegionsUntilTheFollowerHasItOrIsGivenUp(t *testi
 		if err := f.signed(2, sign); err != nil {
 			t.Errorf("with no follower, a %s: %v", name, err)
 		}
+	}
+}
+
+func TestThreeNodesHeedAFollowerThatHasWhatOneOfThemHasForgotten(t *testing.T) {
+	f := newWitnessed(t)
+	f.Stop(2)
+	f.Stop(3)
+	f.Stop(1)
+	putBack := f.copyDirs(f.Configs[1].HomeDir, f.Configs[1].DataDir, f.Configs[1].RunDir)
+	f.Start(1)
+	f.pay()
+	f.catchUp()
+	f.StopAll()
+	f.ok(f.follower.Close())
+
+	putBack()
+	f.open()
+	f.Start(1)
+	f.step()
+	f.Start(2)
+	f.Start(3)
+	nodetest.Eventually(t, "node 1 says why three are not enough", func(context.Context) bool {
+		status := f.Nodes[1].Consensus()
+		if status.Ready {
+			t.Fatal("three nodes go on without the acknowledged payment")
+		}
+		return strings.Contains(status.Waiting, "backup follower")
+	})
+	f.StartAll()
+	wantBalance(t, f.Nodes[1], 2, 101)
+
+	forged := f.asked.Proof
+	forged.Term++
+	if feed := backup.NewFeed(f.dir.Key.Recipients(), f.Nodes[2].Store); feed.IsGenuine(forged) || !feed.IsGenuine(f.asked.Proof) {
+		t.Error("a node cannot tell a true proof from a forged one")
 	}
 }
