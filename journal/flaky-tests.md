@@ -30,6 +30,21 @@ The courier's test of turns once awaited an empty hold, and under load it waited
 With the wait put back, it failed once in 118 runs, and printed the hold. All eight parcels had gone. What remained was the destination's outcomes for the two sources, which never run in that test.
 Ten seconds into a window a region gives up on the direct route, and the test usually ends just before that. So nothing had stalled.
 
+We then cut those ten seconds to 20 ms, in a build that was not kept. The old demand failed in the same way at the first try. The new one, that no cargo for the destination remains, passed, and so did the other 120 tests.
+
+## The race detector and handshakes
+
+With about 1.1 cores, three courier tests failed, since thirty idle nodes held elections without end. In a profile the detector took 65% of the time, and TLS handshakes about half of all that could be put down to any code.
+Calls between peers timed out, and each next call dialled again. Curve arithmetic is many small functions, which is the detector's worst case.
+
+So `make test` now builds the libraries' inner loops of cryptography without the detector. All of our own code, TLS and Pebble are watched as before.
+The cost is that a race goes unseen if one of its two accesses is in those loops. These are the two tests that failed first, run together, before any change to elections:
+
+| Build | Processor time on four shared cores | Two runs on one core |
+|---|---|---|
+| All watched | 43 s | Neither had ended after 130 s |
+| Without the arithmetic | 31 s | Passed in 78 s and 107 s |
+
 ## Budgets
 
 The tests of budgets run on the region's real time, so we printed every wait that they are told. The shortest is 3 minutes, the next 45, and most are hours. A refill explains no failure.

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -65,6 +66,28 @@ func (s suite) testedPackages(ctx context.Context, patterns []string) ([]string,
 	return packages, err
 }
 
+// arithmetic names the libraries' inner loops of cryptography, which the race detector does not watch. They start
+// no goroutines, and watching them makes handshakes so dear that regions on a slow host cannot keep a leader.
+var arithmetic = []string{
+	"crypto/internal/fips140/edwards25519/...",
+	"crypto/internal/fips140/mlkem/...",
+	"crypto/internal/fips140/nistec/...",
+	"crypto/internal/fips140/sha3/...",
+	"github.com/oasisprotocol/curve25519-voi/curve/...",
+	"github.com/oasisprotocol/curve25519-voi/internal/...",
+}
+
+func buildFlags(race bool) []string {
+	if !race {
+		return nil
+	}
+	flags := []string{"-race"}
+	for _, pattern := range arithmetic {
+		flags = append(flags, "-gcflags="+pattern+"=-race=false")
+	}
+	return flags
+}
+
 // compile fills the build cache, so that the targets do not each compile what they share.
 func (s suite) compile(ctx context.Context, targets []*target) error {
 	byRace := map[bool][]string{}
@@ -74,8 +97,8 @@ func (s suite) compile(ctx context.Context, targets []*target) error {
 	var compiling errgroup.Group
 	for race, packages := range byRace {
 		compiling.Go(func() error {
-			args := []string{"list", "-export", "-deps", "-test", fmt.Sprint("-race=", race)}
-			_, err := output(ctx, s.root, "go", append(args, packages...)...)
+			args := slices.Concat([]string{"list", "-export", "-deps", "-test"}, buildFlags(race), packages)
+			_, err := output(ctx, s.root, "go", args...)
 			return err
 		})
 	}
@@ -86,7 +109,8 @@ var listedTest = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*$`)
 
 // prepare links the binary, and asks it what tests it has.
 func (t *target) prepare(ctx context.Context) error {
-	if _, err := output(ctx, t.dir, "go", "test", "-c", "-vet=off", fmt.Sprint("-race=", t.race), "-o", t.binary); err != nil {
+	args := append([]string{"test", "-c", "-vet=off", "-o", t.binary}, buildFlags(t.race)...)
+	if _, err := output(ctx, t.dir, "go", args...); err != nil {
 		return err
 	}
 	listed, err := output(ctx, t.dir, t.binary, "-test.list", cmp.Or(t.only, "."))

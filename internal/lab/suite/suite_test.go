@@ -81,6 +81,13 @@ func TestEveryWayOfNotPassingFailsTheRunAndIsExplained(t *testing.T) {
 	}
 }
 
+func TestARaceInAConcurrentPackageFailsTheRun(t *testing.T) {
+	const racy = `var sum int; func TestA(t *testing.T) { done := make(chan int); go func() { sum++; close(done) }(); sum++; <-done }`
+	if _, said, err := runToy(t, nil, map[string]string{"node/a_test.go": racy}); err == nil || !strings.Contains(said, "race detected") {
+		t.Errorf("it said:\n%s", said)
+	}
+}
+
 func TestShardsRunTogetherAndNeverShareACore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var shards []*shard
