@@ -112,7 +112,7 @@ func (c *Core) tickLoad() {
 	if processor.Used == nil {
 		return
 	}
-	sample := flow.Sample{Cores: processor.Cores, Used: processor.Used(), Serving: processor.Serving()}
+	sample := flow.Sample{Cores: processor.Cores, Used: processor.Used(), Serving: processor.Serving(), Needed: flow.HasNoneToSpare(view{c})}
 	if processor.Wait != nil {
 		sample.Wait = processor.Wait()
 	}

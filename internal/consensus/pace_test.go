@@ -69,6 +69,18 @@ func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
 	}
 }
 
+func TestABareMajorityWithNothingToSpareTakesOnlyATrickleOfBulk(t *testing.T) {
+	r := newRegion(t, 19, quick)
+	leader, a, b, c, d := r.settle()
+	c.pausedUntil, d.pausedUntil = r.now+60_000, r.now+60_000
+	for _, n := range []*member{leader, a, b} {
+		n.withProcessor(2, 0)
+	}
+	if got := a.bulkPerSecond(2000); got > flow.TricklePerSecond+1 || got == 0 {
+		t.Errorf("%v entries a second", got)
+	}
+}
+
 // withWait has the node's members wait so long for each turn, from now on.
 func (n *member) withWait(wait time.Duration) {
 	n.core.config.Processor.Wait = func() time.Duration { return wait }

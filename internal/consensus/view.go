@@ -20,5 +20,6 @@ func (v view) of(p *peer) flow.Node {
 	if p == c.self {
 		n.Applied = c.applying.at.Index
 	}
+	n.CatchingUp = n.Applied+flow.MaxLagEntries < c.applying.at.Index
 	return n
 }

@@ -86,8 +86,8 @@ func (p pair) jam() (end func()) {
 		p.admission.join(held[len(held)-1])
 	}
 	return sync.OnceFunc(func() {
-		for _, d := range held {
-			p.admission.leave(d, 0)
+		for range held {
+			p.admission.leave()
 		}
 	})
 }
@@ -133,7 +133,7 @@ func TestACrowdedServerKeepsAHedgeBehindFirstDialsIfItIsTheLastResort(t *testing
 	t.Parallel()
 	p := serve(t, 8, echo)
 	ours, theirs := p.knock(2, p.config.HedgeName, 0), p.knock(3, p.config.HedgeName, 0)
-	p.config.Cover = func(host fair.Host) Cover { return Cover{true, host == fair.HostOf(ours.socket)} }
+	p.config.IsLastResort = func(host fair.Host) bool { return host == fair.HostOf(ours.socket) }
 	unjam := p.jam()
 	defer unjam()
 	crowd := make([]dial, longBacklogPerCore*p.admission.cores)
@@ -154,7 +154,7 @@ func TestACrowdedServerKeepsAHedgeBehindFirstDialsIfItIsTheLastResort(t *testing
 		_ = p.admission.await(gone, &crowd[i])
 	}
 	p.admission.mu.Lock()
-	isStale := p.admission.backlog.kept.dials[0].isStale(accepted)
+	isStale := p.admission.backlog.common.dials[0].isStale(accepted)
 	p.admission.mu.Unlock()
 	unjam()
 	if err := <-ours.greeted; err != nil || !isStale || p.Usage().HedgesRefused != 1 {
@@ -170,6 +170,19 @@ func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
 	eventually(t, "the hang-up", func() bool { return hasHungUp(k.socket) })
 	p.accept(k.socket)
 	eventually(t, "its room to be given back", func() bool { return p.Usage().Connections == 0 })
+	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
+		t.Errorf("it cost %+v", totals)
+	}
+}
+
+func TestADialThatItsWalletIsAboutToGiveUpIsResetWithoutATurn(t *testing.T) {
+	t.Parallel()
+	p := serve(t, 8, echo)
+	k := p.knock(1, "skerry.test", 0)
+	p.acceptAfter(k, 24*time.Second)
+	if err := <-k.greeted; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("it heard %v", err)
+	}
 	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
 		t.Errorf("it cost %+v", totals)
 	}

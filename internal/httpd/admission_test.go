@@ -16,9 +16,9 @@ func hostAt(n int) fair.Host {
 }
 
 // takeAll returns the ages in milliseconds, at time zero, of the dials that a backlog gives.
-func takeAll(b *backlog, evenIfStale bool) (ages []int64) {
-	for d := b.take(0, evenIfStale); d != nil; d = b.take(0, evenIfStale) {
-		ages = append(ages, -d.came.Milliseconds())
+func takeAll(b *backlog) (ages []int64) {
+	for b.size > 0 {
+		ages = append(ages, -b.take(0).came.Milliseconds())
 	}
 	return ages
 }
@@ -29,11 +29,8 @@ func TestFreshDialsGoInOrderThenLateOnesNewestFirstAndThenTheStale(t *testing.T)
 		for i, age := range []time.Duration{30, 9000, 10, 400, 5000, 20, 200} {
 			b.add(&dial{host: hostOf(i), came: -age * time.Millisecond})
 		}
-		if ages := takeAll(&b, false); !slices.Equal(ages, []int64{30, 20, 10, 200, 400}) {
-			t.Errorf("%s: they went at the ages %v", name, ages)
-		}
-		if ages := takeAll(&b, true); !slices.Equal(ages, []int64{9000, 5000}) || b.size+len(b.hosts)+b.crowded.Len() > 0 {
-			t.Errorf("%s: the stale went at the ages %v, and left %+v", name, ages, b.hosts)
+		if ages := takeAll(&b); !slices.Equal(ages, []int64{30, 20, 10, 200, 400, 9000, 5000}) || len(b.hosts)+b.crowded.Len() > 0 {
+			t.Errorf("%s: they went at the ages %v, and left %+v", name, ages, b.hosts)
 		}
 	}
 }
@@ -49,7 +46,7 @@ func TestHostsThatDialWithoutEndTakeTurnsAtWhatOthersLeave(t *testing.T) {
 	b.add(&dial{host: hostAt(3), came: -time.Second})
 	var hosts []byte
 	for range 8 {
-		hosts = append(hosts, netip.Prefix(b.take(0, false).host).Addr().As4()[3])
+		hosts = append(hosts, netip.Prefix(b.take(0).host).Addr().As4()[3])
 	}
 	if !slices.Equal(hosts, []byte{1, 2, 3, 1, 2, 1, 2, 1}) {
 		t.Errorf("the hosts went in the order %v", hosts)
@@ -68,7 +65,7 @@ func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
 	}
 	var let int
 	for range turns {
-		if d := b.take(0, false); d.host == hostAt(0) {
+		if d := b.take(0); d.host == hostAt(0) {
 			let++
 		} else {
 			b.add(&dial{host: d.host})
@@ -81,7 +78,7 @@ func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
 
 func TestAHedgeIsRefusedOnlyBehindALongBacklog(t *testing.T) {
 	d := newAdmission(2)
-	refuses := func(host int) bool { return !d.keepsHedge(&dial{host: hostAt(host), came: d.now()}, Cover{}) }
+	refuses := func(host int) bool { return !d.keepsHedge(&dial{host: hostAt(host), came: d.now()}, false) }
 	long := longBacklogPerCore * d.cores
 	for range 10 * long {
 		d.join(&dial{host: hostAt(0)})
@@ -97,27 +94,31 @@ func TestAHedgeIsRefusedOnlyBehindALongBacklog(t *testing.T) {
 	}
 }
 
-func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
+const handshake = time.Millisecond
+
+// greet returns how long a dial waited for its place.
+func (d *admission) greet(dial *dial) (waited time.Duration) {
+	asked := d.now()
+	if !d.join(dial) {
+		_ = d.await(context.Background(), dial)
+	}
+	waited = d.now() - asked
+	time.Sleep(handshake)
+	d.leave()
+	return waited
+}
+
+func TestAStallsBacklogTakesAllIdleTimeAndHoldsUpNoFreshDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const stalled, handshake = 1000, time.Millisecond
+		const stalled, fresh = 2000, 100
 		d := newAdmission(2)
-		start := func(dial *dial) (waited time.Duration) {
-			asked := d.now()
-			if !d.join(dial) {
-				_ = d.await(context.Background(), dial)
-			}
-			waited = d.now() - asked
-			time.Sleep(handshake)
-			d.leave(dial, handshake)
-			return waited
-		}
 		waits := make(chan time.Duration, stalled)
 		for host := range stalled {
-			go func() { waits <- start(&dial{host: hostAt(host), came: -10 * time.Second}) }()
+			go func() { waits <- d.greet(&dial{host: hostAt(host), came: -10 * time.Second}) }()
 		}
-		for range 100 {
+		for range fresh {
 			time.Sleep(7 * handshake)
-			if waited := start(&dial{host: hostAt(stalled), came: d.now()}); waited > handshake {
+			if waited := d.greet(&dial{host: hostAt(stalled), came: d.now()}); waited > handshake {
 				t.Errorf("a fresh dial waited %v", waited)
 			}
 		}
@@ -125,26 +126,46 @@ func TestStaleDialsTakeOnlyTheirShareAndHoldUpNoFreshOne(t *testing.T) {
 		for range stalled {
 			longest = max(longest, <-waits)
 		}
-		if want := stalled * handshake * staleParts / 2; longest < want*95/100 || longest > want {
+		if want := (stalled + fresh) * handshake / 2; longest > want {
 			t.Errorf("the last went after %v, and not %v", longest, want)
+		}
+	})
+}
+
+// A tenth more dials come than can be greeted, for a minute.
+func TestNoDialWaitsForAsLongAsAnOverloadLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dials = 1 << 16
+		d := newAdmission(1)
+		waits := make(chan time.Duration, dials)
+		for host := range dials {
+			go func() { waits <- d.greet(&dial{host: hostAt(host), came: d.now()}) }()
+			time.Sleep(handshake * 10 / 11)
+		}
+		var longest time.Duration
+		for range dials {
+			longest = max(longest, <-waits)
+		}
+		if longest > 16*time.Second {
+			t.Errorf("one waited %v", longest)
 		}
 	})
 }
 
 func TestHedgesKeptAsALastResortMayHaveAllOfAnIdleCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const hedges, handshake = 100, time.Millisecond
+		const hedges = 100
 		d := newAdmission(1)
 		for host := range hedges {
 			hedge := &dial{host: hostAt(host), came: -10 * time.Second}
-			if !d.keepsHedge(hedge, Cover{Needed: true, IsLastResort: true}) {
+			if !d.keepsHedge(hedge, true) {
 				t.Fatal("one was refused")
 			}
 			if !d.join(hedge) {
 				_ = d.await(context.Background(), hedge)
 			}
 			time.Sleep(handshake)
-			d.leave(hedge, handshake)
+			d.leave()
 		}
 		if took := d.now(); took != hedges*handshake {
 			t.Errorf("they took %v", took)
@@ -161,42 +182,40 @@ func jammed(dials int, age time.Duration) *admission {
 	return d
 }
 
-func (d *admission) next() *dial { return d.backlog.take(d.now(), true) }
+func (d *admission) next() *dial { return d.backlog.take(d.now()) }
 
 // hedge returns nil if it is refused.
-func (d *admission) hedge(host int, cover Cover) *dial {
+func (d *admission) hedge(host int, isLastResort bool) *dial {
 	hedge := &dial{host: hostAt(host), came: d.now()}
-	if !d.keepsHedge(hedge, cover) {
+	if !d.keepsHedge(hedge, isLastResort) {
 		return nil
 	}
 	d.join(hedge)
 	return hedge
 }
 
-func TestStaleDialsShutHedgesOutOnlyWhileAllNodesServe(t *testing.T) {
+func TestStaleDialsShutAHedgeOutUnlessItIsAtItsLastResort(t *testing.T) {
 	d := jammed(longBacklogPerCore, 2*staleAfter)
-	if d.hedge(1, Cover{}) != nil {
+	if d.hedge(1, false) != nil {
 		t.Error("one was let in after a stall")
 	}
-	if hedge := d.hedge(1, Cover{Needed: true}); hedge == nil || d.next() != hedge {
-		t.Error("one did not go first, though nodes are absent")
+	if d.hedge(1, true) == nil {
+		t.Error("its last resort refused one")
 	}
 }
 
-func TestKeptHedgesGoAfterLateFirstDialsAndLeaveStaleOnesTheirPace(t *testing.T) {
+func TestKeptHedgesGoInOrderAfterLateFirstDialsAndOlderStaleOnes(t *testing.T) {
 	d := jammed(longBacklogPerCore, staleAfter/2)
 	stale := &dial{host: hostAt(1), came: d.now() - 2*staleAfter}
 	d.join(stale)
-	kept := d.hedge(2, Cover{Needed: true, IsLastResort: true})
-	d.hedge(3, Cover{Needed: true, IsLastResort: true})
+	first, second := d.hedge(2, true), d.hedge(3, true)
 	for range longBacklogPerCore {
 		d.next()
 	}
-	if d.backlog.take(d.now(), false) != kept {
-		t.Error("a kept hedge waited while stale dials rested")
-	}
-	if d.next() != stale {
-		t.Error("a stale dial whose turn had come waited for a kept hedge")
+	for place, want := range []*dial{stale, first, second} {
+		if d.next() != want {
+			t.Errorf("another went in place %d", place)
+		}
 	}
 }
 

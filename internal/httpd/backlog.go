@@ -16,6 +16,9 @@ const (
 	headStart = 40 * time.Millisecond
 	// staleAfter is longer than the largest burst takes. Only a stall or overload leaves a dial so long.
 	staleAfter = 1500 * time.Millisecond
+	// A wallet gives a dial 25 s. So an overdue one goes before all others, and an expired one is
+	// reset. With a sooner overdueAfter more phones wait, and their hedges add to the load: see journal/overdue-dials.md.
+	overdueAfter, expiredAfter = 15 * time.Second, 23 * time.Second
 	// crowdedEvery keeps one turn in so many for hosts' further dials. It is all that hosts which
 	// dial without end can take from the others, and all that a busy address is sure of.
 	crowdedEvery = 16
@@ -28,14 +31,13 @@ type dial struct {
 	came     time.Duration
 	admitted chan struct{} // made only if it has to wait
 	line     *line         // nil unless it waits
-	isKept   bool          // as a last resort
 }
 
 func (d *dial) isStale(now time.Duration) bool { return now-d.came > staleAfter }
 
 // A line is an adaptive LIFO queue. Fresh dials go first, in the order that they came. The others
 // have hedged already, and go newest first, so that a backlog delays nobody who came after it.
-// Stale ones go last, and oldest first, since those are the nearest to giving up.
+// Stale ones go last, and oldest first. But overdue ones go before all, or they would wait for as long as an overload lasted.
 type line struct {
 	dials []*dial // oldest first
 }
@@ -61,18 +63,13 @@ func (l *line) remove(d *dial) {
 	d.line = nil
 }
 
-func (l *line) next(now time.Duration, evenIfStale bool) *dial {
-	if len(l.dials) == 0 {
-		return nil
+// next must not be called on an empty line.
+func (l *line) next(now time.Duration) *dial {
+	oldest, d := l.dials[0], l.dials[min(l.firstAfter(now-freshFor), len(l.dials)-1)]
+	if d.isStale(now) || now-oldest.came > overdueAfter {
+		return oldest
 	}
-	d := l.dials[min(l.firstAfter(now-freshFor), len(l.dials)-1)]
-	switch {
-	case !d.isStale(now):
-		return d
-	case evenIfStale:
-		return l.dials[0]
-	}
-	return nil
+	return d
 }
 
 // A backlog orders the dials that wait. It has no clock or lock.
@@ -82,10 +79,7 @@ func (l *line) next(now time.Duration, evenIfStale bool) *dial {
 // gains little by dialling without end, and the phones behind one address are never shut out.
 type backlog struct {
 	common line
-	// kept is a second common line, for hedges at their last resort. They are part of the usual
-	// load, so they are not paced as stale dials are, and have all the time that those leave.
-	kept  line
-	hosts map[fair.Host]*hostDials
+	hosts  map[fair.Host]*hostDials
 	// crowded are the hosts whose own lines have dials, with the next to go first.
 	crowded list.List
 	size    int
@@ -95,7 +89,6 @@ type backlog struct {
 type hostDials struct {
 	own     line
 	waiting int
-	hasKept bool
 	place   *list.Element // in crowded
 }
 
@@ -110,23 +103,18 @@ func (b *backlog) add(d *dial) {
 		b.hosts[d.host] = h
 	}
 	h.waiting++
-	switch {
-	case d.isKept && !h.hasKept:
-		h.hasKept = true
-		b.kept.add(d)
-	case h.waiting == 1:
+	if h.waiting == 1 {
 		b.common.add(d)
-	default:
-		h.own.add(d)
-		if h.place == nil {
-			h.place = b.crowded.PushBack(h)
-		}
+		return
+	}
+	h.own.add(d)
+	if h.place == nil {
+		h.place = b.crowded.PushBack(h)
 	}
 }
 
 func (b *backlog) remove(d *dial) {
 	h := b.hosts[d.host]
-	h.hasKept = h.hasKept && d.line != &b.kept
 	d.line.remove(d)
 	b.size--
 	if h.place != nil && len(h.own.dials) == 0 {
@@ -138,40 +126,23 @@ func (b *backlog) remove(d *dial) {
 	}
 }
 
-// take removes the dial that goes next, and returns nil if there is none.
-func (b *backlog) take(now time.Duration, evenIfStale bool) *dial {
-	var d *dial
-	if b.takes++; b.takes%crowdedEvery == 0 {
-		d = b.nextOfCrowded(now, false)
-	}
-	if d == nil {
-		d = b.common.next(now, evenIfStale)
-	}
-	if d == nil {
-		d = b.kept.next(now, true)
-	}
-	if d == nil {
-		d = b.nextOfCrowded(now, evenIfStale)
-	}
-	if d != nil {
-		b.remove(d)
-	}
-	return d
-}
-
-func (b *backlog) nextOfCrowded(now time.Duration, evenIfStale bool) (d *dial) {
-	for left := b.crowded.Len(); d == nil && left > 0; left-- {
+// take removes the dial that goes next. There must be one.
+func (b *backlog) take(now time.Duration) *dial {
+	from := &b.common
+	if b.takes++; b.crowded.Len() > 0 && (b.takes%crowdedEvery == 0 || len(b.common.dials) == 0) {
 		turn := b.crowded.Front()
 		b.crowded.MoveToBack(turn)
-		d = turn.Value.(*hostDials).own.next(now, evenIfStale)
+		from = &turn.Value.(*hostDials).own
 	}
+	d := from.next(now)
+	b.remove(d)
 	return d
 }
 
 // rivals returns about how many dials would go before all of a host's had gone. Those of
 // another host that dials without end do not count.
 func (b *backlog) rivals(host fair.Host) int {
-	rivals := len(b.common.dials) + len(b.kept.dials)
+	rivals := len(b.common.dials)
 	if h := b.hosts[host]; h != nil {
 		rivals += len(h.own.dials) * b.crowded.Len()
 	}

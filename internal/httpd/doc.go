@@ -22,13 +22,13 @@
 //
 // Connections go in order while they are fresh, and newest first after 60 ms. This is adaptive
 // LIFO, so a backlog does not delay those who come after it. Connections over 1.5 s old are stale.
-// They go oldest first on a seventh of the cores, so that their orders do not arrive as a second
-// wave.
+// They go oldest first, in all the time that the others leave. After 15 s a connection goes before
+// all others, and one whose turn comes only after 23 s is reset.
 //
-// While one or two nodes are silent or catching up, the phones that dialled them can come in only
-// by a hedge. The other nodes then divide clients' addresses between them by a hash, and each is
-// the last resort of its share. It keeps their hedges where it would have reset them, and gives
-// them all the time that stale connections leave. So each phone has one place in one queue.
+// While nodes are silent or catching up, the phones that dialled them can come in only by a hedge.
+// The other nodes then divide clients' addresses between them by a hash, and each is the last
+// resort of its share. It keeps their hedges among the stale connections, where it would have reset
+// them. So each phone has one place in one queue.
 //
 // # Backpressure
 //

@@ -15,7 +15,7 @@ const maxHandshakeBytes = 16 << 10
 
 var (
 	errLongHandshake = errors.New("the handshake is too long")
-	errGaveUp        = errors.New("the client had hung up before its turn")
+	errGaveUp        = errors.New("the client had given up before its turn")
 )
 
 // A keyExchange is a handshake up to the server's signature, which ends its costly part. It
@@ -26,9 +26,8 @@ type keyExchange struct {
 	// arrived is how many bytes could be read without waiting, when it was accepted.
 	arrived, bytes int
 	over           bool
-	// While it has a turn it has its place in admission control too. computingSince is by admission's clock.
-	turn           *schedule.Turn
-	computingSince time.Duration
+	// While it has a turn it has its place in admission control too.
+	turn *schedule.Turn
 }
 
 func (s *Server) newTLS() *tls.Config {
@@ -94,28 +93,30 @@ func (c *conn) awaitCore() (err error) {
 	}
 	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Waited: admission.now() - asked}
 	if g.turn, err = c.server.config.Cores.Acquire(c.ctx, job); err != nil {
-		admission.leave(&g.dial, 0)
+		admission.leave()
 		return err
 	}
 	c.server.connections.Touch(c.permit) // It was sidelined until now.
 	runtime.Gosched()
-	g.computingSince = admission.now()
 	return nil
 }
 
 func (c *conn) awaitPlace() error {
 	dial, admission := &c.keyExchange.dial, c.server.admission
-	if admission.join(dial) {
-		return nil
+	waits := !admission.join(dial)
+	if waits {
+		if err := admission.await(c.ctx, dial); err != nil {
+			return err
+		}
 	}
-	if err := admission.await(c.ctx, dial); err != nil {
-		return err
-	}
-	if c.server.closing.Err() != nil || dial.isStale(admission.now()) && hasHungUp(c.Conn) {
-		admission.leave(dial, 0)
+	now := admission.now()
+	if c.server.closing.Err() != nil || now-dial.came > expiredAfter || dial.isStale(now) && hasHungUp(c.Conn) {
+		admission.leave()
 		return errGaveUp
 	}
-	poller.Yield()
+	if waits {
+		poller.Yield()
+	}
 	return nil
 }
 
@@ -151,6 +152,6 @@ func (c *conn) leaveCore() {
 	if g, admission := &c.keyExchange, c.server.admission; g.turn != nil {
 		g.turn.Release()
 		g.turn = nil
-		admission.leave(&g.dial, admission.now()-g.computingSince)
+		admission.leave()
 	}
 }

@@ -95,7 +95,7 @@ func (s *Server) acceptPeeked(socket net.Conn, hello []byte, waited time.Duratio
 	host := fair.HostOf(socket)
 	dial := dial{host: host, came: s.admission.now() - waited}
 	isHedge := s.config.HedgeName != "" && bytes.Contains(hello, []byte(s.config.HedgeName))
-	if isHedge && !s.admission.keepsHedge(&dial, s.config.Cover(host)) {
+	if isHedge && !s.admission.keepsHedge(&dial, s.config.IsLastResort(host)) {
 		socket.Close() // With its hello unread that is a reset, which leaves the kernel nothing to keep.
 		return
 	}

@@ -81,6 +81,9 @@ func (c *conn) serveHTTP1() {
 	v.idle = false
 	v.parked = false
 	c.hold(visitBytes)
+	if c.parker != nil {
+		c.parker.OnHangUp(c.cancel) // Nothing reads while a Handler runs.
+	}
 	_ = c.server.http1.ServeConn(v) // It has answered whatever it could not read.
 	c.hold(0)
 	switch {

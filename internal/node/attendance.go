@@ -1,70 +1,64 @@
 package node
 
 import (
-	"hash/crc32"
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 const (
-	attendanceEvery = 250 * time.Millisecond
-	// A peer is still catching up if it lacks what this node had applied so many updates ago.
-	// That is longer than the two seconds for which a peer's last report counts.
-	attendanceKept = 10
+	attendanceEvery = 100 * time.Millisecond
+	// The roll is called so many times after each hedge, so a quiet region calls none.
+	rollsPerHedge = 100
 )
 
-// An attendance knows which nodes serve members. The absent ones are silent, or catching up.
+// An attendance knows which nodes serve members. The absent ones are silent, or send their clients elsewhere.
 type attendance struct {
-	// cover is nil unless a minority is absent.
-	cover atomic.Pointer[cover]
-	// applied has this node's index at the last updates, oldest first.
-	applied [attendanceKept]uint64
+	serving   atomic.Pointer[[]consensus.NodeID] // nil unless the roll is being called
+	rollsLeft atomic.Int64
 }
 
-// A cover is the nodes that do the work of the absent, and this one's rank among them by id.
-type cover struct{ nodes, rank uint32 }
-
-func (a *attendance) update(status consensus.Status) {
-	c := &cover{nodes: 1}
-	var absent uint32
-	for _, peer := range status.Peers {
-		if !peer.Heard || peer.Applied < a.applied[0] {
-			absent++
-			continue
-		}
-		c.nodes++
-		if peer.ID < status.ID {
-			c.rank++
-		}
+func (a *attendance) update(callRoll func() []consensus.NodeID) {
+	if a.rollsLeft.Add(-1) < 0 {
+		a.serving.Store(nil)
+		return
 	}
-	// If most seem absent then this node has stalled, or is cut off.
-	if absent == 0 || absent > c.nodes {
-		c = nil
-	}
-	a.cover.Store(c)
-	copy(a.applied[:], a.applied[1:])
-	a.applied[attendanceKept-1] = status.Applied
+	a.serving.Store(new(callRoll()))
 }
 
-func (a *attendance) isLastResort(host fair.Host) bool {
-	c := a.cover.Load()
-	if c == nil {
+// isLastResort uses rendezvous hashing, so a host's last resort changes only when that node goes or comes.
+func (a *attendance) isLastResort(self consensus.NodeID, host fair.Host) bool {
+	a.rollsLeft.Store(rollsPerHedge)
+	serving := a.serving.Load()
+	if serving == nil || len(*serving) >= charter.RegionSize {
 		return false
 	}
-	address := netip.Prefix(host).Addr().As16()
-	return crc32.ChecksumIEEE(address[:])%c.nodes == c.rank
+	own := affinity(host, self)
+	return !slices.ContainsFunc(*serving, func(id consensus.NodeID) bool { return affinity(host, id) > own })
 }
 
-// Covers reports whether other nodes are absent, and whether this one must then keep a host's hedged dials, however crowded it is.
+func affinity(host fair.Host, id consensus.NodeID) uint64 {
+	var pair [24]byte
+	*(*[16]byte)(pair[:]) = netip.Prefix(host).Addr().As16()
+	binary.BigEndian.PutUint64(pair[16:], id)
+	sum := sha256.Sum256(pair[:])
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Covers reports whether this node must keep a host's hedged dials, however crowded it is.
 //
 // While some nodes are absent, the phones that dialled them first can come in only by a hedge.
 // If crowded nodes refused them all, they would dial until they gave up. If they kept them all,
 // each phone would cost three handshakes. So the nodes that serve divide the hosts between them
 // by a hash. They need not agree: a host that none takes is refused, and one that two take costs more.
 func (n *Node) Covers(host fair.Host) (othersAreAbsent, isLastResort bool) {
-	return n.attendance.cover.Load() != nil, n.attendance.isLastResort(host)
+	isLastResort = n.attendance.isLastResort(consensus.NodeID(n.ID()), host)
+	return isLastResort, isLastResort
 }

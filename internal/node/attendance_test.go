@@ -9,56 +9,59 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
-// attendanceAt returns that of a node whose region applies an entry between updates.
-// Its peers' reports are a second old. It hears none from the silent, and the behind apply nothing.
-func attendanceAt(self consensus.NodeID, silent, behind []consensus.NodeID) *attendance {
-	var a attendance
-	for applied := uint64(100); applied < 100+2*attendanceKept; applied++ {
-		status := consensus.Status{ID: self, Applied: applied}
-		for id := consensus.NodeID(1); id <= 5; id++ {
-			peer := consensus.PeerStatus{ID: id, Heard: !slices.Contains(silent, id), Applied: applied - 4}
-			if slices.Contains(behind, id) {
-				peer.Applied = 100
-			}
-			if id != self {
-				status.Peers = append(status.Peers, peer)
+// lastResorts returns the nodes that take each of so many hosts.
+func lastResorts(hosts int, serving ...consensus.NodeID) [][]consensus.NodeID {
+	takers := make([][]consensus.NodeID, hosts)
+	for _, id := range serving {
+		var a attendance
+		a.isLastResort(id, fair.Host{})
+		a.update(func() []consensus.NodeID { return serving })
+		for n := range hosts {
+			if a.isLastResort(id, fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 32))) {
+				takers[n] = append(takers[n], id)
 			}
 		}
-		a.update(status)
 	}
-	return &a
+	return takers
 }
 
-func TestEachHostHasOneLastResortOnlyWhileAMinorityIsAbsent(t *testing.T) {
-	type ids = []consensus.NodeID
-	for name, c := range map[string]struct {
-		serving, silent, behind ids
-		want                    int
-	}{
-		"all serve":              {serving: ids{1, 2, 3, 4, 5}},
-		"one is silent":          {serving: ids{1, 2, 4, 5}, silent: ids{3}, want: 1},
-		"two are silent":         {serving: ids{2, 3, 5}, silent: ids{1, 4}, want: 1},
-		"two are catching up":    {serving: ids{2, 3, 5}, behind: ids{1, 4}, want: 1},
-		"most seem to have gone": {serving: ids{1, 2}, silent: ids{3, 4, 5}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const hosts = 3000
-			var takers [hosts]int
-			for _, id := range c.serving {
-				a, taken := attendanceAt(id, c.silent, c.behind), 0
-				for n := range hosts {
-					if a.isLastResort(fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 32))) {
-						takers[n]++
-						taken++
-					}
-				}
-				if even := hosts / len(c.serving); taken > even*11/10 {
-					t.Errorf("node %d takes %d hosts, and an even share is %d", id, taken, even)
-				}
+func TestEachHostHasOneLastResortOnlyWhileNodesAreAbsent(t *testing.T) {
+	const hosts = 3000
+	if taken := slices.Concat(lastResorts(hosts, 1, 2, 3, 4, 5)...); len(taken) > 0 {
+		t.Errorf("%d hosts have one while all serve", len(taken))
+	}
+	for _, serving := range [][]consensus.NodeID{{1, 2, 4, 5}, {2, 3, 5}} {
+		taken := map[consensus.NodeID]int{}
+		for host, takers := range lastResorts(hosts, serving...) {
+			if len(takers) != 1 {
+				t.Fatalf("of %v, host %d has %v", serving, host, takers)
 			}
-			if least, most := slices.Min(takers[:]), slices.Max(takers[:]); least != c.want || most != c.want {
-				t.Errorf("a host has from %d to %d, and not %d", least, most, c.want)
+			if taken[takers[0]]++; taken[takers[0]] > hosts/len(serving)*11/10 {
+				t.Fatalf("of %v, node %d takes well over its share", serving, takers[0])
 			}
-		})
+		}
+	}
+}
+
+func TestAHostKeepsItsLastResortWhenAnotherNodeGoes(t *testing.T) {
+	after := lastResorts(100, 1, 2, 3)
+	for host, before := range lastResorts(100, 1, 2, 3, 4) {
+		if before[0] != 4 && before[0] != after[host][0] {
+			t.Errorf("host %d moved from %v to %v", host, before, after[host])
+		}
+	}
+}
+
+func TestTheRollIsCalledOnlyWhileHedgesCome(t *testing.T) {
+	var a attendance
+	for hedges := range 2 {
+		calls := 0
+		for range 2 * rollsPerHedge {
+			a.update(func() []consensus.NodeID { calls++; return nil })
+		}
+		if calls != hedges*rollsPerHedge {
+			t.Errorf("it was called %d times after %d hedges", calls, hedges)
+		}
+		a.isLastResort(1, fair.Host{})
 	}
 }

@@ -50,7 +50,7 @@ func (n *Node) startTasks() {
 	n.every(ingress.MaxStaleness/4, func(ctx context.Context) { n.freshness.Refresh(ctx, n.CatchUp) })
 	n.every(time.Second, n.keepInTouch)
 	n.every(250*time.Millisecond, n.reportPenalty)
-	n.every(attendanceEvery, func(context.Context) { n.attendance.update(n.runner.Status()) })
+	n.every(attendanceEvery, func(context.Context) { n.attendance.update(n.runner.CallRoll) })
 	n.every(agreement.JudgeMs*time.Millisecond, n.compareDigests)
 	n.every(agreement.JudgeMs*time.Millisecond, n.keepVerdict)
 }

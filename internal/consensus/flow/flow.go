@@ -20,12 +20,14 @@ type Node struct {
 	Present, Active bool
 	// Trusted is set if its disk is known to be current.
 	Trusted bool
+	// CatchingUp is set if it has applied far less than the local node. It serves nobody, so it only seems quick.
+	CatchingUp bool
 	// Applied is the index of the last entry that it is known to have applied.
 	Applied uint64
 }
 
-// Sound reports whether the node is present and trusted.
-func (n Node) Sound() bool { return n.Present && n.Trusted }
+// Sound reports whether the node is present, trusted and not catching up.
+func (n Node) Sound() bool { return n.Present && n.Trusted && !n.CatchingUp }
 
 // Fit reports whether the node would make a good leader.
 func (n Node) Fit() bool { return n.Sound() && !n.Unfit }
@@ -41,14 +43,22 @@ type Cluster interface {
 	Voter(i int) Node
 }
 
+// HasNoneToSpare reports whether no more than a bare majority of the voters are sound.
+func HasNoneToSpare(cluster Cluster) bool {
+	return countVoters(cluster, Node.Sound) <= cluster.Voters()/2+1
+}
+
 func isMajority(cluster Cluster, counts func(Node) bool) bool {
-	count := 0
+	return countVoters(cluster, counts) > cluster.Voters()/2
+}
+
+func countVoters(cluster Cluster, counts func(Node) bool) (count int) {
 	for i := range cluster.Voters() {
 		if counts(cluster.Voter(i)) {
 			count++
 		}
 	}
-	return count > cluster.Voters()/2
+	return count
 }
 
 // ofMajority returns the least value that a majority of the voters do not exceed, or

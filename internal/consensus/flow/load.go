@@ -35,6 +35,8 @@ type Sample struct {
 	Used, Serving time.Duration
 	// Wait is how long those have usually waited for a core since the last Sample.
 	Wait time.Duration
+	// Needed is set while the region has no sound node to spare.
+	Needed bool
 }
 
 // A Load is what a node tells the others of its processor.
@@ -80,7 +82,7 @@ type activity struct {
 // loadOf judges a second's activity. The node can spare the bulk that it is applying now,
 // and as much more, or less, as would leave just its headroom idle. Since that starts from what was
 // applied and not from what was allowed, no credit builds up before a flood.
-func loadOf(rate activity, waitSeconds, cores float64) Load {
+func loadOf(rate activity, waitSeconds, cores float64, needed bool) Load {
 	l := Load{busyPercent: uint8(min(100*rate.processorSeconds/cores, 100))}
 	if rate.servingSeconds < idleSeconds {
 		return l
@@ -91,6 +93,9 @@ func loadOf(rate activity, waitSeconds, cores float64) Load {
 	l.limited = true
 	// Cores that are full while no member waits are full of work that is no more urgent than bulk.
 	share := LeastBulkPerSecond * (1 - pressure)
+	if needed {
+		share = 0 // It serves the absent nodes' members too, and they can go nowhere else.
+	}
 	l.sparePerSecond = uint64(max(rate.bulk+unused/bulkSeconds, share))
 	return l
 }
@@ -111,7 +116,7 @@ func (m *LoadMeter) Measure(s Sample, now int64) Load {
 	m.total.processorSeconds = s.Used.Seconds()
 	m.total.servingSeconds = s.Serving.Seconds()
 	m.read(now, s.Wait)
-	return loadOf(m.rate, m.waitSeconds, s.Cores)
+	return loadOf(m.rate, m.waitSeconds, s.Cores, s.Needed)
 }
 
 func (m *LoadMeter) read(now int64, wait time.Duration) {

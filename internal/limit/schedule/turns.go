@@ -40,8 +40,12 @@ func Cores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
 // HasSpareThreads reports whether a short job would find a thread while long ones keep every core busy.
 func HasSpareThreads() bool { return runtime.GOMAXPROCS(0) > runtime.NumCPU() }
 
-// Acquire waits for a job's turn. The error is ErrShed or the context's.
+// Acquire waits for a job's turn. The error is ErrShed or the context's. A context that has
+// ended gets no turn even at an idle core, so work that takes many turns ends with its caller.
 func (t *Turns) Acquire(ctx context.Context, job Job) (*Turn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	turn := &Turn{job: job, turns: t}
 	turn.job.Owner = turn
 	if t.join(turn) {

@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+)
+
+// rollAfter calls the roll every 100 ms for so long, and returns the last answer.
+func (n *member) rollAfter(ms int64) (serving []NodeID) {
+	for range ms / 100 {
+		n.run(100)
+		n.step(func(c *Core) { serving = c.CallRoll() })
+	}
+	return serving
+}
+
+func TestARollCallSoonMissesASilentFollowerAndOneThatSendsItsClientsAway(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	_, caller, silent, slow, _ := r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1, 0)
+	}
+	r.payEvery(5)
+	r.run(warmUpMs + 700)
+	for range 10 {
+		if serving := caller.rollAfter(100); len(serving) != 5 {
+			t.Fatalf("only %v serve", serving)
+		}
+	}
+	freeze(silent)
+	if serving := caller.rollAfter(400); len(serving) != 4 || slices.Contains(serving, silent.id) {
+		t.Errorf("%v serve, and node %d is silent", serving, silent.id)
+	}
+	slow.extraDiskMs = 50
+	if serving := caller.rollAfter(1000); len(serving) != 3 || slices.Contains(serving, slow.id) {
+		t.Errorf("%v serve, and node %d is slow", serving, slow.id)
+	}
+}
+
+func TestABusyNodeDoesNotSendItsClientsToIdleOnesThatAreCatchingUp(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1, quick)
+	_, busy, _, c, d := r.settle()
+	r.payEvery(2)
+	for _, returned := range []*member{c, d} {
+		returned.step(func(c *Core) { c.Restrain(Restraint{Frozen: true}) })
+	}
+	r.run(15_000)
+	busy.extraApplyMs = 30
+	if r.run(1000); busy.core.lagging() {
+		t.Errorf("it takes itself for the slow one:\n%s", r)
+	}
+}
