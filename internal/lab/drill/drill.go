@@ -253,14 +253,26 @@ func (d *Drill) judge() (*Report, error) {
 	report.Figures.set(d.mobileFigures(report.Figures)...)
 	report.Figures.set(d.figures...)
 	report.Figures.set(d.machine...)
-	if d.Save == "" && !report.OK() {
-		d.Save = filepath.Join(d.work, "record")
+	var err error
+	if !report.OK() {
+		d.Save = cmp.Or(d.Save, filepath.Join(d.work, "record"))
+		err = d.keepReport(report)
 	}
 	if d.Save == "" {
 		return report, nil
 	}
 	d.Sayf("saving the record as %s", d.Save)
-	return report, r.Save(d.Save)
+	return report, errors.Join(err, r.Save(d.Save))
+}
+
+// keepReport tells of broken promises at once, and leaves the whole report beside the nodes' logs.
+func (d *Drill) keepReport(report *Report) error {
+	d.Sayf("a promise was broken:\n%s", report.evidence())
+	file, err := os.Create(filepath.Join(d.work, "report.txt"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(report.WriteText(file), file.Close())
 }
 
 // close stops what the drill started. A failure leaves its logs to be read.

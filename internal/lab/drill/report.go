@@ -183,7 +183,18 @@ func (r *Report) summary() string {
 	return strings.Join(pairs, " ")
 }
 
-// WriteText writes the report for a person.
+// evidence has a line for each broken promise's first few breaches.
+func (r *Report) evidence() string {
+	var text strings.Builder
+	for _, verdict := range r.Verdicts {
+		for _, evidence := range verdict.Evidence {
+			fmt.Fprintf(&text, "%v: %s\n", verdict.Promise, evidence)
+		}
+	}
+	return text.String()
+}
+
+// WriteText writes the report for a person. The evidence is near the end, which is the part that logs keep.
 func (r *Report) WriteText(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table)
@@ -195,11 +206,6 @@ func (r *Report) WriteText(w io.Writer) error {
 			word = "not tried"
 		}
 		fmt.Fprintf(table, "%v\t%s\t%s\n", verdict.Promise, word, verdict.Promise.Text())
-	}
-	for _, verdict := range r.Verdicts {
-		for _, evidence := range verdict.Evidence {
-			fmt.Fprintf(table, "\n%v: %s\n", verdict.Promise, evidence)
-		}
 	}
 	for _, surprise := range r.Surprises {
 		fmt.Fprintf(table, "\nunexpected reason: %s\n", surprise)
@@ -214,7 +220,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\t%v\n", figure.Key, figure.Value)
 	}
-	fmt.Fprintf(table, "\n%s\n", r.summary())
+	fmt.Fprintf(table, "\n%s%s\n", r.evidence(), r.summary())
 	if l := r.Latency; l.Starved() {
 		fmt.Fprintf(table, "\nSTARVED: the drill offered less load than it should have, so this run proves less. Of %d payments,\n"+
 			"it never sent %d, and came to %d more than %v late. Give it more cores, or lower --scale.\n", l.Due, l.Unsent, l.Late, record.MaxLateness)
