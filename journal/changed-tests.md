@@ -998,3 +998,9 @@ That reader then changed these, and **nobody else has checked them.**
 ## A refund that was made again
 
 `audit.TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForgot` had been weakened. It again demands that [the trader keeps 5](bugs/a-refund-made-again-cost-the-whole-price.md).
+
+## Stale dials are no longer paced
+
+Three tests in `httpd` and one in `node` demanded rules that [left members unanswered](overdue-dials.md). No independent reader has checked their replacements yet.
+The test of the stale dials' seventh now demands that they have all idle time, and still that they hold up no fresh dial. The two tests of kept hedges now demand one queue, oldest first.
+The test of last resorts takes who serves from a roll call, which has its own test. It no longer demands that a minority keeps no hedge.

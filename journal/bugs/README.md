@@ -672,6 +672,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
+- [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
+- [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
 - [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)

@@ -1,0 +1,43 @@
+# Overdue dials
+
+With two of five nodes down, [members went unanswered](bugs/members-went-unanswered-with-two-nodes-down.md) in each of 18 full runs. After a stall of ten seconds some did too.
+This follows [the backlog](backlog.md) and [the return of two nodes](return.md).
+
+## A model
+
+Our machine was too busy for a fair drill, so we first ran the real admission code and the drill's real hedging on a fake clock, with a throw-away model of the processor.
+It charges 0.45 ms for a handshake, 0.25 for a request, 0.08 on each node for applying and 0.05 for a refusal, and has a quarter of the rate on a quarter of the cores.
+It has no tills, imports or evictions, so it is kinder than the drill. *Slower* multiplies every cost. Each figure is the unanswered of 100,000, in one run.
+
+| After a stall of ten seconds | 1.3 times slower | 1.5 times |
+|---|---|---|
+| Before: stale dials have a seventh of the cores | 3,460 | Not run. 15,033 at 1.6 |
+| They have all idle time and every fourth turn | 0 | 4,750 |
+| The same, and each host always has a last resort | 6,365 | Not run. 17,607 at 1.6 |
+| Oldest first after 1.5 s | 0 | 0 |
+| Oldest first after 8 s | 0 | 0 |
+| **Oldest first after 15 s** | 0 | 0 |
+
+| With two nodes away for 80 s | 1.2 times slower | 1.3 times |
+|---|---|---|
+| Before | 0 | 5,705 |
+| Every fourth turn | 0 | 6,279 |
+| Oldest first after 1.5 s | 1,230 | 13,202 |
+| Oldest first after 8 s | 0 | 5,588 |
+| **Oldest first after 15 s** | 0 | 0 |
+
+Our first design was the third row of the first table, and it was worse than no change. While all five nodes serve, a kept hedge is nearly always a second handshake for a phone that has a place.
+
+Plain first come, first served fails for the like reason. A phone that is greeted within 100 ms sends no hedge, so newest first does the least work, but it puts all of the wait on a few.
+So a node goes newest first for as long as that loses nobody, and oldest first from 15 s. A wallet waits for 25. A dial whose turn comes after 23 s is reset, or a long overload would greet only phones that had left.
+
+## Who is absent
+
+A host has a last resort only while the crowded nodes know that others are absent. They went by reports that come once a second, and counted a node present if it was within 2.5 s of them.
+But a node sends its phones away when it is far less behind. In between, those phones were refused everywhere, and a scan ends after six quick failures, which take 7 to 11 s.
+
+A node that gets hedges now calls a roll ten times a second. A peer is absent if it is silent for 250 ms, or reports no load, as one that sends its clients away always has. No message changed.
+Hosts are divided by rendezvous hashing, so that one node's going moves only its own.
+
+Two more changes were made by reasoning, and not measured alone. A node that is catching up is idle, and no longer counts as quicker than a busy one, which would send its own phones away.
+And while only three nodes are sound, imports get only the time that is truly spare, or a trickle.
