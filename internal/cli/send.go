@@ -184,7 +184,7 @@ func (s *session) deliverUnless(region *client.Client, signed *order.Signed, not
 	}
 	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.
 	decided := problem.Receipt != nil || problem.Code == client.CodeIDConflict || problem.Code == client.CodeInvitationUsed
-	inDoubt := !decided && (problem.Answer == client.Unknown || saved.earlier)
+	inDoubt := !decided && problem.LeavesDoubt(client.EarlierIf(saved.earlier, client.SameID))
 	if decided {
 		s.refused = append(s.refused, saved)
 	} else if inDoubt {
@@ -268,7 +268,9 @@ func (s *session) sendAndReport(by *actor, flags orderFlags, body order.Body, do
 func (s *session) reportApplied(receipt client.Receipt, flags orderFlags, body order.Body, done string, args ...any) error {
 	var p page
 	p.line(done, args...)
-	if receipt.Export != nil {
+	if receipt.Export != nil && receipt.Replayed && flags.ID != nil {
+		p.line(`It may have arrived or come back since; "islandline export %s" says which.`, receipt.Export)
+	} else if receipt.Export != nil {
 		p.line(`It is on its way by the next link or boat; follow it with "islandline export %s".`, receipt.Export)
 	}
 	if receipt.Replayed && flags.ID != nil { // Otherwise only this command's own retry was.

@@ -270,6 +270,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retried refund named the wrong payee](a-retried-refund-named-the-wrong-payee.md)
 - [A retried revocation revoked nothing](a-retried-revocation-revoked-nothing.md)
+- [A retry said that money which had come back was on its way](a-retry-called-returned-money-on-its-way.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
