@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/limit/fair"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/node"
 )
 
 // An access says who may use a route.
@@ -126,6 +127,10 @@ type caller struct {
 	class     schedule.Class
 	core      *schedule.Turn
 	keepsCore bool
+
+	// since is from before the request read anything, and hasRead is set while what it read awaits a second.
+	since   node.Standing
+	hasRead bool
 }
 
 type callerKey struct{}

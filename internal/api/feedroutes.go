@@ -91,7 +91,7 @@ func (s *Server) serveFeed(ctx context.Context, w http.ResponseWriter, r *http.R
 	}
 	who := callerOf(ctx)
 	f.server = s
-	f.who = caller{pass: who.pass, host: who.host, class: who.class}
+	f.who = caller{pass: who.pass, host: who.host, class: who.class, since: who.since}
 	if err := f.open(ctx); err != nil {
 		return err
 	}
@@ -120,6 +120,11 @@ func (f *feed) open(ctx context.Context) error {
 		f.watch, err = s.node.Watch(f.account, f.who.pass.Key, read)
 		return err
 	})
+	if !s.second(ctx) {
+		err = errUnavailable
+	} else if err == nil {
+		s.heartbeats.confirm()
+	}
 	if err == nil && f.standby {
 		f.watch.IgnoreImports()
 	}
@@ -137,9 +142,6 @@ func (f *feed) open(ctx context.Context) error {
 func (s *Server) awaitCatchUp(ctx context.Context) error {
 	for {
 		err := s.catchUp(ctx)
-		if err == nil {
-			s.heartbeats.confirm()
-		}
 		if err == nil || ctx.Err() != nil || s.closing.Err() != nil || !s.heartbeats.inTouch() {
 			return err
 		}

@@ -48,6 +48,9 @@ type identity interface {
 type reader interface {
 	CatchUp(ctx context.Context) error
 	CurrentWithin(age time.Duration) bool
+	Standing() node.Standing
+	AwaitSecond(ctx context.Context, since node.Standing) bool
+	Unseconded() bool
 	View(read func(*store.View) error) error
 	ViewAccount(account charter.AccountID, read func(*store.View) error) error
 	ViewStale(read func(ledger.View) error) error
@@ -59,7 +62,6 @@ type reader interface {
 // A submitter puts orders and cargo to the log.
 type submitter interface {
 	Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer
-	SecondRefusal(ctx context.Context) error
 	Import(ctx context.Context, raw []byte) (ledger.Counts, error)
 	Notice(ctx context.Context, raw []byte) error
 }

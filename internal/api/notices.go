@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -11,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/ingress"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -80,10 +82,14 @@ func (s *Server) handIn(limit int64, take func(context.Context, []byte) (client.
 		var delivery client.Delivery
 		err = limited(ctx, s.handIns, func() (err error) {
 			delivery, err = take(ctx, raw)
+			callerOf(ctx).hasRead = !errors.Is(err, replica.ErrBusy)
 			return err
 		})
 		if err != nil {
 			return err
+		}
+		if !s.second(ctx) {
+			return errUnknown
 		}
 		return writeJSON(w, delivery)
 	}

@@ -48,6 +48,9 @@ func (s *Server) servePayee(ctx context.Context, w http.ResponseWriter, r *http.
 		return err
 	}
 	leaveCore(ctx)
+	if !s.second(ctx) {
+		return errUnavailable
+	}
 	w.Header()["Content-Type"] = jsonHeader
 	w.Header()["Cache-Control"] = noStoreHeader
 	w.Write(body)
@@ -80,6 +83,9 @@ func (s *Server) peekPayee(ctx context.Context, text string) (out client.Payee, 
 	out = client.Payee{Address: s.format(address), Region: network.Region(address.Region).Name, State: "elsewhere"}
 	if address.Region != s.node.Region() {
 		return out, false, nil
+	}
+	if err := s.beginRead(ctx); err != nil {
+		return out, false, err
 	}
 	key := bearer(ctx)
 	isOfficer := slices.Contains(s.region().Registrars, key) || slices.Contains(s.region().Treasurers, key)

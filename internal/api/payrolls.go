@@ -110,7 +110,7 @@ func (s *Server) previewPayroll(ctx context.Context, w http.ResponseWriter, r *h
 		plan, err = s.planPayroll(ctx, content, r.URL.Query())
 		return err
 	})
-	if ctx.Err() != nil {
+	if !s.second(ctx) || ctx.Err() != nil {
 		return errBusy
 	}
 	if err := cmp.Or(err, s.stillInOffice(ctx)); err != nil {

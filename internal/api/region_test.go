@@ -53,9 +53,10 @@ type region struct {
 	certificate *tls.Certificate
 	stops       map[charter.NodeID]func()
 	couriers    map[charter.NodeID]*courier.Courier
-	// busyBytes and between are for the servers that are started from now on.
+	// busyBytes, between and beneath are for the servers that are started from now on.
 	busyBytes int64
 	between   func(courier.Node) courier.Node
+	beneath   func(api.Node) api.Node
 }
 
 func start(t testing.TB) *region { return startRegions(t, 2, 1)[0] }
@@ -94,6 +95,7 @@ func startRegions(t testing.TB, chartered, running int) (regions []*region) {
 			Region: nodetest.Found(t, network, id+1), officers: network.Regions[id+1],
 			t: t, ctx: nodetest.Patience(t), http: plain, certificate: certificate, stops: map[charter.NodeID]func(){},
 			couriers: map[charter.NodeID]*courier.Courier{}, between: func(n courier.Node) courier.Node { return n },
+			beneath: func(n api.Node) api.Node { return n },
 		}
 		r.Populate(dave, opening)
 		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool { return r.Any().SetPaused(ctx, true) == nil })
@@ -133,7 +135,7 @@ func (r *region) serve(id charter.NodeID) {
 	carrier := must(courier.Open(r.between(r.Nodes[id]), courier.Config{Dir: r.t.TempDir()}))(r.t)
 	r.couriers[id] = carrier
 	server := api.New(api.Config{
-		Node: r.Nodes[id], Cores: r.Nodes[id].Cores, Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
+		Node: r.beneath(r.Nodes[id]), Cores: r.Nodes[id].Cores, Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
 	listener := must(httpd.Listen(context.Background(), r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t)

@@ -63,7 +63,7 @@ func (r route) operation() huma.Operation {
 
 // admit checks a request's pass, and returns the context to answer it in.
 func (s *Server) admit(ctx context.Context, route route, r *http.Request) (context.Context, error) {
-	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read}
+	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read, since: s.node.Standing()}
 	// Or one stranger could ask all day, and leave handshakes a fifth of the cores.
 	if route.urgent && httpd.ClaimUrgency(ctx) {
 		who.class = schedule.Payment
@@ -133,6 +133,9 @@ func serve[In, Out any](s *Server, route route, answer func(context.Context, *In
 			}
 			return err
 		})
+		if !s.second(ctx) {
+			err = route.unseconded()
+		}
 		if err != nil {
 			return nil, s.problemOf(err)
 		}
@@ -159,7 +162,7 @@ func (s *Server) encode(ctx context.Context, route route, content any) (body []b
 	return body, err
 }
 
-// A handler returns an error only before it has written anything.
+// A handler returns an error only before it has written anything. It must call second before it writes what it has read.
 type handler func(context.Context, http.ResponseWriter, *http.Request) error
 
 // handle adds a route that reads and writes for itself: one that streams, or is
@@ -182,6 +185,9 @@ func (s *Server) guard(route route, answer handler) http.HandlerFunc {
 		ctx, err := s.admit(ctx, route, r)
 		if err == nil {
 			err = s.inTurn(ctx, route, func() error { return answer(ctx, w, r) })
+		}
+		if err != nil && !s.second(ctx) {
+			err = route.unseconded()
 		}
 		if err != nil {
 			s.writeProblem(w, err)

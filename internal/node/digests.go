@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -19,22 +18,22 @@ import (
 const (
 	// swapTimeout only frees a call that hangs. Each peer has a goroutine, so none holds up another.
 	swapTimeout = time.Second
-	// A node rests for doubtRest between swaps while it looks for a majority, and for refusalRest while a refusal waits.
-	doubtRest   = 25 * time.Millisecond
-	refusalRest = 2 * time.Millisecond
+	// doubtRest is how long a node rests between swaps while it looks for a majority.
+	doubtRest = 25 * time.Millisecond
 )
 
 // comparing is the shell around a replica's Tally.
 type comparing struct {
 	began    time.Time
 	swapping sync.Map         // the consensus.NodeIDs that have a goroutine
-	refusals atomic.Int64     // requests that wait for a second node
 	hurry    broadcast.Signal // when a swap is due early
-	heard    broadcast.Signal // after each report
 
 	mu        sync.Mutex
 	restraint consensus.Restraint // that consensus has
 	logged    *agreement.Verdict
+	// The held answers have been told of these.
+	verdict  *agreement.Verdict
+	seconded *agreement.Second
 
 	soundSeal certificate.VolumeSeal // the last that compareSeal passed
 
@@ -44,27 +43,26 @@ type comparing struct {
 
 // compareDigests is a task.
 func (n *Node) compareDigests(context.Context) {
-	for _, peer := range n.Members() {
-		if _, running := n.comparing.swapping.LoadOrStore(peer, true); !running && peer != consensus.NodeID(n.ID()) {
+	n.Agreement.SetVoters(n.runner.Status().Voters)
+	n.judge()
+	for _, peer := range n.Agreement.Peers() {
+		if _, running := n.comparing.swapping.LoadOrStore(peer, true); !running {
 			n.workers.Go(func() { n.swapDigests(peer) })
 		}
 	}
-	n.judge()
 }
 
-// swapDigests runs for as long as the peer is a member.
+// swapDigests runs for as long as the peer is a member or a voter.
 func (n *Node) swapDigests(peer consensus.NodeID) {
 	c := &n.comparing
 	defer c.swapping.Delete(peer)
-	for n.life.Err() == nil && slices.Contains(n.Members(), peer) {
-		if !n.swapOnce(peer) {
+	for n.life.Err() == nil && slices.Contains(n.Agreement.Peers(), peer) {
+		if !n.swapOnce(peer, 0) {
 			n.sleep(agreement.JudgeMs * time.Millisecond)
 			continue
 		}
 		hurry, rest := c.hurry.Next(), agreement.SwapMs*time.Millisecond
-		if c.refusals.Load() > 0 {
-			hurry, rest = nil, refusalRest
-		} else if n.Agreement.InDoubt() {
+		if n.Agreement.InDoubt() {
 			rest = doubtRest
 		}
 		select {
@@ -76,21 +74,23 @@ func (n *Node) swapDigests(peer consensus.NodeID) {
 }
 
 // swapOnce tells as well as asks, so a node that cannot call out is compared all the same.
-func (n *Node) swapOnce(peer consensus.NodeID) (answered bool) {
+// The peer first applies the log up to an index.
+func (n *Node) swapOnce(peer consensus.NodeID, index uint64) (answered bool) {
 	ctx, cancel := context.WithTimeout(n.life, swapTimeout)
 	defer cancel()
-	replied, err := n.tryAsk(ctx, peer, peerRequest{Digests: true, Compare: n.Agreement.Report(nil)})
-	if err == nil {
-		n.hearDigests(peer, *cmp.Or(replied.Compare, &agreement.Report{Digests: replied.Digests}))
+	replied, err := n.tryAsk(ctx, peer, peerRequest{Applied: index, Digests: true, Compare: n.Agreement.Report(nil)})
+	report := cmp.Or(replied.Compare, &agreement.Report{Digests: replied.Digests})
+	if gaveUp := index > 0 && report.Digests == nil; err != nil || gaveUp {
+		return false
 	}
-	return err == nil
+	n.hearDigests(peer, *report)
+	return true
 }
 
 func (n *Node) hearDigests(peer consensus.NodeID, report agreement.Report) {
 	doubted := n.Agreement.InDoubt()
 	n.Agreement.Hear(peer, report)
 	n.judge()
-	n.comparing.heard.Raise()
 	if !doubted && n.Agreement.InDoubt() {
 		n.comparing.hurry.Raise()
 	}
@@ -103,6 +103,10 @@ func (n *Node) judge() {
 	defer c.mu.Unlock()
 	verdict := n.Agreement.Judge(time.Since(c.began).Milliseconds(), n.Members(), n.mayRecopy)
 	n.restrain()
+	if seconded := n.Agreement.Seconded(); verdict != c.verdict || seconded != c.seconded {
+		c.verdict, c.seconded = verdict, seconded
+		n.seconding.changed.Raise()
+	}
 	if verdict.Stopped() && verdict != c.logged {
 		n.log.Error("replicas differ: this node does not answer, sign or lead", "waiting", verdict.Waiting(consensus.NodeID(n.ID())))
 		c.logged = verdict
@@ -118,6 +122,5 @@ func (n *Node) restrain() {
 		n.comparing.restraint = next
 		n.runner.Restrain(next)
 		n.NotifyChanged()
-		n.comparing.heard.Raise()
 	}
 }

@@ -113,7 +113,7 @@ func (n *Node) serveCall(ctx context.Context, from consensus.NodeID, request, to
 }
 
 func (n *Node) reply(ctx context.Context, asked peerRequest) (replied peerReply) {
-	if !n.awaitApplied(ctx, asked.Applied) {
+	if !n.awaitApplied(ctx, asked.Applied) || asked.Compare != nil && !n.awaitIndex(ctx, asked.Applied, n.Agreement.Last) {
 		return peerReply{}
 	}
 	n.hearOfBackups(asked.Backups)
@@ -152,11 +152,19 @@ func (n *Node) reply(ctx context.Context, asked peerRequest) (replied peerReply)
 }
 
 func (n *Node) awaitApplied(ctx context.Context, index uint64) bool {
+	return n.awaitIndex(ctx, index, func() uint64 { return n.Store.Applied().Index })
+}
+
+// awaitIndex waits a while for something that follows the log to reach an index.
+func (n *Node) awaitIndex(ctx context.Context, index uint64, reached func() uint64) bool {
+	if reached() >= index {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	for {
 		applied := n.NextApply()
-		if n.Store.Applied().Index >= index {
+		if reached() >= index {
 			return true
 		}
 		if !broadcast.Await(ctx, n.life, applied) {

@@ -14,7 +14,7 @@ import (
 // Submit carries out orders, each at most once however often it is sent, and
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
-	answers := n.orders.Submit(ctx, orders...)
+	answers := n.submitSeconded(ctx, orders)
 	n.withholdUncopied(ctx, orders, answers)
 	return answers
 }
@@ -45,6 +45,5 @@ func (n *Node) startIngress() {
 // ingressHost is a running node's [ingress.Host].
 type ingressHost struct{ *Node }
 
-func (h ingressHost) RegionRoom() consensus.Room           { return h.regionRoom() }
-func (h ingressHost) AwaitSecond(ctx context.Context) bool { return h.awaitSecond(ctx) }
-func (h ingressHost) LacksOnlyWhatIsLost() bool            { return h.lacksOnlyWhatIsLost() }
+func (h ingressHost) RegionRoom() consensus.Room { return h.regionRoom() }
+func (h ingressHost) LacksOnlyWhatIsLost() bool  { return h.lacksOnlyWhatIsLost() }

@@ -3,8 +3,6 @@ package ingress
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -34,27 +32,4 @@ func (o *Orders) recallInTurn(ctx context.Context, signed *order.Signed, answer 
 	}
 	defer turn.Release()
 	return o.replica.Recall(signed, answer)
-}
-
-// refuses reports whether an answer from the log says that the order was not carried out.
-func refuses(a replica.Answer) bool {
-	if a.Err == nil {
-		return a.Receipt.Refusal != ledger.Accepted
-	}
-	return !errors.Is(a.Err, replica.ErrBusy) && !errors.Is(a.Err, replica.ErrUnknown) && !errors.Is(a.Err, order.ErrSignature)
-}
-
-// secondRefusals makes the refusals among some requests' answers unknown, unless a second node agrees in time.
-func (o *Orders) secondRefusals(ctx context.Context, requests []*request, answers []replica.Answer) {
-	refused := func(place int) bool { return refuses(answers[place]) }
-	if !slices.ContainsFunc(requests, func(r *request) bool { return slices.ContainsFunc(r.places, refused) }) || o.host.AwaitSecond(ctx) {
-		return
-	}
-	for _, request := range requests {
-		for _, place := range request.places {
-			if refused(place) {
-				answers[place] = replica.Answer{Err: replica.ErrUnknown}
-			}
-		}
-	}
 }

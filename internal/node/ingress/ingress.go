@@ -30,8 +30,6 @@ type Host interface {
 	CatchUp(ctx context.Context) error
 	// RegionRoom is the last known level of free space on the region's disks. It must not wait.
 	RegionRoom() consensus.Room
-	// AwaitSecond reports whether another node agrees, in time, with all that this one has applied.
-	AwaitSecond(ctx context.Context) bool
 	// LacksOnlyWhatIsLost reports whether no node in reach has any volume that this one lacks.
 	LacksOnlyWhatIsLost() bool
 }

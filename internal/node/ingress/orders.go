@@ -93,7 +93,6 @@ func (o *Orders) Submit(ctx context.Context, orders ...*order.Signed) []replica.
 			}
 		}
 	}
-	o.secondRefusals(ctx, requests, answers)
 	return answers
 }
 

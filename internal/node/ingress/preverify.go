@@ -67,7 +67,7 @@ func (o *Orders) preverify(ctx context.Context, orders []*order.Signed, tickets 
 }
 
 // preverifyInTurn returns the zero Answer if the order should go on. It asks no other
-// node: a receipt is true for ever once any node has it, and the view holds all that
+// node: a receipt is true for ever once it is seconded, and the view holds all that
 // was carried out before the signers' rights were found to have lapsed.
 func (o *Orders) preverifyInTurn(ctx context.Context, signed *order.Signed, t ticket) (answer replica.Answer) {
 	turn, err := o.cores.Acquire(ctx, schedule.Job{Class: schedule.Batch, Sender: claimant(ctx, signed.Account)})

@@ -14,6 +14,8 @@ type Digest struct {
 }
 
 const (
+	// noState is the digest of a store that has stopped. It is compared with nothing.
+	noState = 0
 	// keptDigests cover some seconds of the busiest log. A replica that is further behind answers nobody.
 	keptDigests = 4096
 	// A report has the newest few digests, and the newest few of those that every replica makes.

@@ -10,6 +10,8 @@ type Report struct {
 	// Mixed are the replicas that differ from this one, and have run another build meanwhile.
 	// One of the first release keeps no verdict, so it learns that only here, once it is upgraded.
 	Mixed []NodeID `json:"mixed,omitempty"`
+	// Independent is set if this replica may second another by itself. Releases before level 3 never set it.
+	Independent bool `json:"independent,omitempty"`
 }
 
 // keptDissent is enough for three peers that are asked at different moments to have a digest in common.
@@ -48,7 +50,7 @@ func (p *peer) compare(theirs, own digests) (ahead digests) {
 			return theirs[i:]
 		}
 		place, shared := own.search(other.Index)
-		if !shared || other.Index < p.compared {
+		if !shared || other.Index < p.compared || other.State == noState {
 			continue
 		}
 		p.compared = other.Index

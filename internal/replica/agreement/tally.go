@@ -20,14 +20,18 @@ const (
 
 // A Tally is one replica's comparison of itself with the others. It is safe for concurrent use.
 type Tally struct {
-	self    NodeID
-	verdict atomic.Pointer[Verdict]
+	self     NodeID
+	verdict  atomic.Pointer[Verdict]
+	seconded atomic.Pointer[Second]
 
 	mu      sync.Mutex
 	build   string
 	own     digests
 	members []NodeID
+	voters  []NodeID
 	peers   map[NodeID]*peer
+	// copiedAt is the index of a copy that the replica has taken, until a majority has been seen to agree with it.
+	copiedAt uint64
 	// doubted is the index of a difference that no majority has been seen beyond, or zero. It is known since doubtedAtMs.
 	doubted     uint64
 	doubtedAtMs int64
@@ -52,6 +56,7 @@ func (t *Tally) beginAgain(verdict Verdict) {
 	t.peers = map[NodeID]*peer{}
 	t.doubted, t.doubtedAtMs = verdict.Index, -GraceMs
 	t.verdict.Store(&verdict)
+	t.seconded.Store(&Second{})
 }
 
 // Verdict never waits. It returns the same pointer for as long as nothing changes.
@@ -61,14 +66,16 @@ func (t *Tally) Verdict() *Verdict { return t.verdict.Load() }
 func (t *Tally) Applied(digest Digest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.own = t.own.with(digest)
+	if digest.State != noState {
+		t.own = t.own.with(digest)
+	}
 }
 
 // Replaced takes the digest of a copy that has replaced the replica's state.
 func (t *Tally) Replaced(digest Digest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.own = digests{digest}
+	t.own, t.copiedAt = digests{digest}, digest.Index
 	if t.Verdict().Stopped() {
 		t.beginAgain(Verdict{State: Copied, Index: digest.Index})
 	} else {
@@ -91,7 +98,10 @@ func (t *Tally) OutvotedBySeal() {
 func (t *Tally) Report(theirs []Digest) *Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return &Report{Build: t.build, Digests: t.own.sample(theirs), Donors: t.donors(), Mixed: t.those(func(p *peer) bool { return p.mixed })}
+	return &Report{
+		Build: t.build, Digests: t.own.sample(theirs), Donors: t.donors(),
+		Mixed: t.those(func(p *peer) bool { return p.mixed }), Independent: t.isIndependent(),
+	}
 }
 
 func (t *Tally) donors() []NodeID {
@@ -117,7 +127,7 @@ func (t *Tally) Judge(nowMs int64, members []NodeID, mayCopy func() bool) *Verdi
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.members = members
-	maps.DeleteFunc(t.peers, func(id NodeID, _ *peer) bool { return !slices.Contains(members, id) })
+	maps.DeleteFunc(t.peers, func(id NodeID, _ *peer) bool { return !slices.Contains(members, id) && !slices.Contains(t.voters, id) })
 	for _, p := range t.peers {
 		p.catchUp(t.own)
 		p.mixed = p.differs() && (p.mixed || p.Build != t.build)
@@ -133,6 +143,7 @@ func (t *Tally) Judge(nowMs int64, members []NodeID, mayCopy func() bool) *Verdi
 	if !reflect.DeepEqual(next, *was) {
 		t.verdict.Store(&next)
 	}
+	t.second()
 	return t.Verdict()
 }
 
@@ -237,16 +248,6 @@ func (t *Tally) Dissenters() []NodeID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.those((*peer).differs)
-}
-
-// Seconded reports whether another replica has come to the same state, at an index or later, and so
-// to the same results. Two of one build can be wrong together, so among several it takes a majority.
-// So it does once any replica differs.
-func (t *Tally) Seconded(index uint64) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	agreeing := t.agreeingSince(index)
-	return agreeing != nil && (t.isMajority(agreeing) || !t.mixedBuilds() && t.those((*peer).differs) == nil)
 }
 
 // MayServeCopy reports whether a peer may copy this replica. A copy of a disputed state would count as a

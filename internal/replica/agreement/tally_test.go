@@ -227,23 +227,3 @@ func TestANodeOfTheFirstReleaseIsShunnedUnlessItIsOneOfThree(t *testing.T) {
 		}
 	}
 }
-
-func TestARefusalTakesASecondNodeOrAmongBuildsAMajority(t *testing.T) {
-	for _, test := range []struct {
-		builds, letters string
-		seconded        bool
-	}{
-		{"xxxxx", "a----", false},
-		{"xxxxx", "aa---", true},
-		{"xxxxx", "aab--", false},
-		{"xxyyy", "aa---", false},
-		{"xxyyy", "aaa--", true},
-	} {
-		r := newRegion(t, test.builds)
-		r.run(SwapMs, "aaaaa")
-		r.run(SwapMs, test.letters)
-		if got := r.tallies[1].Seconded(r.index); got != test.seconded {
-			t.Errorf("%+v: got %t", test, got)
-		}
-	}
-}
