@@ -47,7 +47,7 @@ func (n *Node) startTasks() {
 	n.every(250*time.Millisecond, n.closeFullVolume)
 	n.every(500*time.Millisecond, n.sealVolume)
 	n.every(500*time.Millisecond, n.compareSeal)
-	n.every(ingress.MaxStaleness/4, func(ctx context.Context) { n.freshness.Refresh(ctx, n.CatchUp) })
+	n.every(ingress.MaxStaleness/4, func(ctx context.Context) { n.freshness.Refresh(ctx, n.catchUpSeconded) })
 	n.every(time.Second, n.keepInTouch)
 	n.every(250*time.Millisecond, n.reportPenalty)
 	n.every(attendanceEvery, func(context.Context) { n.attendance.update(n.runner.CallRoll) })
