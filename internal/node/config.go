@@ -74,6 +74,8 @@ type Config struct {
 	Log   *slog.Logger
 
 	files *watchfs.FS // of a running node
+	// logSuperseded is set at the start that follows ErrOpenAgain. A majority holds all that the log has committed, so no copy of it is kept.
+	logSuperseded bool
 	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
@@ -172,10 +174,14 @@ func (c Config) logger() *slog.Logger {
 }
 
 func (c Config) disk() consensus.DiskConfig {
+	keptPrefix := c.Dir().KeptLogPrefix()
+	if c.logSuperseded {
+		keptPrefix = ""
+	}
 	return consensus.DiskConfig{
 		FS:             c.fs(),
 		Dir:            c.Dir().Log(),
-		KeptPrefix:     c.Dir().KeptLogPrefix(),
+		KeptPrefix:     keptPrefix,
 		KeptFS:         vfs.Default,
 		Owner:          c.Owner(),
 		HomeDir:        c.HomeDir,

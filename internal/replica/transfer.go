@@ -16,6 +16,8 @@ type Inventory struct {
 	Applied uint64             `json:"applied"`
 	// Unshelved is as in Store.UnshelvedVolumes.
 	Unshelved []string `json:"unshelved,omitempty"`
+	// Unsound is set if its hot state is damaged or disputed.
+	Unsound bool `json:"unsound,omitempty"`
 }
 
 // Inventory returns the replica's own, or nil if its store has failed.
@@ -25,7 +27,7 @@ func (r *Replica) Inventory() *Inventory {
 	if err != nil {
 		return nil
 	}
-	return &Inventory{holdings, r.Members(), applied, r.Store.UnshelvedVolumes()}
+	return &Inventory{holdings, r.Members(), applied, r.Store.UnshelvedVolumes(), r.Store.Damage() != nil || r.Disputed()}
 }
 
 // Incomplete reports whether the replica lacks any closed volume.

@@ -70,8 +70,34 @@ func Open(config Config) (*Server, error) {
 	return &Server{config: config, node: n, threads: threads, connections: connections}, nil
 }
 
-// Run serves until ctx ends or the node stops by itself. It then closes the API, the courier and the node, in that order.
-func (s *Server) Run(ctx context.Context) (err error) {
+// Run serves until ctx ends or the node stops by itself, and not just to be opened again.
+func (s *Server) Run(ctx context.Context) error {
+	for {
+		if err := s.runNode(ctx); !errors.Is(err, node.ErrOpenAgain) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err := s.openAgain(); err != nil {
+			return err
+		}
+	}
+}
+
+// openAgain tells the node what its home has learned since the process started.
+func (s *Server) openAgain() error {
+	now, err := s.config.Home.Node(s.config.Papers, s.config.Log)
+	if err != nil {
+		return err
+	}
+	s.config.Node.Amendments, s.config.Node.Departed = now.Amendments, now.Departed
+	s.node, err = node.Open(s.config.Node)
+	return err
+}
+
+// runNode ends by closing the API, the courier and the node, in that order.
+func (s *Server) runNode(ctx context.Context) (err error) {
 	h, n, log := s.config.Home, s.node, s.config.Log
 	defer func() { err = errors.Join(err, n.Close()) }()
 	links, err := courier.Open(n, courier.Config{
@@ -132,12 +158,12 @@ func (s *Server) serve(ctx context.Context, config api.Config) error {
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	select {
 	case <-ctx.Done():
+		daemon.SdNotify(false, daemon.SdNotifyStopping) // Otherwise the process may go on.
 	case <-s.node.Done():
 		err = s.node.Err()
 	case err = <-failed:
 	}
 	config.Log.Info("stopping")
-	daemon.SdNotify(false, daemon.SdNotifyStopping)
 	draining, cancel := context.WithTimeout(context.Background(), drainTime)
 	defer cancel()
 	_ = server.Shutdown(draining) // Whoever is cut off sends the same order to another node.

@@ -41,6 +41,7 @@ type Copy struct {
 	downloads        []*Download
 
 	bytes, total uint64
+	savesRoom    bool
 }
 
 // BeginCopy has the first of some donors freeze a snapshot, and takes stock of what earlier
@@ -64,6 +65,7 @@ func (s *Store) BeginCopy(peers Peers, ids []uint64) (*Copy, error) {
 	if err := c.head.checkOwner(s.config); err != nil {
 		return nil, err
 	}
+	_ = s.config.FS.Remove(s.path(copyDir, unpackedFile)) // There is seldom one.
 	if c.held, err = s.recoverParts(); err != nil {
 		return nil, err
 	}
@@ -201,6 +203,12 @@ func (c *Copy) checkRows() (err error) {
 // two share stay. The copy must be Done, and newer than the store.
 func (c *Copy) Install() error {
 	s := c.store
+	unpacks := c.savesRoom && s.Applied().Index == 0 // Or a crash could leave the old rows with the new volume.
+	if unpacks {
+		if err := c.unpackPages(); err != nil {
+			return err
+		}
+	}
 	head, err := s.writePart(wire.AppendBytes(wire.AppendBytes(nil, headKey), c.head.append(nil)))
 	if err != nil {
 		return err
@@ -216,6 +224,9 @@ func (c *Copy) Install() error {
 		}
 		s.placeIDFiles(s.path(copyDir, idsDir), c.idFiles)
 		s.placeVolumes(s.path(fetchedDir), c.volumes)
+		if unpacks {
+			c.placePages()
+		}
 	})
 }
 

@@ -121,30 +121,35 @@ func (s *Store) recoverParts() ([]part, error) {
 }
 
 func (s *Store) readPart(path string) (part, error) {
-	file, err := s.config.FS.Open(path)
+	rows, err := s.readRows(path)
 	if err != nil {
 		return part{}, err
 	}
+	return s.describePart(rows)
+}
+
+func (s *Store) readRows(path string) ([]byte, error) {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
 	table, err := s.openTable(context.Background(), file)
 	if err != nil {
-		return part{}, err
+		return nil, err
 	}
 	defer table.Close()
 	cursor, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	if err != nil {
-		return part{}, err
+		return nil, err
 	}
 	defer cursor.Close()
 	var rows []byte
 	for row := cursor.First(); row != nil; row = cursor.Next() {
 		value, _, err := row.Value(nil)
 		if err != nil {
-			return part{}, err
+			return nil, err
 		}
 		rows = wire.AppendBytes(wire.AppendBytes(rows, row.K.UserKey), value)
 	}
-	if err := cursor.Error(); err != nil {
-		return part{}, err
-	}
-	return s.describePart(rows)
+	return rows, cursor.Error()
 }

@@ -5,7 +5,8 @@
 // founding or a restore was cut short.
 //
 // Data that a node can no longer use is never deleted. It is quarantined: moved or copied
-// to a name of its own, where it stays until an operator has looked at it.
+// to a name of its own, where it stays until an operator has looked at it. The one
+// exception is a stale hot state, all of which a majority is proved to hold.
 //
 // The package works on files alone. Callers decide when to quarantine, and must see to it
 // that no running node has the files open.
@@ -32,6 +33,7 @@ const (
 	keptPrefix       = "kept-ledger-"     // a snapshot of a ledger that was too old to compare with the region's
 	keptLogPrefix    = "kept-log-"        // a log whose committed entries the node could not apply
 	foreignPrefix    = "foreign-"         // a log and store that an operator said are not this node's
+	supersededDir    = "superseded"       // a stale store that has been given up, until the next start
 	disputedPrefix   = "disputed-ledger-" // a snapshot of a ledger that was replaced because it differed
 )
 

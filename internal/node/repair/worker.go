@@ -18,6 +18,8 @@ type Host interface {
 	Status() consensus.Status
 	Fail(err error)
 	Leads() bool
+	// GiveUpStore starts the node again without its hot state, unless that has gone beyond an index.
+	GiveUpStore(index uint64)
 	// FreeSpace measures the data disk.
 	FreeSpace() datadir.Space
 	// PeerHealth returns what a peer's [Scrubber.Health] does, or the zero Health if it gives no answer.
@@ -59,12 +61,13 @@ func (w *Worker) Run(ctx context.Context) {
 	}
 }
 
-// step lets no repair take the disk's last free space. What has come is kept until there is more.
-func (w *Worker) step() (pause time.Duration, err error) {
-	if w.host.FreeSpace().Level() == consensus.Exhausted {
-		return idlePause, nil
+func (w *Worker) step() (time.Duration, error) {
+	index := w.repairer.replica.Store.Applied().Index
+	pause, superseded, err := w.repairer.StepWithin(w.host.FreeSpace())
+	if superseded {
+		w.host.GiveUpStore(index)
 	}
-	return w.repairer.Step()
+	return pause, err
 }
 
 // sleep reports false if ctx ends first.

@@ -109,6 +109,15 @@ func (l Label) File() chunked.File {
 func closedName(number uint64) string { return fmt.Sprintf("%08d.vol", number) }
 func openName(number uint64) string   { return fmt.Sprintf("%08d.open", number) }
 
+// OpenName is that of the file of the volume that follows some closed ones.
+func OpenName(labels []Label) string { return openName(uint64(len(labels)) + 1) }
+
+// IsClosed reports whether a file has the name of a closed volume.
+func IsClosed(name string) bool {
+	_, closed := parseName(name)
+	return closed
+}
+
 // ErrOutOfReach is what every OutOfReach is.
 var ErrOutOfReach = errors.New("that part of history is not on this node")
 
