@@ -49,6 +49,7 @@ func (j *BaseJob) Run(from Node) {
 		}
 		defer answer.Close()
 		if err := j.receive(answer); err != nil {
+			_ = j.dir.put(j.dir.path(checksumsName), note(j.sums)) // The files that did come need not come again.
 			return Summary{}, err
 		}
 		if j.verdict.Outcome != caughtUp || j.verdict.Base == nil {
@@ -73,8 +74,9 @@ func (j *BaseJob) receive(answer io.Reader) error {
 			err = errBadFrame
 		default:
 			sum := crc32.New(castagnoli)
-			err = j.dir.receive(name, func(file io.Writer) error { return j.copyFile(io.MultiWriter(sum, file), answer) })
-			j.sums.Files[name] = sum.Sum32()
+			if err = j.dir.receive(name, func(file io.Writer) error { return j.copyFile(io.MultiWriter(sum, file), answer) }); err == nil {
+				j.sums.Files[name] = sum.Sum32()
+			}
 		}
 		if err == errAnswered {
 			return nil

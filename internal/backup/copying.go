@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"hash/crc32"
+	"io/fs"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -76,7 +77,9 @@ func (c *copying) append(next run, limits Limits) error {
 	sum := crc32.Update(kept.sum, castagnoli, frame)
 	err := c.segment.append(c.Dir, next, frame)
 	kept.stamp, _ = c.stampOf(kept.path) // If that fails, so does the next check.
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fileFault{kept.path, err}
+	} else if err != nil {
 		return err
 	}
 	kept.sum, kept.bytes, kept.last = sum, kept.bytes+int64(len(frame)), next.last.Index

@@ -308,7 +308,7 @@ func (f *Follower) settledHistories() ([]History, error) {
 	numbers, err := numbered[int](f.root, historyForm)
 	for _, number := range numbers {
 		if h := f.root.history(number); err == nil && h.HasState() {
-			err = h.settle()
+			err = cmp.Or(h.makeDirs(volumesDir, idsDir), h.settle())
 		}
 	}
 	if err != nil {

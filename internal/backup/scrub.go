@@ -31,7 +31,7 @@ func (d Dir) readChecksums() (*checksums, error) {
 }
 
 // scrub reads the files whose turn it is, and disowns each that has rotted, so that it is sent again.
-// One that has no checksum is taken as it is found.
+// It disowns one that has no checksum too, since nothing else could show that it is sound.
 func (sums *checksums) scrub(d Dir, held store.Held) error {
 	sums.Turn++
 	kept := map[string]uint32{}
@@ -43,13 +43,14 @@ func (sums *checksums) scrub(d Dir, held store.Held) error {
 		for _, path := range slices.Sorted(maps.Keys(files)) {
 			name, hash := dir+"/"+d.FS.PathBase(path), files[path]
 			want, known := sums.Files[name]
-			if !known || int(hash[0])%scrubTurns == sums.Turn%scrubTurns {
-				found, err := d.checksum(path)
-				if !known && err == nil {
-					want = found
-				}
-				if err != nil || found != want {
+			if !known {
+				delete(held, hash)
+				continue
+			}
+			if int(hash[0])%scrubTurns == sums.Turn%scrubTurns {
+				if found, err := d.checksum(path); err != nil || found != want {
 					delete(held, hash)
+					continue
 				}
 			}
 			kept[name] = want

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"reflect"
 	"syscall"
 
 	"kestrelsound.coop/islandline/charter"
@@ -59,10 +60,22 @@ func (d Dir) readNote(name string, into any) error {
 		return err
 	}
 	var found checked
-	if json.Unmarshal(text, &found) != nil || found.Checksum != crc32.Checksum(found.Content, castagnoli) {
+	if json.Unmarshal(text, &found) != nil || found.Checksum != crc32.Checksum(found.Content, castagnoli) || !describes(found.Content, into) {
 		return fmt.Errorf("%s %w", d.path(name), errBadNote)
 	}
 	return json.Unmarshal(found.Content, into)
+}
+
+// describes is false of a sound note of another kind, which has been given this one's name.
+func describes(content []byte, like any) bool {
+	value := reflect.New(reflect.TypeOf(like).Elem())
+	if json.Unmarshal(content, value.Interface()) != nil {
+		return false
+	}
+	for value.Kind() == reflect.Pointer && !value.IsNil() {
+		value = value.Elem()
+	}
+	return !value.IsZero()
 }
 
 func summaryName(number int) string { return fmt.Sprintf(summaryForm, number) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -42,6 +43,8 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 		return fmt.Errorf("it is of lineage %v, and the region now of %v, so it may hold what a restore has forgotten", old.place.ClusterID, b.place.ClusterID)
 	case b.place.Index < old.place.Index:
 		return fmt.Errorf("it reaches log entry %d, and the region only %d", old.place.Index, b.place.Index)
+	case consensus.CheckContinues(old.Position.Consensus, b.Position.Consensus) != nil:
+		return backup.ErrOtherHistory
 	}
 	return nil
 }

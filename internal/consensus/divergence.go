@@ -122,6 +122,19 @@ func (b appliedState) checkContinuedBy(later appliedState) error {
 	return nil
 }
 
+// CheckContinues returns an error if one applied state of a Machine is known not to hold all that an earlier one does.
+func CheckContinues(earlierState, laterState []byte) error {
+	earlier, err := decodeAppliedState(earlierState)
+	if err != nil {
+		return err
+	}
+	later, err := decodeAppliedState(laterState)
+	if err != nil {
+		return err
+	}
+	return earlier.checkContinuedBy(later)
+}
+
 // CanCompare reports whether a snapshot's term chain goes back as far as a Machine's applied state. If not,
 // Restore may take another history for a continuation, so the Machine's state must first be kept elsewhere.
 func CanCompare(machineState, snapshotState []byte) (bool, error) {

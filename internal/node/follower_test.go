@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -160,16 +161,30 @@ func rewrite(change func([]byte) []byte) func(path string) error {
 	}
 }
 
+// swapWithNeighbour exchanges a file with the next in its folder, which is of its own kind if there are several.
+func swapWithNeighbour(path string) error {
+	files, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "*.*"))
+	other := files[(slices.Index(files, path)+1)%len(files)]
+	if other == path {
+		return errors.New("the file has no neighbour")
+	}
+	return errors.Join(os.Rename(path, path+"~"), os.Rename(other, path), os.Rename(path+"~", other))
+}
+
 var harms = map[string]func(path string) error{
 	"rot":    rewrite(func(content []byte) []byte { content[len(content)-20] ^= 16; return content }),
 	"cut":    rewrite(func(content []byte) []byte { return content[:20] }),
 	"empty":  rewrite(func([]byte) []byte { return nil }),
 	"delete": os.RemoveAll,
+	"swap":   swapWithNeighbour,
 }
 
 func TestAFollowerClaimsOnlyWhatItsFilesWouldRestore(t *testing.T) {
 	sound := newFollowed(t)
-	nodetest.Eventually(t, "a volume is closed", func(context.Context) bool { return sound.Nodes[1].ClosedVolumes() > 0 })
+	nodetest.Eventually(t, "two volumes are closed", func(context.Context) bool {
+		sound.Submit(pay(sound.Region, 3, 4, 1))
+		return sound.Nodes[1].ClosedVolumes() > 1
+	})
 	for range 2 { // Each start begins a segment.
 		sound.open()
 		sound.catchUp()
@@ -180,10 +195,13 @@ func TestAFollowerClaimsOnlyWhatItsFilesWouldRestore(t *testing.T) {
 	targets := map[string]struct {
 		pattern string
 		last    bool
+		// unsummed has checksums.json lost too.
+		unsummed bool
 	}{
-		"state": {pattern: "*/state-*"}, "volume": {pattern: "*/volumes/*"}, "first segment": {pattern: "*/log/*"}, "last segment": {"*/log/*", true},
+		"state": {pattern: "*/state-*"}, "volume": {pattern: "*/volumes/*"}, "first segment": {pattern: "*/log/*"}, "last segment": {pattern: "*/log/*", last: true},
 		"summary": {pattern: "*/summary-*"}, "key id": {pattern: "*/key-id.json"}, "checksums": {pattern: "*/checksums.json"},
 		"note of the end": {pattern: "*/reached.json"}, "log/": {pattern: "*/log"}, "history/": {pattern: "history-*"},
+		"volumes/": {pattern: "*/volumes"}, "ids/": {pattern: "*/ids"}, "volume with no checksum": {pattern: "*/volumes/*", unsummed: true},
 	}
 	for name, target := range targets {
 		for how, harm := range harms {
@@ -208,13 +226,16 @@ func TestAFollowerClaimsOnlyWhatItsFilesWouldRestore(t *testing.T) {
 						paths = paths[len(paths)-1:]
 					}
 					f.ok(harm(paths[0]))
+					if target.unsummed {
+						f.ok(os.Remove(filepath.Join(f.dir.Path, "history-0001", "checksums.json")))
+					}
 					if end, err := f.restorable(); err == nil && end < f.claimed {
 						t.Fatalf("entry %d was claimed, and a restore ends at %d with no error", f.claimed, end)
 					}
 					f.stepUntil("the copy is whole again", func() bool {
 						end, err := f.restorable()
 						whole := err == nil && end >= f.claimed
-						if f.claimed > 0 && !whole && (how != "rot" || while != "running") { // Only a reading finds rot.
+						if f.claimed > 0 && !whole && (how != "rot" && how != "swap" || while != "running") { // Those may change no size or date.
 							t.Fatalf("it claims entry %d, and a restore ends at %d: %v", f.claimed, end, err)
 						}
 						return f.claimed > 0 && whole
@@ -237,4 +258,20 @@ func TestADamagedCopyIsAnAlarmAndNothingIsCopiedUntilItIsMended(t *testing.T) {
 		return warns(n, "follower_copy_damaged", "") && n.BackupStatus().Follower.Index == 0
 	})
 	f.stepUntil("the alarm ends", func() bool { return !warns(n, "follower_copy_damaged", "") && n.BackupStatus().Follower.Index > 0 })
+}
+
+func TestAFollowerGoesOnThoughTheEmptyFolderOfItsLogIsLost(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t)
+	f.open()
+	defer f.follower.Close()
+	f.stepUntil("it knows which history to copy", func() bool { path, _ := f.follower.Head(); return path != "" })
+	nodetest.Eventually(t, "the first base", func(context.Context) bool {
+		job := f.follower.DueBase()
+		job.Run(f)
+		return f.follower.FinishBase(job) == nil
+	})
+	f.ok(os.Remove(filepath.Join(f.dir.Path, "history-0001", "log")))
+	f.pay()
+	f.catchUp()
 }

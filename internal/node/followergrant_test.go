@@ -39,6 +39,14 @@ func (f *followed) putBackNotes(notes []byte) {
 	}
 }
 
+// appoint makes these the operators, beside the founding one.
+func (f *followed) appoint(others ...charter.Key) {
+	held := f.Nodes[1].Charter()
+	entry := *held.Region(1)
+	entry.Operators = append(others, f.Network.Regions[1].Operator.Key())
+	f.ok(nodetest.Patient(f.Nodes[1]).Notice(nodetest.Patience(f.t), f.Network.Sign(held.Next(charter.Amendment{Region: &entry}).Draft())))
+}
+
 func TestAFollowerBringsBackItsGrantAndNoOlderOne(t *testing.T) {
 	f, successor := newFollowed(t), charter.NewSecret().Key()
 	first, sealed := f.presentGrant()
@@ -65,18 +73,9 @@ func TestADismissalOutlastsItsOperatorAndOneNodesNotes(t *testing.T) {
 	t.Parallel()
 	f, leaver := newFollowed(t), charter.NewSecret()
 	dismissed, sealed := f.presentGrant()
-	appoint := func(others ...charter.Key) {
-		held := f.Nodes[1].Charter()
-		entry := *held.Region(1)
-		entry.Operators = append(others, f.Network.Regions[1].Operator.Key())
-		f.ok(nodetest.Patient(f.Nodes[1]).Notice(nodetest.Patience(t), f.Network.Sign(held.Next(charter.Amendment{Region: &entry}).Draft())))
-	}
-	appoint(leaver.Key())
-	for _, n := range f.Nodes {
-		nodetest.CatchUp(t, n)
-	}
+	f.appoint(leaver.Key())
 	f.allowAs(leaver, 1<<64-1, charter.Key{})
-	appoint()
+	f.appoint()
 	f.Stop(1)
 	f.ok(os.Remove(f.notesOf(1)))
 	f.StartAll()
@@ -127,5 +126,18 @@ func TestAGrantMadeAfterARollbackBeatsAForgottenOneOfAnyNumber(t *testing.T) {
 	f.allow(2, chosen)
 	if f.show(forgotten, sealed); !f.Nodes[1].IsFollower(chosen) {
 		t.Error("the forgotten grant took the new one's place")
+	}
+}
+
+func TestARollbackToBeforeTheFollowersOperatorWasAppointedStopsCertifying(t *testing.T) {
+	t.Parallel()
+	f, newcomer := newFollowed(t), charter.NewSecret()
+	rollBack := f.snapshot()
+	f.appoint(newcomer.Key())
+	f.allowAs(newcomer, 2, charter.NewSecret().Key())
+	follower, sealed := f.presentGrant()
+	rollBack()
+	if f.show(follower, sealed); !raises(f.Nodes[1], "backup_contradicted") || f.Nodes[1].IsFollower(follower) {
+		t.Error("the region must know that it has gone back, and still feed no stranger's follower")
 	}
 }
