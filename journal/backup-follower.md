@@ -10,7 +10,7 @@ A sixth machine polls one node for committed entries, and takes a *base*, an ord
 
 | Choice | Why | Instead of |
 |---|---|---|
-| Nothing waits for it | A region must pay and export while the sixth machine is down | Making it a witness to every checkpoint, which would close the rollback that shows no outage, and stop exports whenever it is away |
+| Nothing waits for it | A region must pay and export while the sixth machine is down | Making it a witness to every checkpoint, which would close the rollback that shows no outage, and stop exports whenever it is away. [That was built later](waiting-for-the-follower.md) |
 | The nodes encrypt | The follower then holds no key that reads | Encrypting on arrival |
 | One age file wraps a key for many runs | An age header is eight times the size of a payment | An age file for each run |
 | The log is trimmed regardless of it | A dead follower must not fill the nodes' disks. One that is outrun takes a base | A hold on trimming |

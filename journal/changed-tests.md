@@ -1004,3 +1004,8 @@ That reader then changed these, and **nobody else has checked them.**
 Three tests in `httpd` and one in `node` demanded rules that [left members unanswered](overdue-dials.md). No independent reader has checked their replacements yet.
 The test of the stale dials' seventh now demands that they have all idle time, and still that they hold up no fresh dial. The two tests of kept hedges now demand one queue, oldest first.
 The test of last resorts takes who serves from a roll call, which has its own test. It no longer demands that a minority keeps no hedge.
+| `follower.txtar`, `follower_contradicted.txtar` | A freeze or recovery that the follower lacks now exits 5, and the export after `accept-loss` is awaited once the follower runs. That is [the new rule](waiting-for-the-follower.md) |
+| `recover.txtar` | It gives up the follower before the payments that the backup is to miss, since they would otherwise not cross |
+| `TestNotesOfBackupsMergeAlikeInEitherOrder` | The later grant wins by replacing the earlier. It had demanded that a serving operator's win, which was [the bug](bugs/a-dismissed-follower-came-back.md) |
+| `TestAFollowerBringsBackItsGrantAndNoOlderOne` | It demands that the successor still follows, where it looked for an alarm that is gone |
+| `TestAFollowerAsksAgainForARottenVolumeWithinOneRoundOfScrubs` | It records the checksums itself. It had relied on [the bug](bugs/the-follower-adopted-rot-with-no-checksum.md) for that. No assertion changed |

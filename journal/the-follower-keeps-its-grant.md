@@ -15,10 +15,21 @@ The options were weighed and not built, so they have no figures.
 | Sealed under a node's key | Keys rotate, and a recovery may have new homes |
 | Sealed under a secret from the id index's salt | Chosen. Every backup and snapshot has the same one |
 
-Grants are now numbered by the region's time. With a count, `backup allow` after a restore could draw a lower number than the forgotten grant, and lose to it.
+## Ancestry in place of numbers
+
+Grants were first numbered by the region's time, and that [bred a bug](bugs/a-dismissed-follower-came-back.md).
+
+| Option | Verdict |
+|---|---|
+| The generation and a counter | A rollback changes no generation, and takes the counter back. So a forgotten third grant beats a new second one. Nor does it tell a restored region of a dismissal |
+| Every grant lapses at a restore | Safe, but a restored region then has no follower until someone remembers |
+| Each grant has a random id, and lists the last 32 that it replaces | Chosen. A grant made after a rollback is in no forgotten one's list. No number, however high, blocks the next operator |
+| The ledger names the newest id | Chosen too, from level 3. Every later backup then knows of a dismissal |
+
+A grant whose operator has left keeps its rank, and only lapses.
 
 ## What is left
 
 - A ledger from before the region's first order has no salt, so it cannot open the seal. It takes the follower for a stranger.
 - A grant that was made while the follower was away is known only to the homes. The manual still asks for `backup allow` after a restore.
-- Exports do not wait for the follower, so some may leave before its report arrives.
+- After a rollback to before the follower's first copy, exports do not [wait for it](waiting-for-the-follower.md), so some may leave before its report arrives.

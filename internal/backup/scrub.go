@@ -50,7 +50,6 @@ func (sums *checksums) scrub(d Dir, held store.Held) error {
 			if int(hash[0])%scrubTurns == sums.Turn%scrubTurns {
 				if found, err := d.checksum(path); err != nil || found != want {
 					delete(held, hash)
-					continue
 				}
 			}
 			kept[name] = want

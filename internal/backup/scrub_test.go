@@ -21,7 +21,10 @@ func TestAFollowerAsksAgainForARottenVolumeWithinOneRoundOfScrubs(t *testing.T) 
 	check(d.put(d.volumePath(rotten), note("two")))
 	sums, err := d.readChecksums()
 	check(err)
-	check(sums.scrub(d, nil))
+	for _, label := range []volume.Label{sound, rotten} {
+		sums.Files[volumeName(label)], err = d.checksum(d.volumePath(label))
+		check(err)
+	}
 	check(d.put(d.volumePath(rotten), note("tw0")))
 
 	asked := 0

@@ -14,8 +14,8 @@ The grant, which names the backup keys, lived only in the nodes' homes. Also, a 
 
 ## How it was fixed
 
-The follower keeps its grant, sealed by the nodes, and gives it back before it asks for anything. If its signer is no operator there, the nodes raise `follower_refused`. Every history of the lineage is compared with the region, whatever its keys. See [the decision](../the-follower-keeps-its-grant.md).
+The follower keeps its grant, sealed by the nodes, and gives it back before it asks for anything. Every history of the lineage is compared with the region, whatever its keys. See [the decision](../the-follower-keeps-its-grant.md).
 
 ## What it cost
 
-One more request each second. A dismissed follower can come back to a region that has forgotten the dismissal, until its successor calls or `backup allow` is run.
+One more request each second. It let [a dismissed follower come back](a-dismissed-follower-came-back.md).

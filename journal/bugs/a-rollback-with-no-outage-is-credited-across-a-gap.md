@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: limit
-- Test: `ledger.TestARollbackThatShowsNoOutageIsNotCreditedAcrossAGap`
+- Test: `ledger.TestARollbackThatShowsNoOutageIsNotCreditedAcrossAGap`, `node.TestARollbackOfTheFollowerTooCertifiesNoSecondHistory`, `node.TestARollbackThatShowsNoOutageCertifiesNoSecondHistory`, `node.TestARollbackWithinOneTermIsFoundThoughTheLogCannotShowIt`
 
 ## How it showed
 
@@ -22,7 +22,13 @@ Then every slice with a gap before it was made to wait, whatever its outages. Th
 `TestCertificatesSettleAloneAndInAnyOrderThroughPowerCuts` and `TestAFreezeFollowsTheMemberInAnyOrder`. With every region honest, one lost drive would hold up all
 later payments and freezes, and a traveller's certificate would be of no use in a split. It was taken out.
 
+**It is closed for a region that [waits for its follower](../waiting-for-the-follower.md).** Nothing leaves that the follower lacks, and the follower takes no second history without stopping the region. The last two tests show that.
+It also ends a race that a model acting as a tester found, in which an export left before a running follower had reported.
+
 ## Why no fix is possible
+
+What is left is a rollback that takes with it every machine that the source asks: a region with no follower, or one whose follower is put back, emptied or given up too.
+A snapshot from before the follower's first copy is of a region with no follower.
 
 The source cannot help. A machine whose memory and clocks both go back is in a state that it was truly in, and must do again what it would have done then.
 
@@ -37,5 +43,4 @@ whole stream with no gap, the same in every byte as in a history with no rollbac
 
 ## Known issue
 
-If a region's machines are put back to an earlier state together with their clocks, another region can credit the same money twice until the missing cargo
-arrives. The stream then halts with an alarm, and the trustees must correct it.
+In those cases another region can credit the same money twice, until the missing cargo arrives. The stream then halts with an alarm, and the trustees must correct it.

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: limit
-- Test: `audit.TestAKeyRevokedSinceTheBackupStaysRevoked`
+- Test: `audit.TestAKeyRevokedSinceTheBackupStaysRevoked`, `node.TestAConfirmedRevocationOutlastsARestoreFromTheFollower`, `follower.txtar`
 
 ## How it showed
 
@@ -20,7 +20,12 @@ the fence is lifted. A disk that survives can be salvaged. Members and registrar
 The wallet that gave a revocation [gives it again by itself](wallet-let-a-removed-device-return-after-a-restore.md). That helps only if the wallet
 is opened before the thief spends, and its own key is in the backup.
 
+**No confirmed revocation, freeze or recovery is lost if the region [waits for its follower](../waiting-for-the-follower.md), and is restored from it.** The order is applied at once, and its receipt is held until the follower has it. The last two tests show that.
+The argument below was once taken to cover this too, because it confused taking an order with confirming it.
+
 ## Why no fix is possible
+
+What is left is an order that the backup lacks: one that was never confirmed, or one in a region that has no follower, or whose follower's copy is lost or not used.
 
 A region must take a revocation while it is cut off, since that is when a stolen phone must be stopped too. So it may answer one that is only
 on its own disks, and then lose those. Take two histories that differ only in whether Ada revoked the phone after the backup. The backup and
@@ -33,5 +38,4 @@ force it would stop a whole island's local payments until its registrars had met
 
 ## Known issue
 
-After a whole region is restored from a backup, keys that were revoked since that backup work again, unless the member then had a purse in a region
-whose confirmation is booked in time, or until the wallet that revoked them, if the backup knows that wallet, is opened. Members and registrars must make those revocations, freezes and recoveries again before the fence is lifted.
+In those cases a revoked key works again after the restore, unless a purse's region or the wallet brings the revocation back first. Members and registrars must give such orders again before the fence is lifted.

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: limit
-- Test: `consensus.TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites`, `consensus.TestTwoMachinesThatArePutBackLoseNothingThoughTheThirdHeardNothing`
+- Test: `consensus.TestAResumedSnapshotLosesNoPaymentThoughNobodyHeardItsLaterWrites`, `consensus.TestTwoMachinesThatArePutBackLoseNothingThoughTheThirdHeardNothing`, `consensus.TestAResumedSnapshotLosesNoPaymentIfOneOfTheThreeHearsTheFollower`, `node.TestThreeNodesHeedAFollowerThatHasWhatOneOfThemHasForgotten`
 
 ## How it showed
 
@@ -28,7 +28,11 @@ sound marks, and must go on paying.
 When the nodes that have the payment return, they raise `two_histories` and keep their disks, if they had learnt that it was committed.
 That rests on a new term or a new run, so it misses a leader that is resumed with its memory and goes on in its term.
 
+**Nothing copied is lost if the backup follower reaches one of the three before they elect.** They then [wait for a node that has what it holds](../waiting-for-the-follower.md#elections). The last two tests show that.
+
 ## Why no fix is possible
+
+What is left is three nodes that hear nothing from the follower in time, or that need no election, and a payment that it had yet to copy.
 
 Take two histories that are the same until nodes B and C are cut off and node N's machine is copied. In the first, the power fails at that moment. In the second, N and the other two acknowledge
 a payment, the power fails, and N's devices are put back to the copy. In both, N, B and C start at the same later time, and the other two stay off.
@@ -41,9 +45,8 @@ So the three act alike in both, and if they pay in the first they lose the payme
 
 - They never pay without a fourth node or an operator. A region that keeps no marks does just that, and does not have this bug unless a machine is resumed with its memory. With marks it would break the promise that a power cut needs nobody.
 - The payment waits for a fourth node. Then no region could pay with two nodes down.
-- Something that the copy leaves out tells N. That is a mark on a device that is not put back, or a generation id, and both are used where they exist. This bug is the case in which neither does.
+- Something that the copy leaves out tells N. That is a mark on a device that is not put back, a generation id, or the backup follower, and each is used where it exists. This bug is the case in which none does.
 
 ## Known issue
 
-If a node's machine is put back to a snapshot together with its second device, and then reaches only two nodes that were cut off or have restarted since
-the snapshot, payments made meanwhile can be lost, unless the hypervisor tells the node. Never resume a snapshot of a node.
+In those cases the payments made since the snapshot can be lost, unless the hypervisor tells the node. Never resume a snapshot of a node.
