@@ -94,9 +94,7 @@ func (s *session) checkNotProposed(by *actor, o order.Order) error {
 	if by.account != charter.Treasury || order.Commits(o.Body) == 0 {
 		return nil
 	}
-	isSame := func(draft *order.Signed) bool {
-		return bytes.Equal(intention(draft.Order), intention(o)) || payroll.ShareARow(o.Body, draft.Body, o.Region)
-	}
+	isSame := func(draft *order.Signed) bool { return repeats(o, draft) }
 	waiting, err := s.waitingOrders(by)
 	var forgotten []*order.Signed
 	if err == nil && s.charter.RestoredGeneration(o.Region) != 0 && s.charter.TreasuryLimit != 0 {
@@ -150,6 +148,9 @@ func (s *session) sendPart(by *actor, body order.Body) error {
 // proposeOne goes through the outbox. Unlike a payroll's, the ledger would take a second proposal of the same for a new one.
 func (s *session) proposeOne(by *actor, body order.Body) error {
 	draft, err := s.signPart(by, order.NewDraftID(body.Kind()), body, order.ProposalLife)
+	if err == nil && body.Kind() != order.KindStanding { // An allowance has no memo, and is renewed by the same order.
+		err = s.explainUnsent(s.checkNotApprovedLately(by, draft), draft, false, false)
+	}
 	if err == nil {
 		_, err = s.send(by, orderFlags{}, order.Propose{Orders: draft.Bytes()})
 	}
@@ -159,6 +160,32 @@ func (s *session) proposeOne(by *actor, body order.Body) error {
 		return err
 	}
 	return s.reportProposed(1, order.Commits(body))
+}
+
+// checkNotApprovedLately is for a proposer who does not know that her first proposal was approved, since nobody tells her.
+func (s *session) checkNotApprovedLately(by *actor, draft *order.Signed) error {
+	all, err := client.AllProposals(s.patience(), by.Client)
+	since := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds()) - payroll.Lately
+	for _, listed := range all {
+		if listed.State != client.ProposalApproved || listed.Made <= since || listed.Total != order.Commits(draft.Body) {
+			continue
+		}
+		proposal, err := by.Proposal(s.patience(), listed.Number)
+		if err != nil {
+			return err
+		}
+		for _, proposed := range proposal.Orders {
+			if paid, err := order.Parse(proposed.Order); err == nil && repeats(draft.Order, paid) {
+				return usagef("the same has been approved and paid, as proposal %d. Nothing new was sent.", listed.Number).
+					hinting("if both are meant, give this one another memo")
+			}
+		}
+	}
+	return err
+}
+
+func repeats(o order.Order, draft *order.Signed) bool {
+	return bytes.Equal(intention(draft.Order), intention(o)) || payroll.ShareARow(o.Body, draft.Body, o.Region)
 }
 
 // soleDraft returns what a proposal holds, or nil for any other order.

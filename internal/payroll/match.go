@@ -9,8 +9,8 @@ const (
 	SkipSimilar Answer = "skip" // They have been paid, or are not owed.
 )
 
-// lately is under a week, so that weekly wages raise no question.
-const lately = 6 * day
+// Lately is how long a payment is suspected of being repeated. It is under a week, so that weekly wages raise no question.
+const Lately = 6 * day
 
 // likenesses are the earlier payments that only a person can tell from a row. Each is filed under
 // what it must share with one, and the fields that need not be shared are zero.
@@ -101,7 +101,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 	for i := range found.outside {
 		paid := &found.outside[i]
 		_, isRow := p.rowOf[paid.payment]
-		isRecent := paid.Time > began-lately || paid.State == Waiting
+		isRecent := paid.Time > began-Lately || paid.State == Waiting
 		isAnotherRuns := p.run != "" && paid.Run != "" && paid.Run != p.run
 		switch {
 		case isRow && (isRecent || !isAnotherRuns):

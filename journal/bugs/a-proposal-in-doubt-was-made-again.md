@@ -16,6 +16,8 @@ Proposals were kept in no outbox, and only those that still waited were compared
 
 A proposal goes through the outbox, where it counts as the order that it holds. A payroll's need not, since the ledger knows its run.
 
+With only that, the tester's script still paid twice: it runs the command again even after `resend` has given the answer. So `--propose` also refuses a payment that was proposed in the last six days, and approved.
+
 ## What it cost
 
-Nothing.
+To propose the same payment twice in six days takes another memo.
