@@ -969,6 +969,8 @@ The same reader found the courier's test of turns looser, since it no longer awa
 | All of `internal/payroll` | They tested the deleted rules, on a stand-in for the ledger. The new ones use the real ledger and the deep audit. Each bug's file names its new test |
 | Every script, browser test and scenario of the outside check that pays a payroll | It names the run. Where it pays the same sums again within seconds, it answers `--similar pay` |
 | `again.txtar`, `payrolls.txtar` | `--period` and `--again` are gone. A second spelling of the name must ask, and a retry under an id must get its receipt |
+| The outside check's `treasury` | It runs `resend` for a proposal that had no answer, since that is now saved |
+| The adversary's and the store's tests of every kind of order | Each gains stories with a run. The old ones are as they were |
 | `twins.txtar` | Its payroll is saved because its output fails, since none is signed now while the nodes are down |
 | `TestOnlyTheFirstRunOfAPayrollsPartCanPayIt`, `TestTheDeepAuditFindsAPayrollThatWasPaidDirectlyAndByApproval` | Their rule on ids is gone. `audit/runs_test.go` tests the rule on sums |
 | Two tests in `api/proposals_test.go` | The same races, with a run's order |

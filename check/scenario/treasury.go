@@ -59,6 +59,9 @@ func (t *trial) propose(r *rig.Region, sum charter.Amount) {
 	payee := t.anyPayee()
 	errand := t.newErrand(promise.TwoOfficers, t.crowd.Towns[r.ID].Treasury, payee, sum, "")
 	proposed := runToAnAnswer(t.Office(), "pay", treasurer, t.written(payee), decimal(sum), "--propose")
+	if proposed.Exit == record.ExitUsage { // An earlier attempt had no answer, and is still saved.
+		runToAnAnswer(t.Office(), "resend")
+	}
 	proposal := t.proposalOf(r, sum)
 	if !t.Record.Expect(promise.TwoOfficers, proposal.State == "waiting", "a new proposal is %q: %v", proposal.State, proposed) {
 		return

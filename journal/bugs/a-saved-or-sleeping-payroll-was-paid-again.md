@@ -16,7 +16,7 @@ Only equal ids kept two orders from both being paid. An id followed from the fil
 
 An order states what [its run](../payroll-runs.md) and its payer have paid, and the ledger refuses it if that has changed.
 
-The tester's scripts were run again with `--run` added.
+The tester's scripts were run again with `--run` added. The sleeping one was also run with 3,000 rows, since its 800 are now one order.
 
 ## What it cost
 
