@@ -243,6 +243,9 @@
 //  2. A reconciliation names the fence too. It can correct balances, which changes `carried`, and
 //     can book a `loss`. Only now does the region carry out step 3 of "Generations".
 //
+// From level 3 a fenced region also takes a daily limit that is no higher than the one in force. And a
+// correction that charges a payer for a payment, a refund or a load counts against her limit, as made then.
+//
 // Old machines may apply an amendment for their own region that names a fence which is not theirs.
 // They then know that a restore has left them behind, and fence themselves. So only one history
 // spends in the generation that a restore begins.

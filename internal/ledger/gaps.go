@@ -12,6 +12,9 @@ import (
 // A Lacking is a panic with which a [Reader] unwinds. It says whether that was for want of a closed volume.
 type Lacking interface{ LacksVolume() bool }
 
+// A Rotten is such a panic too. It says whether the read met a damaged page of history.
+type Rotten interface{ MetDamagedPage() bool }
+
 // A reach runs a read, and reports whether it came to its end.
 type reach func(read func()) (done bool)
 
@@ -30,6 +33,25 @@ func reachFor(c *certificate.Confirmation, allowed bool) reach {
 		}
 		read()
 		return true
+	}
+}
+
+// reachOfPage also passes over damage, which only the node that asks for a partial page knows to be beyond repair.
+func reachOfPage(c *certificate.Confirmation, page Page) reach {
+	try := reachFor(c, page.Partial)
+	if !page.Partial {
+		return try
+	}
+	return func(read func()) (done bool) {
+		defer func() {
+			cause := recover()
+			if why, says := cause.(Rotten); says && why.MetDamagedPage() {
+				c.Partial = true
+			} else if cause != nil {
+				panic(cause)
+			}
+		}()
+		return try(read)
 	}
 }
 

@@ -19,7 +19,7 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, err
 		}
 		confirmation, proofs, refused := n.Confirmation(page)
-		if errors.Is(refused, volume.ErrOutOfReach) && n.lacksOnlyWhatIsLost() {
+		if (errors.Is(refused, volume.ErrOutOfReach) || n.isBeyondRepair(refused)) && n.lacksOnlyWhatIsLost() {
 			page.Partial = true
 			confirmation, proofs, refused = n.Confirmation(page)
 		}
@@ -46,4 +46,14 @@ func (n *Node) lacksOnlyWhatIsLost() bool {
 	}
 	lost, err := n.lostVolumes(nil)
 	return err == nil && !slices.ContainsFunc(missing, func(label volume.Label) bool { return !lost[label.Root] })
+}
+
+// isBeyondRepair reports whether an error is of damage to a closed volume of which no node in reach has a sound copy.
+func (n *Node) isBeyondRepair(err error) bool {
+	damaged, is := errors.AsType[volume.Damaged](err)
+	if !is {
+		return false
+	}
+	lost, _ := n.lostVolumes(nil)
+	return slices.ContainsFunc(n.Store.Volumes(), func(label volume.Label) bool { return label.Number == damaged.Volume && lost[label.Root] })
 }

@@ -42,6 +42,9 @@ type failure struct{ error }
 // LacksVolume implements [ledger.Lacking].
 func (f failure) LacksVolume() bool { return errors.Is(f.error, volume.ErrOutOfReach) }
 
+// MetDamagedPage implements [ledger.Rotten].
+func (f failure) MetDamagedPage() bool { return errors.As(f.error, new(volume.Damaged)) }
+
 // must unwinds on an error from Pebble.
 func must(err error) {
 	if err != nil {

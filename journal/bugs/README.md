@@ -19,9 +19,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
+- [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
+- [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [A refund that was made again cost the trader the whole price](a-refund-made-again-cost-the-whole-price.md)
+- [A restore gave a second daily limit](a-restore-gave-a-second-daily-limit.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
@@ -188,6 +191,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Limits**
 
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
+- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
 - [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
 - [`recover` said that it was done while a visitor had her money twice](recover-said-done-with-a-debt-uncollected.md)
@@ -433,6 +437,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
+- [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [`recover` never agreed with homes that held a newer amendment](recover-never-agreed-with-homes-that-held-a-newer-amendment.md)
 - [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
@@ -575,6 +580,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
+- [A restore can double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 
 **Fixed**

@@ -1,0 +1,21 @@
+# A recall that is obeyed again after a restore takes a later gift home
+
+- Kind: wrong answer
+- State: open
+- Test: `audit.TestARecallThatIsObeyedAgainLeavesALaterGift`
+
+## How it showed
+
+A review found that a test had been weakened to accept it, and a model acting as a tester showed it on real nodes. A purse is recalled, and is then paid 30.00. Its region is restored from before both, and the 30.00 goes home too.
+
+## What caused it
+
+The region has forgotten that it obeyed, and [a sweep](../recall-register.md) spares only later loads. Nothing dates a corrected gift against a forgotten sweep.
+
+## What was tried
+
+Only on paper. A homecoming could carry its recall's stamp, so that its correction marks the recall as obeyed. But a purse that was empty sends none. And if the purse had also paid locally, that payment is void, and its money must go home after all.
+
+## Known issue
+
+No money is lost. The member has it at home, and can load the purse again.
