@@ -177,7 +177,7 @@ func (r *Region) Submit(signed *order.Signed) (answer replica.Answer) {
 	r.t.Helper()
 	Eventually(r.t, "a definite answer", func(ctx context.Context) bool {
 		answer = r.Any().Node.Submit(ctx, signed)[0] // Another node each time, since one may never answer.
-		return !errors.Is(answer.Err, replica.ErrBusy) && answer.Err != replica.ErrUnknown
+		return !errors.Is(answer.Err, replica.ErrBusy) && !errors.Is(answer.Err, replica.ErrUnknown)
 	})
 	return answer
 }
