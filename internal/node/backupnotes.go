@@ -121,7 +121,6 @@ func (n *Node) loadBackupNotes() {
 		n.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
 	}
 	n.backupNotes.notes.Store(&notes)
-	n.following.cutOff = time.Now()
 }
 
 // hearBackupNotes acts on what it hears even if that cannot be saved. It tries to save it again the next time.

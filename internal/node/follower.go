@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/broadcast"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -56,7 +57,9 @@ type following struct {
 	grant    heldGrant
 	granted  time.Time // when this run of the node first saw that
 	feed     *backup.Feed
-	cutOff   time.Time // when this node was last out of touch with the others, and so could not expect to hear
+	// absence is the time since the last claim or grant in which this node was in touch with the others, and so could expect to hear.
+	absence time.Duration
+	counted time.Time // up to when
 }
 
 func (f *following) advance(to followerProgress) {
@@ -65,7 +68,7 @@ func (f *following) advance(to followerProgress) {
 	if to.Withdrawn {
 		f.progress.Index, f.progress.Withdrawn, f.progress.Damaged = 0, true, to.Damaged
 	} else if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
-		f.progress, f.heard = to, time.Now()
+		f.progress, f.heard, f.absence = to, time.Now(), 0
 		f.advanced.Raise()
 	}
 }
@@ -76,10 +79,20 @@ func (f *following) latest() followerProgress {
 	return f.progress
 }
 
+// countAbsence only pauses while the node is out of touch. If it began again, a node that often stalls would never raise the alarm.
+func (f *following) countAbsence(now time.Time, inTouch bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if inTouch {
+		f.absence += min(now.Sub(f.counted), ingress.MaxStaleness)
+	}
+	f.counted = now
+}
+
 func (f *following) isAbsent() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return min(time.Since(f.heard), time.Since(f.granted), time.Since(f.cutOff)) > followerAbsence
+	return f.absence > followerAbsence
 }
 
 // follower returns the grant of the region's follower, with its feed, or nil if it has none.
@@ -91,7 +104,7 @@ func (n *Node) follower() (heldGrant, *backup.Feed) {
 		if grant.Follower != f.grant.Follower || grant.Recipients != f.grant.Recipients {
 			f.progress, f.heard = followerProgress{}, time.Time{}
 		}
-		f.grant, f.granted, f.feed = grant, time.Now(), nil
+		f.grant, f.granted, f.feed, f.absence = grant, time.Now(), nil, 0
 		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
 			f.feed = backup.NewFeed(recipients, n.Store)
 		}
@@ -173,11 +186,9 @@ func (n *Node) noteCopied(progress followerProgress) {
 
 // tellOfFollower is a task of the node that the follower is asking.
 func (n *Node) tellOfFollower(ctx context.Context) {
-	f, stale := &n.following, n.freshness.Stale()
+	f := &n.following
+	f.countAbsence(time.Now(), !n.freshness.Stale())
 	f.mu.Lock()
-	if stale {
-		f.cutOff = time.Now()
-	}
 	progress, untold := f.progress, f.untold
 	f.untold = false
 	f.mu.Unlock()

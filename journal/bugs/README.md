@@ -702,6 +702,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 - [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
+- [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 
 ## Checks that excused too much
 
