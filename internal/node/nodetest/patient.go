@@ -28,7 +28,7 @@ func Patient(n *node.Node) PatientNode { return PatientNode{n} }
 // last error. A node that had one leader throughout, and was level with it, may not say
 // unknown, and may say busy only of a call that it has kept waiting.
 func (p PatientNode) outwait(ctx context.Context, call func() error) error {
-	fit := func() bool { return p.Consensus().Ready && !p.Lagging() }
+	fit := func() bool { return p.Consensus().Ready && !p.Lagging() && !p.Unseconded() }
 	for {
 		began := time.Now()
 		term := p.Consensus().Term
