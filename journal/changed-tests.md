@@ -996,6 +996,8 @@ That reader then changed these, and **nobody else has checked them.**
 |---|---|
 | `TestARelaysSourcesTakeTurnsAcrossCallsThatAreShorterThanAParcel` | Stricter again: the relay must let go of all its cargo for the destination. An empty hold [was a wrong demand](flaky-tests.md#the-hold-that-stayed-full) |
 | The tests of budgets and rejections in `node` | Their `offer` outlasts an election, as `Region.Any` does. It never repeats an order that was told of its budget. The three batches whose orders compete for a place are still sent once. No assertion changed |
+| `nodetest.Region.Submit` | It took `ErrUnconfirmed`, a kind of unknown, for a definite answer. It now asks again, as for any unknown |
+| `nodetest.PatientNode`, and the API's test region | A node that says it is unseconded counts as unfit, like one that lags, so its busy is outwaited. That was found by reading |
 
 ## A refund that was made again
 

@@ -52,6 +52,14 @@ The tests of budgets run on the region's real time, so we printed every wait tha
 Two other things could look like one. A node that heard no quorum for two seconds [forgot that the disks were low](bugs/a-node-out-of-touch-loosened-its-budgets.md).
 And the orders that spend a budget were sent once, with their answers unread, so an election left it unspent. Both are mended. The failed run's logs are gone, so which it met is not known.
 
+## Stopping the whole process
+
+A slow host lets real timers run ahead of a test. Stopping a test's process for up to 3 s, every 1 to 5 s, does the same and costs no processor time.
+The tests of budgets passed so. Those of the follower found [an alarm that stalls could hide](bugs/stalls-hid-that-the-follower-was-awaited.md).
+One more failed once its follower was made 12 s late: the helper took "not confirmed yet" for a final answer.
+
+For the node that stopped in `resealed`, we read the ways in which a new node ends itself: a port that is taken, a failed write, and the watch on its files. We found no race at founding, and it remains untraced.
+
 ## What was tried and dropped
 
 - Lowering the priority of the repeated suites starved the tests under the race detector so badly that every region lost its leader. That says nothing about any one test.

@@ -225,7 +225,7 @@ func (r *region) request(line, pass string, body []byte, headers ...string) (got
 // outwait repeats what the first node turns away while it is unfit. The answer of a fit node with one leader stands.
 func (r *region) outwait(what string, try func() (unavailable bool)) {
 	r.t.Helper()
-	fit := func() bool { return r.Nodes[1].Consensus().Ready && !r.Nodes[1].Lagging() }
+	fit := func() bool { return r.Nodes[1].Consensus().Ready && !r.Nodes[1].Lagging() && !r.Nodes[1].Unseconded() }
 	nodetest.Eventually(r.t, "the node to take "+what, func(context.Context) bool {
 		wasFit, term := fit(), r.Nodes[1].Consensus().Term
 		return !try() || wasFit && fit() && r.Nodes[1].Consensus().Term == term
@@ -239,7 +239,7 @@ func (r *region) turnsAway(want client.Code, attempt func() (client.Receipt, err
 	var err error
 	steadyTerm := func() (term uint64) {
 		for _, n := range r.Nodes {
-			if !n.Consensus().Ready || n.Lagging() {
+			if !n.Consensus().Ready || n.Lagging() || n.Unseconded() {
 				return 0
 			}
 			term = max(term, n.Consensus().Term)
