@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 // endlessFetchMs keeps a node from repairing itself by a snapshot.
@@ -143,7 +141,7 @@ func (n *member) hasSpare() bool {
 	files := n.image().files
 	delete(files, "lock")
 	newest := files[slices.Max(slices.Collect(maps.Keys(files)))]
-	return len(bytes.TrimRight(newest, "\x00")) <= 20
+	return len(bytes.TrimRight(newest[:min(len(newest), 4<<10)], "\x00")) <= 20
 }
 
 func TestARegionOutlivesRotInTheSegmentHeadersOfThreeLogs(t *testing.T) {
@@ -226,9 +224,6 @@ func (n *member) wipeNewestSector() {
 }
 
 func TestARegionOutlivesTheLossOfThreeSpareSegmentsHeaders(t *testing.T) {
-	if knownbug.StillFails(t, "ruined-headers-in-three-logs-stop-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withWitnessDir)
 	leader, a, b, _, _ := r.settle()
 	leader.commit("paid")

@@ -68,9 +68,6 @@ func TestARegionRecoversInTheSeedsWhoseSoundLogsWereBehind(t *testing.T) {
 }
 
 func TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther(t *testing.T) {
-	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withWitnessDir, withDeepPipeline)
 	leader, a, b, c, d := r.settle()
 	leader.commitPayments(30)
@@ -87,9 +84,6 @@ func TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther(t *testing.T)
 }
 
 func TestNodesThatFollowedADeposedLeaderTakeTheLastEntriesOfThreeRottenLogs(t *testing.T) {
-	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withWitnessDir, withDeepPipeline)
 	old, a, b, c, d := r.settle()
 	old.commitPayments(30)
@@ -176,9 +170,6 @@ func TestANodeThatMissedAReplacementDoesNotUndoAPaymentWithARottenLog(t *testing
 }
 
 func TestANodeThatIsBehindThreeRottenLogsTakesTheStepOfAReplacementInThem(t *testing.T) {
-	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
-		return
-	}
 	r := newRegion(t, 1, withWitnessDir, withDeepPipeline)
 	leader, a, b, c, d := r.settle()
 	leader.commitPayments(30)
@@ -194,6 +185,49 @@ func TestANodeThatIsBehindThreeRottenLogsTakesTheStepOfAReplacementInThem(t *tes
 	b.corruptEntry("the second")
 	startEach(r.nodes[1:]...)
 	r.wantAllToRecover("the third")
+}
+
+// The second step shows that the first was committed, but the three can apply neither, and a tail says nothing of commits.
+func TestANodeThatIsBehindThreeRottenLogsTakesTwoStepsOfAReplacementInThem(t *testing.T) {
+	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	r := newRegion(t, 1, withWitnessDir, withDeepPipeline)
+	leader, a, b, c, d := r.settle()
+	leader.commitPayments(30)
+	r.run(500)
+	r.isolate(c, d)
+	leader.writeUncommitted("the first", "the second", "the third")
+	for range 2 {
+		leader.step(func(c *Core) { c.change(&pb.ConfChangeV2{Changes: changes(pb.ConfChangeRemoveNode, 6)}) })
+		r.run(500)
+	}
+	r.cutAllPower()
+	r.heal()
+	leader.corruptEntry("the first")
+	a.corruptEntry("the first")
+	b.corruptEntry("the second")
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("the third")
+}
+
+func TestFiveLogsWhoseGapsNoOnePeerCanCloseMendEachOther(t *testing.T) {
+	if knownbug.StillFails(t, "rot-at-the-end-of-all-five-logs-stops-the-region", `with all five up the region is stopped`) {
+		return
+	}
+	r := newRegion(t, 1, withWitnessDir, withDeepPipeline)
+	leader, _, _, _, _ := r.settle()
+	leader.commitPayments(30)
+	r.run(500)
+	lines := []string{"the first", "the second", "the third"}
+	leader.writeUncommitted(append(lines, "the fourth")...)
+	r.cutAllPower()
+	for i, n := range r.nodes[1:] {
+		n.corruptEntry(lines[i%3])
+		n.corruptEntry(lines[(i+1)%3])
+	}
+	startEach(r.nodes[1:]...)
+	r.wantAllToRecover("the fourth")
 }
 
 // Logs are corrupted while nodes are replaced, and those that missed it meet those that are corrupt. The region

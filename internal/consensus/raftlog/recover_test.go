@@ -140,7 +140,7 @@ func TestOnlyABadSectorThatMayHoldTheNewestWriteKeepsALogShut(t *testing.T) {
 		{active, 1, false},
 		{active, 2, false},
 		{active, 3, true},
-		{spare, 0, false},
+		{spare, 0, true},
 		{spare, 1, true},
 		{spare, 3, true},
 	} {
