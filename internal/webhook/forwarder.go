@@ -63,6 +63,9 @@ func (f *Forwarder) Run(ctx context.Context) (err error) {
 // follow returns within about a minute, since a feed keeps to itself that it cannot reach the region.
 // The feed only says when to read: it goes on by number through a rollback, which does not rename the history.
 func (f *Forwarder) follow(ctx context.Context) error {
+	if err := f.recheck(ctx); err != nil {
+		return err
+	}
 	after, err := f.catchUp(ctx)
 	if err != nil {
 		return err
@@ -117,10 +120,10 @@ func (f *Forwarder) resume(ctx context.Context) (place client.Cursor, page clien
 		if found && last.Event.Data.Account != f.Address {
 			return place, page, fmt.Errorf("%s belongs to the account %s", f.Dir, last.Event.Data.Account)
 		}
-		if page, err = f.pageFrom(ctx, max(last.Event.Data.Seq, 1)); err != nil || !found {
+		if page, err = f.pageAt(ctx, last); err != nil || !found {
 			return place, page, err
 		}
-		if last.Event.Type != LineForgotten && len(page.Lines) > 0 && page.Lines[0].Digest(f.Address) == last.Event.Data.ID {
+		if last.Event.Type != LineForgotten && f.beginsWith(page, last) {
 			place, page.Lines = page.Lines[0].Cursor(), page.Lines[1:]
 			return place, page, f.finish(ctx, last)
 		}
@@ -128,6 +131,10 @@ func (f *Forwarder) resume(ctx context.Context) (place client.Cursor, page clien
 			return place, page, err
 		}
 	}
+}
+
+func (f *Forwarder) beginsWith(page client.HistoryPage, e entry) bool {
+	return len(page.Lines) > 0 && page.Lines[0].Digest(f.Address) == e.Event.Data.ID
 }
 
 // takeBack is carried through once it has begun, even if the line returns meanwhile, since the shop may have heard.
@@ -145,15 +152,16 @@ func (f *Forwarder) takeBack(ctx context.Context, e entry) error {
 // pageLines cross a slow link in a second or two.
 const pageLines = 100
 
-// pageFrom reads the present history from the line that has a number.
-func (f *Forwarder) pageFrom(ctx context.Context, seq uint64) (client.HistoryPage, error) {
+// pageFrom reads the present history from the line that has a number, and returns its name too.
+func (f *Forwarder) pageFrom(ctx context.Context, seq uint64) (client.HistoryPage, string, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestPause)
 	defer cancel()
 	account, err := f.Ledger.Account(ctx, f.Account)
 	if err != nil {
-		return client.HistoryPage{}, err
+		return client.HistoryPage{}, "", err
 	}
-	return f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: pageLines})
+	page, err := f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: pageLines})
+	return page, account.History, err
 }
 
 func (f *Forwarder) finish(ctx context.Context, e entry) error {

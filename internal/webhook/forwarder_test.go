@@ -19,7 +19,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/webhook"
 )
 
@@ -31,6 +31,8 @@ type ledger struct {
 	restore func()
 	// rollback, if set, happens as the next feed begins.
 	rollback func()
+	// lost is how many of the first lines are in a volume that no node has. A forwarder that keeps asking for them is stopped.
+	lost, askedForLost uint64
 }
 
 var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
@@ -57,6 +59,12 @@ func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, er
 }
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
+	if q.After < l.lost {
+		if l.askedForLost++; l.askedForLost > 2 {
+			return client.HistoryPage{}, errors.New("it waits for the volume")
+		}
+		return client.HistoryPage{}, client.NewProblem(client.CodeUnavailable, volume.OutOfReach{Volume: 1}.Error())
+	}
 	lines, err := l.after(client.Cursor{Seq: q.After, History: q.History})
 	return client.HistoryPage{Lines: lines[:min(len(lines), q.Limit)], More: len(lines) > q.Limit}, err
 }
@@ -258,33 +266,24 @@ func TestAnEndpointIsHTTPSOrOnThisMachine(t *testing.T) {
 	}
 }
 
-// A ledgerWithoutHistory has lost every old volume. It stops a forwarder that asks for one again, and so waits for it.
-type ledgerWithoutHistory struct {
-	*ledger
-	asked bool
-	stop  context.CancelFunc
-}
-
-func (l *ledgerWithoutHistory) History(context.Context, charter.AccountID, client.HistoryQuery) (client.HistoryPage, error) {
-	if l.asked {
-		l.stop()
-	}
-	l.asked = true
-	return client.HistoryPage{}, client.NewProblem(client.CodeUnavailable, "volume 1 of the region's history is not on this node")
-}
-
 func TestAShopHearsOfAPaymentThoughItsLastLineIsLost(t *testing.T) {
-	if knownbug.StillFails(t, "webhooks-wait-for-a-lost-volume", `it waits for the volume`) {
-		return
-	}
 	s := newShop(t)
 	s.receive("old")
 	s.hears(errRevoked, "payment.received old")
+	s.lost = 1
 	s.receive("new")
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	f := webhook.Forwarder{Ledger: &ledgerWithoutHistory{ledger: &s.ledger, stop: stop}, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
-	if err := f.Run(ctx); !errors.Is(err, errRevoked) {
-		t.Errorf("it waits for the volume, and never reads the feed (%v)", err)
-	}
+	s.hears(errRevoked, "payment.received new")
+	s.lost = 0
+	s.hears(errRevoked)
+}
+
+func TestALineThatCouldNotBeCheckedIsTakenBackIfItsVolumeShowsAnother(t *testing.T) {
+	s := newShop(t)
+	s.receive("forgotten")
+	s.hears(errRevoked, "payment.received forgotten")
+	s.lines, s.history, s.lost = nil, "restored", 1
+	s.receive("in its place", "new")
+	s.hears(errRevoked, "payment.received new")
+	s.lost = 0
+	s.hears(errRevoked, "line.forgotten new", "line.forgotten forgotten", "payment.received in its place", "payment.received new")
 }

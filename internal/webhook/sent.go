@@ -62,7 +62,8 @@ func (l sentLog) put(e entry) error {
 func (l sentLog) remove(e entry) error {
 	batch := l.db.NewBatch()
 	defer batch.Close()
-	return errors.Join(batch.Delete(e.key(), nil), batch.Set(e.returnsKey(), binary.AppendUvarint(nil, e.Returns+1), nil), batch.Commit(pebble.Sync))
+	return errors.Join(batch.Delete(e.key(), nil), batch.Delete(e.uncheckedKey(), nil),
+		batch.Set(e.returnsKey(), binary.AppendUvarint(nil, e.Returns+1), nil), batch.Commit(pebble.Sync))
 }
 
 // last returns the newest entry, if there is one.
