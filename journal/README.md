@@ -75,6 +75,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The mark on a second device](mark-device.md) | What a stick that is seldom written can prove, and what it cannot |
 | [Whose disk it is](lineages.md) | Rehearsals, spares and stale marks, and a name that no operator can reuse |
 | [Disks that fail, fill or rot](failing-disks.md) | Writes that succeed and are gone, five disks that fill as one, and a cure for rot that spread it |
+| [Every answer is seconded](seconding.md) | Holding receipts, reads and feeds until another node has the same state, by long polls |
+| [Room for a copy](room-for-a-copy.md) | When a stale hot state may be given up, and why the node starts again to do it |
 | [Repairing a node](repair.md) | A copy that was thrown away at every election, and voting before history has come |
 | [The raft log](raft-log.md) | Pebble, or files of its own |
 | [The store](storage.md) | Keeping up with a flood on two cores, whatever the disk does |

@@ -79,4 +79,4 @@ A second series was quieter, and was cut short in its third round:
 | 64 | All | 133, 140, 162 | 157, 144 | 187, 163 |
 
 With no refusals the last two columns run the same code, so those rows show the noise. A lone refusal takes 0.5 to 1 ms more, and a load of nothing but refusals about a sixth more. That is cheap, and it is kept.
-The cost of the swaps is within the noise. Holding accepted payments too would add the same to each, and was not built.
+The cost of the swaps is within the noise. Holding accepted payments too would add the same to each, and was not built [until later](seconding.md).

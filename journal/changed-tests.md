@@ -1013,3 +1013,11 @@ The test of last resorts takes who serves from a roll call, which has its own te
 | `TestNotesOfBackupsMergeAlikeInEitherOrder` | The later grant wins by replacing the earlier. It had demanded that a serving operator's win, which was [the bug](bugs/a-dismissed-follower-came-back.md) |
 | `TestAFollowerBringsBackItsGrantAndNoOlderOne` | It demands that the successor still follows, where it looked for an alarm that is gone |
 | `TestAFollowerAsksAgainForARottenVolumeWithinOneRoundOfScrubs` | It records the checksums itself. It had relied on [the bug](bugs/the-follower-adopted-rot-with-no-checksum.md) for that. No assertion changed |
+
+## Seconds, spare segments and lost volumes
+
+No independent reader has checked these yet.
+
+- `agreement.TestAnAnswerTakesASecondNodeOrAmongBuildsAMajority` has the five cases of the test about refusals that it replaces, and two more.
+- `raftlog.TestOnlyABadSectorThatMayHoldTheNewestWriteKeepsALogShut` demanded that a spare's unreadable first sector keeps the log shut. A spare now [proves that it is blank](bugs/ruined-headers-in-three-logs-stop-the-region.md), so the log must open, whole. For the same reason the tests in `consensus` know a spare by its first sector alone.
+- `webhook.TestAShopHearsOfAPaymentThoughItsLastLineIsLost` made every line unreadable, the new one too, and asked only that the feed be opened. It now loses the old line, and demands the new one's webhook.

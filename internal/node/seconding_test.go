@@ -1,14 +1,20 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -102,4 +108,37 @@ func TestANodeThatNobodySecondsIsNotCurrentAndTakesNoPayments(t *testing.T) {
 	}
 	release()
 	wantBalance(t, alone, 1, 1000)
+}
+
+func TestANodeDoesNotAnswerFromARowThatHasChangedBehindItsDigest(t *testing.T) {
+	if knownbug.StillFails(t, "a-fault-that-changes-no-write-is-seconded", `reads the name "Eve Thorne"`) {
+		return
+	}
+	region := village(t)
+	opening := order.Open{Members: []order.Member{{Key: region.Member(99).Key(), Name: "Ada Thorne"}}}
+	opened := charter.AccountID(region.Do(charter.Treasury, opening, region.Network.Regions[region.ID].Registrars[0]).Receipt.Number)
+	nodetest.CatchUp(t, region.Nodes[3])
+	region.Stop(3)
+	rows, err := pebble.Open(filepath.Join(region.Configs[3].DataDir, "store"), &pebble.Options{DisableWAL: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	row, err := rows.NewIter(&pebble.IterOptions{LowerBound: []byte{1}}) // The digest is made afresh from the head.
+	for more := err == nil && row.First(); more; more = row.Next() {
+		err = errors.Join(err, rows.Set(row.Key(), bytes.ReplaceAll(row.Value(), []byte("Ada Thorne"), []byte("Eve Thorne")), pebble.NoSync))
+	}
+	if err := errors.Join(err, row.Close(), rows.Flush(), rows.Close()); err != nil {
+		t.Fatal(err)
+	}
+	region.StartAll()
+	var account ledger.Account
+	nodetest.Eventually(t, "a read", func(ctx context.Context) bool {
+		return nil == region.Nodes[3].Read(ctx, func(view *store.View) error {
+			account, _ = view.Account(opened)
+			return nil
+		})
+	})
+	if account.Name != "Ada Thorne" {
+		t.Errorf("node 3 reads the name %q", account.Name)
+	}
 }

@@ -190,6 +190,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Limits**
 
+- [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
@@ -200,6 +201,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -438,18 +440,21 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
+- [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [`recover` never agreed with homes that held a newer amendment](recover-never-agreed-with-homes-that-held-a-newer-amendment.md)
 - [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
 - [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
-- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 **Fixed**
 
+- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
+- [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
+- [A killed node filled its own disk with a copy, and never came back](a-killed-node-had-no-room-for-its-copy.md)
+- [A region stayed stopped though sound copies of all its last entries were in reach](rotten-logs-could-not-take-each-others-entries.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)

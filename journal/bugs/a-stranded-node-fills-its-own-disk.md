@@ -1,4 +1,4 @@
-# A node that has missed more than the log holds can fill its own disk
+# A node that cannot prove its stale ledger replaceable needs room for a second
 
 - Kind: crash or hang
 - State: open
@@ -6,16 +6,16 @@
 
 ## How it showed
 
-A model acting as a tester killed a node that had 21 MiB free over a floor of 8, and no alarm. It missed more than the others' logs keep, and after its restart waited "for room on its disk" for good.
+It is what is left of [a killed node that had no room for its copy](a-killed-node-had-no-room-for-its-copy.md). The test's node misses over 256 elections, and then waits "for room on its disk".
 
 ## What caused it
 
-It fetches a second copy of the hot state beside its stale one. Nothing asks first whether that fits, and nothing gives up the stale store.
+A stale ledger is given up only if three other nodes are proved to hold all of it. Nothing proves that while two others are down, or once the region's chain of terms no longer reaches back to it.
 
 ## What was tried
 
-A node that is [back within ten seconds](a-node-killed-for-a-moment-needed-a-whole-copy.md) no longer needs a copy. That file weighs two ways to cure the rest. Neither was built, for want of time.
+Nothing more. A ledger that cannot be compared may be the only record of payments that its region has forgotten. To give one up on the word of two would leave it on fewer than a majority of the disks in reach.
 
 ## Known issue
 
-Such a node waits until an operator makes room. Nothing is lost, and the other four go on.
+Such a node waits until an operator makes room, or in the first case until another node returns. Nothing is lost.

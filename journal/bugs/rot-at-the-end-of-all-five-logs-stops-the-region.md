@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: open
-- Test: `consensus.TestFiveLogsWithGapsAmongTheirUncommittedEntriesMendEachOther`, `consensus.TestNodesThatFollowedADeposedLeaderTakeTheLastEntriesOfThreeRottenLogs`, `consensus.TestANodeThatIsBehindThreeRottenLogsTakesTheStepOfAReplacementInThem`
+- Test: `consensus.TestFiveLogsWhoseGapsNoOnePeerCanCloseMendEachOther`, `consensus.TestANodeThatIsBehindThreeRottenLogsTakesTwoStepsOfAReplacementInThem`
 
 ## How it showed
 
@@ -18,10 +18,13 @@ With no leader, nodes pass on only what they know to be committed. The logs that
 The mark was given the commit index, so that it stood in for that too. The two nodes then applied the entry, and the region still stalled: a log with a gap can be joined only
 after the first entry beyond it, and no log knew that one to be committed. The change was not kept. A cure must have nodes exchange uncommitted entries with no leader.
 
-[They now do](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md), which mends the case above. What is left is that no log can take them: each has a gap with entries beyond it, which a write
-would void, or else it ends in entries that a later leader replaced, or just where a term ends and the rotten logs cannot show that theirs follow on.
-Nor does any log take a change of membership in that way, which [lost payments](a-sequel-elected-a-leader-under-a-replaced-membership.md).
+[They now do](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md), which mends the case above. [Three more cases](rotten-logs-could-not-take-each-others-entries.md) have been mended since. These are left:
+
+- Every log has a gap that no one peer's answer closes. To join several answers, a node would have to hold them in memory, since a write of less voids what lies beyond its gap.
+- The entries that only rotten logs hold include two changes of membership. Taking both [lost payments](a-sequel-elected-a-leader-under-a-replaced-membership.md).
+- A sound log ends just where a term ends, and the rotten ones cannot show that theirs follow on.
+- Three logs have lost their newest writes [together with their headers](ruined-headers-in-three-logs-stop-the-region.md).
 
 ## Known issue
 
-If the power fails and all five nodes then find the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off across a change of leader or the replacement of a node. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.
+If the power fails and all five nodes then find several of the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off during the replacement of a node, or if the damage takes a log file's header too. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.

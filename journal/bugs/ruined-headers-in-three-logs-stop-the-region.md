@@ -1,8 +1,8 @@
 # Ruined headers in three logs stop the region, even if their segments held nothing
 
 - Kind: crash or hang
-- State: open
-- Test: `consensus.TestARegionOutlivesTheLossOfThreeSpareSegmentsHeaders`
+- State: fixed
+- Test: `consensus.TestARegionOutlivesTheLossOfThreeSpareSegmentsHeaders`, `raftlog.TestARuinedFirstSectorIsForgivenOnlyIfItCannotHaveHeldTheNewestWrite`
 
 ## How it showed
 
@@ -18,8 +18,17 @@ A spare whose first sector is gone looks just like a segment that had a few reco
 Such a segment was taken for empty. Then it was taken for empty only if the node's mark matched the record before it. Each cured the stall, and each failed
 `consensus.TestAMarkDoesNotPassOffAWipedSegmentAsASpare`: three nodes that had run without their marks forgot that run, and a term had two leaders. Neither was kept.
 
-A cure could have each segment end with a record that hands over to the next, at each start too. That was not built.
+A record that hands over from one segment to the next would cost a second sync at each change of segment, and a new format.
 
-## Known issue
+## How it was fixed
 
-If the start of the newest log file is destroyed on three of a region's five nodes at once, the region stays stopped, even if that file held nothing yet. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.
+A spare has a note in its second sector, which says that it is blank. The segment's first write is padded, and so erases the note under the same sync.
+A note that is still there proves that no write to the segment ever returned. Older releases pass over it.
+
+If the segment does hold records, its salt is found from the segment before, or from its first record. A sound record that is later than all others proves the salt. The ruined sector is then an ordinary gap.
+
+A node still counts as lost if the ruined sector may have held its newest write, or if it began the segment of the node's last start and took the first record with it. That is [rot in the last writes](rot-at-the-end-of-all-five-logs-stops-the-region.md).
+
+## What it cost
+
+One more sync for each spare, which no write waits for, and at most 4 KiB more in a segment's first write.

@@ -1,8 +1,8 @@
 # Webhooks wait for a lost volume
 
 - Kind: crash or hang
-- State: open
-- Test: `webhook.TestAShopHearsOfAPaymentThoughItsLastLineIsLost`
+- State: fixed
+- Test: `webhook.TestAShopHearsOfAPaymentThoughItsLastLineIsLost`, `webhook.TestALineThatCouldNotBeCheckedIsTakenBackIfItsVolumeShowsAnother`
 
 ## How it showed
 
@@ -14,8 +14,14 @@ At its start, and about once a minute, the forwarder reads the last line that it
 
 ## What was tried
 
-For [the archive](../archive.md), the line was known by the balance that it left. After a restore or a rollback that took another payment of the same sum for it, and dropped that one's webhook. To wait is the lesser harm.
+For [the archive](../archive.md), the line was known by the balance that it left. After a restore or a rollback that took another payment of the same sum for it, and dropped that one's webhook.
 
-## Known issue
+## How it was fixed
 
-A shop's webhooks wait until the last line that was sent can be read. If every node and every backup has lost its volume, they wait for ever.
+The forwarder guesses nothing. It notes on its disk that the line is unchecked, and goes on with the next. About once a minute it tries such a line again.
+If the volume comes back and shows another line there, all that was sent since is taken back, and sent again in order.
+
+## What it cost
+
+The first webhook after such a line is up to a minute late, and each later try can hold webhooks up for two seconds. After a restore, a shop may hear of a new line before it hears that an unchecked one is forgotten.
+A line that was never delivered is still not passed over: webhooks wait for its volume.
