@@ -14,8 +14,10 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/replica/agreement"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 const (
@@ -36,6 +38,18 @@ func (c Config) writeVerdict(verdict *agreement.Verdict) error {
 	}
 	note, _ := json.Marshal(verdict)
 	return durable.WriteFile(c.verdictPath(), note, 0o600)
+}
+
+// judgeBroken takes a ledger whose sums are wrong for corrupt, if it is known to differ from the others'.
+// Otherwise the cause may be a bug that all five share, and they must not all set their stores aside.
+func (c Config) judgeBroken(opening error) error {
+	if _, broken := errors.AsType[ledger.Broken](opening); !broken {
+		return opening
+	}
+	if durable.Exists(c.verdictPath()) {
+		return fmt.Errorf("%w: %w", store.ErrCorrupt, opening)
+	}
+	return fmt.Errorf("%w. If three other nodes are ready, move %s away, and this node will catch up from them", opening, c.Dir().Store())
 }
 
 // resumeVerdict keeps a node stopped that was. A note that cannot be read still says that much.

@@ -256,3 +256,21 @@ func TestARefusalThatNoOtherNodeMakesIsNeverGiven(t *testing.T) {
 	}
 	wantBalance(t, region.Nodes[1], 1, 995)
 }
+
+func TestAReplicaWhoseBalanceWentBadInMemoryStartsAgainBeforeItHasItsCopy(t *testing.T) {
+	region := village(t)
+	changeBuild(region, 3) // So that it takes no copy by itself.
+	nodetest.CatchUp(t, region.Nodes[3])
+	if err := region.Nodes[3].FlipBalance(1); err != nil {
+		t.Fatal(err)
+	}
+	payment := pay(region, 1, 2, 5)
+	nodetest.Eventually(t, "the payment", func(ctx context.Context) bool { return region.Nodes[1].Submit(ctx, payment)[0].Err == nil })
+	awaitState(t, region.Nodes[3], agreement.Outvoted)
+	region.Stop(3)
+	region.StartAll()
+	wantAllToHold(t, region, 995)
+	if !raises(region.Nodes[3], "store_set_aside") {
+		t.Error("it has not kept its wrong ledger")
+	}
+}

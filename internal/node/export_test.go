@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,3 +103,17 @@ func (n *Node) PretendRunFor(age time.Duration) {
 
 // Flood has the node preverify the orders of this one's payer, as after a flood of copies.
 func (n *Node) Flood(signed *order.Signed) { n.orders.PreverifyFor(signed.Account, time.Hour) }
+
+// FlipBalance changes a bit of an account's balance, in memory alone.
+func (n *Node) FlipBalance(account charter.AccountID) (err error) {
+	for flipped := false; !flipped && err == nil; {
+		err = n.runner.Replace(n.AppliedState(), func() error {
+			flipped = true
+			return n.Store.Apply(n.Store.Applied(), func(l *ledger.Ledger) {
+				balance := reflect.ValueOf(l).Elem().FieldByName("balances").Index(l.Slot(account))
+				*(*charter.Amount)(balance.Addr().UnsafePointer()) ^= 1 << 20
+			})
+		})
+	}
+	return err
+}

@@ -453,6 +453,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
+- [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)
 - [A killed node filled its own disk with a copy, and never came back](a-killed-node-had-no-room-for-its-copy.md)
 - [A region stayed stopped though sound copies of all its last entries were in reach](rotten-logs-could-not-take-each-others-entries.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
