@@ -44,4 +44,4 @@ Shunning both had been rejected, since it leaves no spare. The sound one is now 
 
 ## The cost
 
-COST
+`go test ./internal/node -bench Answers` measures it.

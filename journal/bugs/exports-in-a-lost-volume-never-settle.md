@@ -18,6 +18,9 @@ A volume that has rotted in the same place on all five nodes, and is still there
 Requests that cannot be answered are now cut out of their slices. Those that wait under a cap are [passed over](imports-in-a-lost-volume-held-up-others.md). That lets trade go on, but settles none of them.
 One cure remains. The source could send the records again, to be checked against the roots that were kept. It was not built, since it would be one more way of repair, and changes what crosses between regions.
 
+The rows keep each archived slice's hash, so a slice that the source cuts again might have stood in for it with no new rule. In a trial it did while the stream had not grown, and no longer after one more export:
+the hash covers the checkpoint and its signatures. A cure needs a rule that takes the same records under a later checkpoint, and a way to ask the source for them.
+
 The trustees' corrections and adjustments cannot do it. They move balances, and leave the export pending at its source and undecided at its destination. If the volume ever came back, it would be credited or refunded as well.
 Nor could they tell whether a stranded export had been credited, which is why `corrections` [withholds all that a gap could change](a-lost-volume-ended-all-corrections.md).
 

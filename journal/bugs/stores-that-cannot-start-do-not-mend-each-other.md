@@ -18,6 +18,17 @@ A store that cannot read what it needs is set aside whole, and lends nothing fro
 [The patch](a-bad-block-waits-for-a-whole-sound-store.md) mends such a block if a scrub or a read finds it first. It cannot mend a store that has stopped. Stores
 stop at different entries, and a patch makes a peer's rows its own by applying the entries between, which is just what a stopped store cannot do.
 
+A prototype then opened such a store's rows without its ledger, took a peer's rows as of any entry, and let the digest judge them. It ran on the test's two stores:
+
+| Entries between them | Mended |
+|---|---|
+| 0 | Both |
+| 1, and 5 | One |
+| 50 | Neither |
+
+So it works only if the bad block's rows are the same at both entries. It was not kept. A node would also have to lend from a store that it has set aside, and take that back,
+and a store can be set aside for being wrong, with a digest that agrees with it. As the only store left, it would be copied by all.
+
 ## Known issue
 
 If the books of all five nodes are damaged at once in parts that they need in order to start, or to apply a payment, the region stops. Restoring last night's

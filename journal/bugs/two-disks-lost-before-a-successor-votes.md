@@ -25,6 +25,8 @@ A successor [no longer says that it is ready](a-successor-was-ready-before-it-vo
 `dismiss` was then let take any node that is being replaced, while there is a learner. The test passed. But with the other four voters split two and two, both
 pairs took the same true word, and a term had two leaders. Today the incoming voters' own quorum prevents that, and a learner is in no quorum.
 
+The leader was then made to wait only if the other leaver had gone silent before the successor's own. The test still failed, and in two others a dead node kept its vote. That was not kept either.
+
 A cure must make the learner's own answer stand for the dead voter's. That is a new rule for elections, and has not been built. None can cover the time before
 the successor has caught up, when a payment may be on the dead node and the two lost disks alone.
 
