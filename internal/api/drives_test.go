@@ -17,7 +17,6 @@ import (
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/courier/drive"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -281,23 +280,89 @@ func writeFile(t *testing.T, path string, content []byte) {
 	}
 }
 
-// A ferry between two relays calls at neither the source nor the destination, so no load clears its files away.
+// holder returns a node of a relay that has been given a drive's cargo.
+func (r *region) holder(s stick) drive.Harbour {
+	r.unload(s)
+	return r.operator.Pin(int(r.holding(certificate.Exports)[0]) - 1)
+}
+
+// offersExports reports whether an unload at a further relay would hand it any.
+func (s stick) offersExports(t *testing.T) bool {
+	harbour := &countingHarbour{}
+	must(s.Unload(t.Context(), 9, harbour, nil))(t)
+	return harbour.exports.Load() > 0
+}
+
+type countingHarbour struct {
+	drive.Harbour
+	exports atomic.Int64
+}
+
+func (h *countingHarbour) UnloadCargo(_ context.Context, frames []byte) (cargo.Delivery, error) {
+	reader := cargo.NewReader(bytes.NewReader(frames))
+	for piece, err := reader.Next(); err == nil; piece, err = reader.Next() {
+		if piece.Parcel != nil && piece.Parcel.Stream.Kind == certificate.Exports {
+			h.exports.Add(1)
+		}
+	}
+	return cargo.Delivery{}, nil
+}
+
+// A ferry between two relays calls at neither the source nor the destination.
 func TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain(t *testing.T) {
 	relay, s, _ := startRelay(t)
-	path := s.passOffAsRelayed(t)
-	sound := must(os.ReadFile(path))(t)
-	s.damageControl(t)
-	if delivery := relay.unload(s); delivery.Early != 1 {
-		t.Errorf("the unload does not say that it left the exports: %+v", delivery)
+	holder, ferry := relay.holder(s), relay.newStick()
+	logbook := relay.loadFrom(holder, ferry, drive.Logbook{})
+	for _, earlier := range []drive.Logbook{{}, logbook} {
+		ferry.damageControl(t)
+		if delivery := relay.unload(ferry); delivery.Early != 1 || ferry.offersExports(t) {
+			t.Fatalf("with the cancel damaged, the exports are not left: %+v", delivery)
+		}
+		relay.loadFrom(holder, ferry, earlier)
+		if delivery := relay.unload(ferry); delivery.Skipped() > 0 || delivery.Relayed != 2 || !ferry.offersExports(t) {
+			t.Errorf("with the cancel loaded again, both are not passed on: %+v", delivery)
+		}
 	}
-	if exports := relay.holding(certificate.Exports); len(exports) > 0 {
-		t.Fatalf("with the cancel damaged, nodes %v hold the export", exports)
-	}
+}
 
-	writeFile(t, filepath.Join(filepath.Dir(path), "from-001-control-via-B.cargo"), sound)
-	if delivery := relay.unload(s); delivery.Skipped() > 0 || len(relay.holding(certificate.Exports)) == 0 {
-		t.Errorf("with the cancel loaded again, the exports are not passed on: %+v", delivery)
-	}
+func (r *region) loadFrom(harbour drive.Harbour, s stick, earlier drive.Logbook) (logbook drive.Logbook) {
+	nodetest.Eventually(r.t, "a load", func(ctx context.Context) bool {
+		loaded, err := s.LoadNew(ctx, r.ID, harbour, cargo.Wanted{}, earlier, nil)
+		logbook = loaded.Logbook(earlier)
+		return err == nil
+	})
+	return logbook
+}
+
+func TestTheLoadOfARelayThatLacksADamagedCancelFreesNoExport(t *testing.T) {
+	regions := startRegions(t, 3, 3)
+	home, relay, away := regions[0], regions[1], regions[2]
+	relay.interpose(func(n courier.Node) courier.Node { return loneNode{n, new(atomic.Bool)} })
+	payee := charter.Address{Region: away.ID, Account: bob}
+	first, second := home.newStick(), home.newStick()
+	home.give(alice, order.Pay{To: payee, Amount: 1})
+	home.load(first)
+	home.give(alice, order.Pay{To: payee, Amount: 300})
+	home.load(second)
+	home.give(alice, order.Cancel{Destination: away.ID, Index: 1})
+	home.load(second)
+	second.passOffAsRelayed(t)
+	second.damageControl(t)
+	relay.loadFrom(relay.holder(first), second, drive.Logbook{})
+	away.unload(second)
+	away.expectPaid(1, "after the relay's load")
+}
+
+func TestALoadOfWhatIsNewPutsACancelBesideAnExportThatIsAboard(t *testing.T) {
+	home, away := startTwo(t)
+	home.give(alice, order.Pay{To: charter.Address{Region: away.ID, Account: bob}, Amount: 300})
+	ferry := home.newStick()
+	logbook := home.loadFrom(home.operator, ferry, drive.Logbook{})
+	home.give(alice, order.Cancel{Destination: away.ID, Index: 0})
+	logbook = home.loadFrom(home.operator, home.newStick(), logbook)
+	home.loadFrom(home.operator, ferry, logbook)
+	away.unload(ferry)
+	away.expectPaid(0, "with the cancel on an earlier drive")
 }
 
 func TestAnUnloadSaysThatARelayHadNoRoom(t *testing.T) {
@@ -344,9 +409,6 @@ func TestExportsUnderOldKeysWaitForARelaysControlWhoseAmendmentIsMissing(t *test
 }
 
 func TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement(t *testing.T) {
-	if knownbug.StillFails(t, "a-damaged-cancel-that-no-statement-counts-is-passed", `the payee has been paid 300`) {
-		return
-	}
 	home, away := startTwo(t)
 	home.give(alice, order.Pay{To: charter.Address{Region: away.ID, Account: bob}, Amount: 300})
 	s := home.newStick()

@@ -62,7 +62,8 @@ func TestCapsThatWereKeptPass(t *testing.T) {
 	d.ada.Pay(d.cai, 50)
 	d.Settle()
 	d.Now++
-	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50}) // It admits the second.
+	d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: 50})
+	d.holm.Unload(nil) // It admits the second.
 	if findings := d.deep(d.holm); len(findings) > 0 || d.cai.Balance() != 155 {
 		t.Errorf("Cai holds %d, and the audit finds %v", d.cai.Balance(), findings)
 	}

@@ -19,7 +19,8 @@
 //
 // From level 3, exports that a cap holds wait for control too. The leader lets none in while it lacks
 // control that their source's statement counts, or that lies before some which has come. It goes on
-// once none of that has come for 30 seconds. An order that sets the cap takes its first step at once.
+// once 30 seconds have brought none of that, and none that was missing from another source as the wait
+// began. An order that sets the cap lets nothing in by itself.
 //
 // A bad piece is counted and skipped. A replacement node that cannot open an older parcel hands it
 // to the other four in turn.

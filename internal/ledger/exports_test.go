@@ -324,6 +324,7 @@ func TestExportsOverTheCapWaitAndCanStillBeCancelled(t *testing.T) {
 
 	s.holm.Restart(s.holm.Books)
 	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 100}))
+	s.holm.Unload(nil)
 	s.has(s.cai, 55)
 	s.Settle()
 	s.has(s.ada, 45)

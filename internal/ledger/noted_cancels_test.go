@@ -31,6 +31,7 @@ func TestANotedCancelIsAnsweredOnceWheneverItsRequestComesAgain(t *testing.T) {
 			s.Settle()
 		}
 		s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 100}))
+		s.holm.Unload(nil)
 		s.has(s.cai, 60)
 		s.Settle()
 		s.exportIs(1, ledger.Refunded, certificate.Cancelled)
@@ -49,5 +50,6 @@ func TestADamagedCancelIsNotNoted(t *testing.T) {
 		t.Error("it was taken")
 	}
 	s.accepted(s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 100}))
+	s.holm.Unload(nil)
 	s.has(s.cai, 90)
 }

@@ -81,21 +81,24 @@ func (l *Ledger) nextToRelease(sources Sources) *peer {
 	return nil
 }
 
-// An Admissible is a source whose waiting exports a release would now judge.
-type Admissible struct {
+// An Inbound is what has come of a source's control, and what is known to be missing.
+type Inbound struct {
 	Source charter.RegionID
+	// Admissible is set if a release would now judge some of its waiting exports.
+	Admissible bool
 	// Written is the control that the source is known to have written in this generation, by its
 	// newest statement or by the last record to have come. Any that is not Received may hold a cancel.
 	Written  certificate.Interval
 	Received certificate.Intervals
 }
 
-// Admissible lists those sources.
-func (v View) Admissible() (sources []Admissible) {
-	for _, p := range v.Peers() {
-		if !p.mayAdmit() {
-			continue
-		}
+// Inbound lists every source, or none if no exports are admissible.
+func (v View) Inbound() (sources []Inbound) {
+	peers := v.Peers()
+	if !slices.ContainsFunc(peers, func(p Peer) bool { return p.mayAdmit() }) {
+		return nil
+	}
+	for _, p := range peers {
 		written := certificate.Interval{First: p.floor(), End: p.floor()}
 		if said := v.SaidBy(p.Region); said != nil && said.Generation == p.Generation {
 			written.End = max(written.End, said.ControlsMade)
@@ -104,7 +107,7 @@ func (v View) Admissible() (sources []Admissible) {
 		for records := range received.All() {
 			written.End = max(written.End, records.End)
 		}
-		sources = append(sources, Admissible{p.Region, written, received})
+		sources = append(sources, Inbound{p.Region, p.mayAdmit(), written, received})
 	}
 	return sources
 }

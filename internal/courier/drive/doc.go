@@ -34,7 +34,7 @@
 // removes the file once the destination has certified receiving everything sound in it.
 //
 // A load with `--new` leaves out what went on earlier drives. But control records go again beside
-// any new exports, since they may hold cancels.
+// any exports, new or already aboard, since they may hold cancels.
 //
 // Unloading changes nothing on the drive. It also hands the region every parcel between two other
 // regions, to relay like one that came by link. When a drive brings a new statement, all five nodes
@@ -54,7 +54,7 @@
 //     file of notices counts is sound on the drive, or acknowledged by a statement there. If that
 //     statement is lost too, until the source loads the drive again.
 //   - Some of the pair's control is damaged or too new in a file that a relay wrote. The exports
-//     wait until the same is true of the source's newest statement on the drive, whoever left it.
+//     wait for as long as that file is there, since no statement need count what it held.
 //   - Some of the pair's control is called forged in a file that a relay wrote. The exports wait
 //     until the amendment that names its keys is on the drive or in the office's charter, and the
 //     destination has applied all that are. Only exports under older keys than that control's wait.
@@ -62,7 +62,8 @@
 // Other junk that a relay has carried holds nothing back. An empty file counts as damaged. A cancel
 // whose file is missing altogether was not in the delivery. A load leaves damaged control in place
 // while its pair has exports on the drive. The source's load for that destination replaces it, even
-// with `--new`, and only then clears it away.
+// with `--new`, and only then clears it away. A relay that has cargo of the pair to load removes a
+// relay's damaged control together with the pair's exports, and then loads all that it holds of them.
 //
 // Each node of a relay has its own spool. So every request with exports to pass on begins with all
 // of their pair's control on the drive. Damage holds them back as above. The relay also declines

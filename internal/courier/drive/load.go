@@ -96,11 +96,13 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	if err != nil {
 		return loaded, err
 	}
+	dropped := d.dropDamagedRelayed(wanted.Of(manifest.Relayed))
 	damaged := d.review(region, manifest, &loaded)
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	earlier = earlier.withoutControlOfNewExports(unsettled)
+	earlier = earlier.without(dropped)
+	earlier = earlier.without(d.controlOfExports(earlier, unsettled))
 	for _, parcel := range earlier.Relayed {
 		loaded.relayedEarlier[parcel] = true
 	}
@@ -136,22 +138,25 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	}
 }
 
-// withoutControlOfNewExports forgets the control of each pair that has exports for this drive,
-// since it may hold their cancels, and this drive may be unloaded first.
-func (l Logbook) withoutControlOfNewExports(unsettled []cargo.Span) Logbook {
-	sailed := slices.Clone(l.FromSource)
-	for _, parcel := range l.Relayed {
+// controlOfExports returns the control of each pair that has exports on this drive, or new ones for it.
+// That goes aboard whatever the logbook says, since it may hold their cancels, and this drive may be unloaded first.
+func (d *Drive) controlOfExports(earlier Logbook, unsettled []cargo.Span) map[certificate.Stream]bool {
+	sailed := slices.Clone(earlier.FromSource)
+	for _, parcel := range earlier.Relayed {
 		sailed = append(sailed, parcel.Span)
 	}
-	again := map[certificate.Stream]bool{}
+	control := map[certificate.Stream]bool{}
 	for _, span := range (cargo.Wanted{Except: sailed}).Of(unsettled) {
 		if span.Stream.Kind == certificate.Exports {
-			again[pair{span.Stream.Source, span.Stream.Destination}.control()] = true
+			control[pair{span.Stream.Source, span.Stream.Destination}.control()] = true
 		}
 	}
-	l.FromSource = slices.DeleteFunc(slices.Clone(l.FromSource), func(span cargo.Span) bool { return again[span.Stream] })
-	l.Relayed = slices.DeleteFunc(slices.Clone(l.Relayed), func(parcel ParcelName) bool { return again[parcel.Span.Stream] })
-	return l
+	files, _ := d.files("", "from-")
+	_, aboard := byKind(files)
+	for _, f := range aboard {
+		control[f.pair().control()] = true
+	}
+	return control
 }
 
 // fetch is one attempt, given up if the node gets nowhere.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/certificate"
 )
 
 // A Logbook lists what an office has put on drives, until that is settled.
@@ -38,4 +39,11 @@ func (l *Loaded) Logbook(earlier Logbook) Logbook {
 		relayed = append(relayed, parcel)
 	}
 	return Logbook{fromSource.List(), relayed}
+}
+
+// without returns a logbook that has forgotten some streams.
+func (l Logbook) without(streams map[certificate.Stream]bool) Logbook {
+	l.FromSource = slices.DeleteFunc(slices.Clone(l.FromSource), func(span cargo.Span) bool { return streams[span.Stream] })
+	l.Relayed = slices.DeleteFunc(slices.Clone(l.Relayed), func(parcel ParcelName) bool { return streams[parcel.Span.Stream] })
+	return l
 }

@@ -21,6 +21,10 @@ func (p pair) control() certificate.Stream {
 	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Controls}
 }
 
+func (p pair) exports() certificate.Stream {
+	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Exports}
+}
+
 // pair goes by a file's name, which is all that a damaged one may have. A region that is not named is zero.
 func (f file) pair() (named pair) {
 	fmt.Sscanf(strings.ToLower(filepath.Base(f.path)), "from-%d", &named.source)
@@ -35,25 +39,18 @@ type missingControl struct {
 	notices [][]byte
 
 	awaited map[pair]bool
-	// doubted pairs have lost something from a file. It may have been junk, or have been
-	// loaded again since.
-	doubted map[doubt]bool
+	// doubted pairs have lost something from a file that their source wrote. It may have been loaded again since.
+	doubted map[pair]bool
 	sound   cargo.Spans
 	// unknownKeys is the newest epoch of the control that a relay left, and that was called forged.
 	// An amendment may be missing, which only exports under older keys could do without.
 	unknownKeys map[pair]uint32
 }
 
-// A doubt is a pair that has lost something, and whether it was from a file that a relay wrote.
-type doubt struct {
-	pair
-	relayed bool
-}
-
 func (u *unloading) newMissingControl() *missingControl {
 	return &missingControl{
 		drive: u.drive, notices: u.notices, sound: cargo.Spans{},
-		awaited: map[pair]bool{}, doubted: map[doubt]bool{}, unknownKeys: map[pair]uint32{},
+		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unknownKeys: map[pair]uint32{},
 	}
 }
 
@@ -71,7 +68,7 @@ func (m *missingControl) noteOffered(from file, parcel *cargo.Parcel, result car
 	case result.Postponed() > 0:
 		m.awaited[pairOf(parcel)] = true
 	case !from.isRelayed():
-		m.doubt(pairOf(parcel), from)
+		m.doubted[pairOf(parcel)] = true
 	case result.Forged > 0:
 		m.unknownKeys[pairOf(parcel)] = max(m.unknownKeys[pairOf(parcel)], parcel.Epoch)
 	}
@@ -92,17 +89,20 @@ func (m *missingControl) forgetKnownKeys(ctx context.Context, destination Harbou
 	})
 }
 
-// noteRead takes what could not be read of a file of control.
+// noteRead takes what could not be read of a file of control. Nothing says what a relay's
+// file held, since its cargo may be newer than every statement.
 func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
-	if lostSomething(skipped) {
-		m.doubt(f.pair(), f)
+	switch {
+	case !lostSomething(skipped):
+	case f.isRelayed():
+		m.awaited[f.pair()] = true
+	default:
+		m.doubted[f.pair()] = true
 	}
 }
 
 // lostSomething takes what could not be read of a file.
 func lostSomething(skipped cargo.Delivery) bool { return skipped.Damaged+skipped.TooNew > 0 }
-
-func (m *missingControl) doubt(of pair, in file) { m.doubted[doubt{of, in.isRelayed()}] = true }
 
 // settleDoubts lets a pair's exports go if all the control that their source's statement counts
 // is sound or has been acknowledged. The statements need no checking: whoever
@@ -116,11 +116,8 @@ func (m *missingControl) settleDoubts() {
 		}
 		// What the source left when it last loaded this drive counts just what it wrote. Another region's copy may be older.
 		statement := m.drive.statementLeftBy(doubted.source)
-		if doubted.relayed {
-			statement = m.newestStatementBy(doubted.source)
-		}
 		if statement == nil || !m.hasAllControl(statement, doubted.destination) {
-			m.awaited[doubted.pair] = true
+			m.awaited[doubted] = true
 		}
 	}
 }
@@ -134,16 +131,6 @@ func (m *missingControl) hasAllControl(source *certificate.Statement, destinatio
 		}
 	}
 	return true
-}
-
-// newestStatementBy relies on the order of [Drive.Notices].
-func (m *missingControl) newestStatementBy(region charter.RegionID) *certificate.Statement {
-	for _, notice := range m.notices {
-		if statement := statementBy(region, notice); statement != nil {
-			return statement
-		}
-	}
-	return nil
 }
 
 // statementLeftBy returns a region's own statement from its own file of notices, or nil.

@@ -32,8 +32,9 @@ type awaitedControl struct {
 // begins, or else a source that kept writing would never be let in.
 type controlWait struct {
 	end     uint64
-	missing uint64    // zero once the wait is over
-	movedAt time.Time // when missing last changed
+	missing uint64 // zero once the wait is over
+	began   time.Time
+	movedAt time.Time // when some of it last came, or some that it may be queued behind
 }
 
 func (a *awaitedControl) noteCharter(now time.Time, number uint64) {
@@ -43,15 +44,30 @@ func (a *awaitedControl) noteCharter(now time.Time, number uint64) {
 }
 
 // cleared returns the sources whose exports may be let in. The charter's number must have been read after them.
-func (a *awaitedControl) cleared(now time.Time, number uint64, admissible []ledger.Admissible) (sources []charter.RegionID) {
+func (a *awaitedControl) cleared(now time.Time, number uint64, inbound []ledger.Inbound) (sources []charter.RegionID) {
 	if a.noteCharter(now, number); now.Sub(a.amendedAt) < statementPatience {
 		a.waits = nil
 		return nil
 	}
 	waits := make(map[charter.RegionID]controlWait)
-	for _, from := range admissible {
-		waits[from.Source] = a.waits[from.Source].next(now, from)
-		if waits[from.Source].missing == 0 {
+	var oldestMoved time.Time
+	for _, from := range inbound {
+		wait, moved := a.waits[from.Source].next(now, from)
+		if moved && (oldestMoved.IsZero() || wait.began.Before(oldestMoved)) {
+			oldestMoved = wait.began
+		}
+		waits[from.Source] = wait
+	}
+	for _, from := range inbound {
+		wait := waits[from.Source]
+		// In an unload it may be queued behind another source's. Only a wait that is as old counts, so this ends.
+		if !oldestMoved.IsZero() && !oldestMoved.After(wait.began) {
+			wait.movedAt = now
+		}
+		if wait.missing > 0 && now.Sub(wait.movedAt) >= controlPatience {
+			wait = controlWait{end: from.Written.End}
+		}
+		if waits[from.Source] = wait; from.Admissible && wait.missing == 0 {
 			sources = append(sources, from.Source)
 		}
 	}
@@ -59,22 +75,18 @@ func (a *awaitedControl) cleared(now time.Time, number uint64, admissible []ledg
 	return sources
 }
 
-func (w controlWait) next(now time.Time, from ledger.Admissible) controlWait {
+// next begins another wait if the last is over, and reports whether any awaited control has come.
+func (w controlWait) next(now time.Time, from ledger.Inbound) (_ controlWait, moved bool) {
 	if w.missing == 0 {
 		if from.Written.End <= w.end {
-			return w
+			return w, false
 		}
-		w.end = from.Written.End
+		w = controlWait{end: from.Written.End, began: now, movedAt: now}
 	}
-	var missing uint64
+	before := w.missing
+	w.missing = 0
 	for gap := range from.Received.Missing(certificate.Interval{First: min(from.Written.First, w.end), End: w.end}) {
-		missing += gap.Len()
+		w.missing += gap.Len()
 	}
-	switch {
-	case missing != w.missing:
-		return controlWait{w.end, missing, now}
-	case now.Sub(w.movedAt) >= controlPatience:
-		return controlWait{end: from.Written.End}
-	}
-	return w
+	return w, w.missing < before
 }

@@ -37,11 +37,64 @@ func TestHeldExportsWaitOnlyWhileTheirOwnSourcesControlIsComing(t *testing.T) {
 		{"none did", statementPatience, 1, 40, 40, []charter.RegionID{slow, other}},
 	} {
 		now = now.Add(step.after)
-		from := ledger.Admissible{Source: slow, Written: certificate.Interval{End: step.written}}
+		from := ledger.Inbound{Source: slow, Admissible: true, Written: certificate.Interval{End: step.written}}
 		from.Received.Add(certificate.Interval{End: step.received})
-		if got := awaited.cleared(now, step.charter, []ledger.Admissible{from, {Source: other}}); !slices.Equal(got, step.want) {
+		if got := awaited.cleared(now, step.charter, []ledger.Inbound{from, {Source: other, Admissible: true}}); !slices.Equal(got, step.want) {
 			t.Errorf("when %s, %v are let in, want %v", step.why, got, step.want)
 		}
+	}
+}
+
+func TestHeldExportsWaitWhileTheirControlMayBeQueuedBehindAnotherSources(t *testing.T) {
+	var awaited awaitedControl
+	now := time.Unix(1e9, 0)
+	quiet := ledger.Inbound{Source: 2, Admissible: true, Written: certificate.Interval{End: 20}}
+	for _, step := range []struct {
+		why               string
+		written, received uint64
+		letIn             bool
+	}{
+		{"the control of both is missing", 100, 0, false},
+		{"the other's is coming", 100, 50, false},
+		{"the last of the other's has just come", 200, 100, false},
+		{"the other has only written more since", 300, 200, true},
+	} {
+		now = now.Add(controlPatience)
+		busy := ledger.Inbound{Source: 1, Written: certificate.Interval{End: step.written}}
+		busy.Received.Add(certificate.Interval{End: step.received})
+		for range 2 {
+			if got := awaited.cleared(now, 0, []ledger.Inbound{busy, quiet}); slices.Contains(got, quiet.Source) != step.letIn {
+				t.Errorf("when %s, %v are let in", step.why, got)
+			}
+		}
+	}
+}
+
+func TestAHeldExportDoesNotPassItsCancelWhenACapIsRaisedDuringTheDelivery(t *testing.T) {
+	network, r := replicatest.Network, replicatest.Lone(t)
+	imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}})
+	exports := certificatetest.NewSource(network, 2, 1, certificate.Exports)
+	exports.Export(certificate.Export{Payer: 1, Payee: charter.Treasury, Amount: 3}, certificate.Export{Payer: 1, Payee: charter.Treasury, Amount: 4})
+	control := certificatetest.NewSource(network, 2, 1, certificate.Controls)
+	control.Control(certificate.CancelRequest{Amount: 3, Root: exports.HeadAt(1).Root})
+	statement := &certificate.Statement{Network: network.Charter.Network, Region: 2, Number: 1, Pairs: []certificate.Pair{{Peer: 1, ControlsMade: 1}}}
+	tight := replicatest.InTreasury(3, order.SetCap{Source: 2, Cap: 1}, network.Trustees...)
+	for _, proposal := range [][]byte{
+		replica.ProposeOrders(tight),
+		replica.ProposeSlices(exports.Slice(0, 2)),
+		replica.ProposeNotice(statement.Seal(certificatetest.Sign(network, 2, statement))),
+		replica.ProposeOrders(replicatest.InTreasury(4, order.SetCap{Source: 2, Cap: 10, Replaces: tight.Digest()}, network.Trustees...)),
+		replica.ProposeSlices(control.Slice(0, 1)),
+	} {
+		if err := replicatest.ApplyNext(r, r.WithEntropy(proposal)); err != nil {
+			t.Fatal(err)
+		}
+		imports.Release(t.Context())
+	}
+	var from ledger.Peer
+	err := r.ViewStale(func(view ledger.View) error { from, _ = view.Peer(2); return nil })
+	if err != nil || from.Imported.Sum != 4 || from.Refused.Sum != 3 {
+		t.Errorf("%d was imported and %d refused (%v)", from.Imported.Sum, from.Refused.Sum, err)
 	}
 }
 

@@ -48,12 +48,12 @@ func (im *Imports) nextRelease() releaseStep {
 	if im.replica.Level() < charter.Level3 {
 		return replica.ProposeReleaseWithout
 	}
-	var admissible []ledger.Admissible
+	var inbound []ledger.Inbound
 	_ = im.replica.ViewStale(func(view ledger.View) error { // A store that fails stops the node.
-		admissible = view.Admissible()
+		inbound = view.Inbound()
 		return nil
 	})
-	sources := im.awaited.cleared(time.Now(), im.replica.Charter().Number, admissible)
+	sources := im.awaited.cleared(time.Now(), im.replica.Charter().Number, inbound)
 	if !im.holds(func(l *ledger.Ledger) bool { return l.ReleasableFrom(ledger.Only(sources)) }) {
 		return nil
 	}
