@@ -30,6 +30,13 @@
 // whose slice differs from its label is refused. The charter number is how many
 // amendments the source had applied, and so says which cargo keys it used.
 //
+// From level 3, a parcel of exports of which some have been cancelled is a frame of version 3. Its
+// label ends with two more fields, which span those requests in the pair's control:
+//
+//	cancels first index (8) | end (8)
+//
+// The destination does not import the parcel until it has received all those records. No other frame has that version.
+//
 // The digest is the SHA-256 of sealed. One node of the source signs
 // "islandline parcel v1\x00" | label | digest with its checkpoint key, so that
 // a relay knows whose quota to charge and when to let go. The signature vouches

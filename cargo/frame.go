@@ -13,6 +13,8 @@ const (
 	magic     = "ISLC"
 	version   = 2
 	headBytes = 18
+	// versionWithCancels is only for a parcel whose label names cancels. So older programs read all other cargo.
+	versionWithCancels = 3
 
 	kindParcel = 1
 	kindNotice = 2
@@ -43,11 +45,11 @@ type Piece struct {
 // FrameNotice returns an amendment or a statement as a frame.
 func FrameNotice(notice []byte) []byte {
 	frame := make([]byte, headBytes, headBytes+len(notice))
-	return finishFrame(append(frame, notice...), kindNotice)
+	return finishFrame(append(frame, notice...), version, kindNotice)
 }
 
 // finishFrame fills in the head for which room was left before a body.
-func finishFrame(frame []byte, kind byte) []byte {
+func finishFrame(frame []byte, version, kind byte) []byte {
 	body := frame[headBytes:]
 	head := append(frame[:0], magic...)
 	head = append(head, version, kind)
@@ -83,8 +85,8 @@ func Parse(frame []byte) (Piece, error) {
 	switch frameVersion, kind := frame[4], frame[5]; {
 	case frameVersion == version && kind == kindNotice && len(body) > 0:
 		return Piece{Frame: frame, Notice: body}, nil
-	case frameVersion == version && kind == kindParcel:
-		parcel, err := parseParcel(body)
+	case (frameVersion == version || frameVersion == versionWithCancels) && kind == kindParcel:
+		parcel, err := parseParcel(body, frameVersion == versionWithCancels)
 		if err != nil {
 			return Piece{}, err
 		}

@@ -31,6 +31,9 @@ type Label struct {
 	// Epoch and Signer name the node of the source that sealed it.
 	Epoch  uint32
 	Signer charter.NodeID
+	// Cancels, unless empty, spans the records of the pair's control that ask to cancel some of these
+	// exports. The parcel is not to be imported before them.
+	Cancels certificate.Interval
 }
 
 // A Parcel is one slice, sealed to its destination. Its label is only a claim
@@ -52,7 +55,11 @@ func (l Label) appendTo(to []byte) []byte {
 	to = binary.BigEndian.AppendUint16(to, uint16(l.Records.Len()))
 	to = binary.BigEndian.AppendUint64(to, l.Charter)
 	to = binary.BigEndian.AppendUint32(to, l.Epoch)
-	return binary.BigEndian.AppendUint64(to, uint64(l.Signer))
+	to = binary.BigEndian.AppendUint64(to, uint64(l.Signer))
+	if l.Cancels.Empty() {
+		return to
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, l.Cancels.First), l.Cancels.End)
 }
 
 // Outdated reports whether the destination has since replaced every node that the parcel was
@@ -78,10 +85,14 @@ func (p *Parcel) frame() []byte {
 	frame := p.appendTo(make([]byte, headBytes, 256+len(p.sealed)))
 	frame = append(frame, p.Digest[:]...)
 	frame = append(frame, p.signature[:]...)
-	return finishFrame(append(frame, p.sealed...), kindParcel)
+	frame = append(frame, p.sealed...)
+	if p.Cancels.Empty() {
+		return finishFrame(frame, version, kindParcel)
+	}
+	return finishFrame(frame, versionWithCancels, kindParcel)
 }
 
-func parseParcel(body []byte) (*Parcel, error) {
+func parseParcel(body []byte, namesCancels bool) (*Parcel, error) {
 	p, r := new(Parcel), wire.NewReader(body)
 	r.Fill(p.Network[:])
 	p.Stream.Source = charter.RegionID(r.Uint16())
@@ -90,6 +101,9 @@ func parseParcel(body []byte) (*Parcel, error) {
 	first, count := r.Uint64(), uint64(r.Uint16())
 	p.Records = certificate.Interval{First: first, End: first + count}
 	p.Charter, p.Epoch, p.Signer = r.Uint64(), r.Uint32(), charter.NodeID(r.Uint64())
+	if namesCancels {
+		p.Cancels = certificate.Interval{First: r.Uint64(), End: r.Uint64()}
+	}
 	r.Fill(p.Digest[:])
 	r.Fill(p.signature[:])
 	p.sealed = r.Rest()
@@ -99,6 +113,8 @@ func parseParcel(body []byte) (*Parcel, error) {
 		r.Fail("no such stream")
 	case count == 0 || count > certificate.MaxRecords || first > math.MaxInt64:
 		r.Fail("%d records from %d", count, first)
+	case namesCancels && (p.Cancels.First >= p.Cancels.End || p.Stream.Kind != certificate.Exports):
+		r.Fail("cancels from %d to %d", p.Cancels.First, p.Cancels.End)
 	case len(p.sealed) > maxSealedBytes:
 		r.Fail("%d sealed bytes", len(p.sealed))
 	}

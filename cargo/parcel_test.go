@@ -85,7 +85,7 @@ func TestEveryFlippedBitIsCaughtEvenWithTheChecksumsRepaired(t *testing.T) {
 		if bit/8 < headBytes {
 			continue
 		}
-		if piece, err := Parse(finishFrame(flipped, kindParcel)); err == nil && piece.Parcel.Verify(islands.Charter) == nil {
+		if piece, err := Parse(finishFrame(flipped, version, kindParcel)); err == nil && piece.Parcel.Verify(islands.Charter) == nil {
 			t.Fatalf("bit %d passed the signature", bit)
 		}
 	}
@@ -114,7 +114,7 @@ func TestARegionCannotSealInAnothersName(t *testing.T) {
 // misSealed is what a node of the source could make with its own key.
 func misSealed(first, end uint64, message []byte) *Parcel {
 	span := Span{certificate.Stream{Source: 1, Destination: 2}, certificate.Interval{First: first, End: end}}
-	return must(Parse(must(seal(islands.Charter, 4, islands.Regions[1].Nodes[4], span, message)))).Parcel
+	return must(Parse(must(seal(islands.Charter, 4, islands.Regions[1].Nodes[4], span, certificate.Interval{}, message)))).Parcel
 }
 
 func TestALabelMustDescribeItsContents(t *testing.T) {
@@ -167,6 +167,24 @@ func BenchmarkVerifyAndOpen(b *testing.B) {
 	}
 }
 
+func TestALabelNamesCancelsFromLevel3AndNobodyCanTakeThemOff(t *testing.T) {
+	slice, cancels := trickle(3, ""), certificate.Interval{First: 7, End: 9}
+	parcel := must(Parse(must(SealBehind(cancels, islands.Charter, 4, islands.Regions[1].Nodes[4], slice)))).Parcel
+	if err := parcel.Verify(islands.Charter); err != nil || parcel.Cancels != cancels || !bytes.Equal(must(parcel.Open(secretsOf(2, 1))), slice) {
+		t.Fatalf("it names %v (%v)", parcel.Cancels, err)
+	}
+	for _, parcel.Cancels = range []certificate.Interval{{}, {First: 7, End: 8}, {First: 8, End: 9}} {
+		if altered := must(Parse(parcel.frame())).Parcel; altered.Verify(islands.Charter) == nil {
+			t.Errorf("it verifies with %v", altered.Cancels)
+		}
+	}
+	unswitched := *islands.Charter
+	unswitched.Level = charter.Level2
+	if frame := must(SealBehind(cancels, &unswitched, 4, islands.Regions[1].Nodes[4], slice)); frame[len(magic)] != version {
+		t.Errorf("at level 2, the frame has version %d", frame[len(magic)])
+	}
+}
+
 // FuzzOpen gets past the checksums and, as a source's node could, the sealing.
 func FuzzOpen(f *testing.F) {
 	slice, secrets := trickle(3, "memo memo memo memo memo memo memo memo"), secretsOf(2, 1)
@@ -174,7 +192,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(encoder().EncodeAll(slice, []byte{zstandard}))
 	f.Add(append([]byte{asItIs}, slice...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if parcel, err := parseParcel(data); err == nil {
+		if parcel, err := parseParcel(data, false); err == nil {
 			if !bytes.Equal(parcel.frame()[headBytes:], data) {
 				t.Fatal("a parcel has two encodings")
 			}

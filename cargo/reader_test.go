@@ -85,7 +85,7 @@ func TestHeadsInsideHeadsCostLinearWork(t *testing.T) {
 }
 
 func TestANewerFormatIsCountedAndNeverMisread(t *testing.T) {
-	frames, reader := readAll(t, bytes.NewReader(slices.Concat(headClaiming(version+1, 0), first)))
+	frames, reader := readAll(t, bytes.NewReader(slices.Concat(headClaiming(versionWithCancels+1, 0), first)))
 	if skipped := reader.Skipped(); len(frames) != 1 || skipped.TooNew != 1 || skipped.Damaged != 0 {
 		t.Fatalf("%d frames and %+v", len(frames), skipped)
 	}
@@ -104,7 +104,7 @@ func TestAFailingSourceGivesItsFramesAndThenItsError(t *testing.T) {
 
 func FuzzReader(f *testing.F) {
 	f.Add(slices.Concat(first, third[:30], sealed(trickle(1, ""))))
-	f.Add(slices.Concat(headClaiming(version, 40), headClaiming(version+1, 0), second))
+	f.Add(slices.Concat(headClaiming(version, 40), headClaiming(versionWithCancels+1, 0), second))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		frames, reader := readAll(t, bytes.NewReader(stream))
 		rest := stream

@@ -35,14 +35,23 @@ var zeroNonce [12]byte
 // Seal returns a frame that holds an encoded slice, readable by each present
 // node of its destination. Signer is a present node of the slice's source.
 func Seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, slice []byte) ([]byte, error) {
+	return SealBehind(certificate.Interval{}, network, signer, keys, slice)
+}
+
+// SealBehind is Seal for exports that are to wait for some of their pair's control, as [Label.Cancels].
+// Below level 3 that is left out, since another region might not be able to read it.
+func SealBehind(cancels certificate.Interval, network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, slice []byte) ([]byte, error) {
 	header, err := certificate.Peek(slice)
 	if err != nil {
 		return nil, fmt.Errorf("sealing a slice: %w", err)
 	}
-	return seal(network, signer, keys, Span{header.Checkpoint.Stream, header.Records}, compress(slice))
+	if network.NetworkLevel() < charter.Level3 {
+		cancels = certificate.Interval{}
+	}
+	return seal(network, signer, keys, Span{header.Checkpoint.Stream, header.Records}, cancels, compress(slice))
 }
 
-func seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, span Span, message []byte) ([]byte, error) {
+func seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, span Span, cancels certificate.Interval, message []byte) ([]byte, error) {
 	source, destination := network.Region(span.Stream.Source), network.Region(span.Stream.Destination)
 	if source == nil || destination == nil || source.Node(signer) == nil {
 		return nil, fmt.Errorf("sealing a slice: the charter has no node %d in region %d, or no region %d",
@@ -52,7 +61,7 @@ func seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKey
 	if secret == nil {
 		return nil, fmt.Errorf("sealing a slice: node %d lacks the checkpoint key that the charter names", signer)
 	}
-	parcel := Parcel{Label: Label{network.Network, span, network.Number, source.Epoch, signer}}
+	parcel := Parcel{Label: Label{network.Network, span, network.Number, source.Epoch, signer, cancels}}
 	var key [keyBytes]byte
 	rand.Read(key[:])
 	sealed := []byte{byte(len(destination.Nodes))}

@@ -123,6 +123,10 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		report(skipped, nil)
 		return
 	}
+	if awaits, err := a.awaitsCancels(piece.Parcel.Label, slice); awaits || err != nil {
+		report(cargo.Delivery{Early: 1}, err)
+		return
+	}
 	release, err := a.intake.admit(a.ctx, len(slice))
 	if err != nil {
 		return

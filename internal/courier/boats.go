@@ -47,7 +47,9 @@ func (c *Courier) noteBoat(from []charter.RegionID) {
 		c.mu.Lock()
 		c.routes.boatCame(time.Now(), region)
 		c.mu.Unlock()
-		_ = os.WriteFile(filepath.Join(c.boatsDir(), strconv.Itoa(int(region))), nil, 0o600)
+		note := filepath.Join(c.boatsDir(), strconv.Itoa(int(region)))
+		_ = os.WriteFile(note, nil, 0o600)
+		_ = os.Chtimes(note, time.Time{}, time.Now()) // The file system may go by another clock.
 	}
 }
 

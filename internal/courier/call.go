@@ -159,6 +159,9 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 		return false, cmp.Or(context.Cause(ctx), err)
 	}
 	c.noteThinness(p, line)
+	if c.followsAnOutage(p) {
+		p.parcelRecords = firstParcelRecords
+	}
 	s := c.newSession(p, line)
 	err = s.run(afterBreak, opened)
 	err = cmp.Or(context.Cause(ctx), err)

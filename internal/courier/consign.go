@@ -29,7 +29,9 @@ type consignments struct {
 	sentBytes     int // of parcels
 	// passed is, for each of this region's streams of exports, where to go on looking
 	// for some that may overtake. So no cancelled export is read at every turn.
-	passed    map[certificate.Stream]uint64
+	passed map[certificate.Stream]uint64
+	// announced is how much of each stream of control needs no further statement to count it.
+	announced map[certificate.Stream]uint64
 	rota      rota
 	openTurns []turn // oldest first
 	toReseal  []charter.RegionID
@@ -69,6 +71,7 @@ func newConsignments(now time.Time) consignments {
 		partlyTaken: make(map[certificate.Stream]setback),
 		flows:       make(map[charter.RegionID]*flow),
 		forwarded:   make(map[spool.Lot]*forwarding),
+		announced:   make(map[certificate.Stream]uint64),
 		passed:      make(map[certificate.Stream]uint64),
 	}
 }
@@ -81,6 +84,7 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 		}
 		s.destinations[region].open = true
 	}
+	s.seeksBegun = s.begun.length > 0 && (s.seeksBegun || len(asked) > 0)
 	// Replies come in order, so the answer accounts for all that was sent before.
 	superseded := func(stream certificate.Stream, _ *certificate.Intervals) bool {
 		return slices.Contains(asked, stream.Destination)
@@ -116,7 +120,11 @@ func (s *session) consign(now time.Time) (busy bool, err error) {
 		return false, err
 	}
 	home, held := s.node.Region(), s.heldFor()
-	for _, source := range s.rota.sources.inOrder(slices.Insert(slices.Sorted(maps.Keys(held)), 0, home)) {
+	sources := s.rota.sources.inOrder(shuffled(append(slices.Collect(maps.Keys(held)), home)))
+	if begun, found := s.findBegun(now, held); found {
+		sources, held[begun.Source] = slices.Insert(sources, 0, begun.Source), []charter.RegionID{begun.Destination}
+	}
+	for _, source := range sources {
 		before, weight := s.sentBytes, len(held)
 		if source == home {
 			weight = 1
@@ -189,6 +197,9 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 	} else if hurried, err := s.hurryCancels(parcel.Span, own); hurried || err != nil {
 		return hurried, err
 	}
+	if err := s.announceOwn(parcel.Span); err != nil {
+		return false, err
+	}
 	s.sent.Add(parcel.Span)
 	err = s.sendParcel(parcel, s.sent[parcel.Stream], func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
 	s.rota.noteOwn(parcel)
@@ -225,7 +236,7 @@ func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Inte
 			lacking.End = lacking.First + s.peer.parcelRecords
 			s.peer.parcelRecords = min(2*s.peer.parcelRecords, certificate.MaxRecords)
 		}
-		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking)
+		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking, spool.SpansOf(s.sent, controlOf(stream)))
 	}
 	parcel.Span = cargo.Span{Stream: stream, Records: lacking}
 	return parcel, err

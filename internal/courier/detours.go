@@ -89,14 +89,20 @@ func (d *detour) follow(now time.Time, firsts map[certificate.Stream]uint64, hop
 
 // guessRole is the role of a peer that knows no way to a destination. It may have forgotten one, as
 // nodes do that are switched off between windows. So it gets all the cargo once some is
-// acknowledged that cannot have gone directly, and a sample of what is held once that is overdue.
+// acknowledged that cannot have gone directly, and a sample of what is held once that is overdue, or may be.
 func (r *routes) guessRole(destination charter.RegionID) role {
 	d := r.detours[destination]
 	if d == nil {
-		return role{sample: true}
+		return role{sample: true, held: r.inherited[destination]}
 	}
 	delivers := d.movedAt.After(r.previouslyOpened) && d.movedAt.After(r.lastLink[destination].Add(r.hop))
-	return role{sample: !delivers, held: delivers || d.overdue}
+	return role{sample: !delivers, held: delivers || d.overdue || r.inherited[destination]}
+}
+
+func (c *Courier) noteInherited(destination charter.RegionID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.routes.inherited[destination] = true
 }
 
 // detourTo returns the peer that is to carry a destination's cargo besides its relays, or

@@ -84,8 +84,9 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 	if f.inFlight >= f.window {
 		return false, nil
 	}
+	turn := s.rota.heldTurn(source)
 	for i := range destinations {
-		span, frame := s.nextHeld(now, source, destinations[(s.rota.heldTurns[source]+i)%len(destinations)])
+		span, frame := s.nextHeld(now, source, destinations[(turn+i)%len(destinations)])
 		if frame == nil {
 			continue
 		}
@@ -94,11 +95,14 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		if s.node.Charter().Number != s.amendedTo {
 			return false, nil
 		}
+		if err := s.announce(span.Span); err != nil {
+			return false, err
+		}
 		f.inFlight++
 		sent := &s.forwardingOf(span).sent
 		sent.Add(span.Records)
 		err := s.sendParcel(sealed{span.Span, frame}, sent, func(result cargo.Delivery) { s.heldReceipted(span, result) })
-		s.rota.heldTurns[source] += i + 1
+		s.rota.heldTurns[source] = turn + i + 1
 		return true, err
 	}
 	return false, nil

@@ -57,7 +57,7 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 		}
 	}
 	for _, span := range spans {
-		if err := c.loadSpan(to, network, checkpoints[span.Stream], span.Records); err != nil {
+		if err := c.loadSpan(to, network, checkpoints[span.Stream], span.Records, manifest.Unsettled); err != nil {
 			return err
 		}
 	}
@@ -102,9 +102,9 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	return checkpoints, nil
 }
 
-func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval) error {
+func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) error {
 	for records.End = min(records.End, under.Size); records.First < records.End; {
-		frame, end, err := c.pack(network, under, records)
+		frame, end, err := c.pack(network, under, records, ahead)
 		if err != nil {
 			return err
 		}
@@ -116,12 +116,16 @@ func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certifi
 	return nil
 }
 
-// pack seals as many of the wanted records as one parcel holds.
-func (c *Courier) pack(network *charter.Charter, under certificate.SignedCheckpoint, want certificate.Interval) (frame []byte, end uint64, err error) {
+// pack seals as many of the wanted records as one parcel holds. Ahead has the control that goes before it.
+func (c *Courier) pack(network *charter.Charter, under certificate.SignedCheckpoint, want certificate.Interval, ahead []cargo.Span) (frame []byte, end uint64, err error) {
 	slice, end, err := c.node.Cut(under, want)
 	if err != nil {
 		return nil, 0, fmt.Errorf("cutting a slice: %w", err)
 	}
-	frame, err = cargo.Seal(network, c.node.ID(), c.node.Keys(), slice)
+	cancels, err := c.cancelsOf(cargo.Span{Stream: under.Stream, Records: certificate.Interval{First: want.First, End: end}}, ahead)
+	if err != nil {
+		return nil, 0, err
+	}
+	frame, err = cargo.SealBehind(cancels, network, c.node.ID(), c.node.Keys(), slice)
 	return frame, end, err
 }

@@ -113,6 +113,15 @@ func writeMessage(to io.Writer, kind byte, body []byte) error {
 
 // readMessage returns as much of the body as came, even with an error.
 func readMessage(from io.Reader, allowed limits) (kind byte, body []byte, err error) {
+	if kind, body, err = readHead(from, allowed); err != nil {
+		return 0, nil, err
+	}
+	n, err := io.ReadFull(from, body)
+	return kind, body[:n], err
+}
+
+// readHead returns a message's kind, and room for its body.
+func readHead(from io.Reader, allowed limits) (kind byte, body []byte, err error) {
 	var head [5]byte
 	if _, err := io.ReadFull(from, head[:]); err != nil {
 		return 0, nil, err
@@ -121,9 +130,7 @@ func readMessage(from io.Reader, allowed limits) (kind byte, body []byte, err er
 	if limit, known := allowed[head[0]]; !known || length > limit {
 		return 0, nil, fmt.Errorf("no message of kind %d and %d bytes may come from that end", head[0], length)
 	}
-	body = make([]byte, length)
-	n, err := io.ReadFull(from, body)
-	return head[0], body[:n], err
+	return head[0], make([]byte, length), nil
 }
 
 func (h hello) encode() []byte {

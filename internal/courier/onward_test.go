@@ -11,7 +11,6 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier/spool"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
@@ -94,9 +93,7 @@ func TestARelayKeepsNoExportWhoseCancelNeedsAMissingAmendment(t *testing.T) {
 }
 
 func TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement(t *testing.T) {
-	if knownbug.StillFails(t, "a-damaged-cancel-that-no-statement-counts-is-passed", `the export is kept without its cancel`) {
-		return
-	}
+	t.Parallel()
 	islands := archipelago(t, 3, 3, Config{RelayQuota: 2 * spool.BlockBytes})
 	west, middle, east := islands[0], islands[1], islands[2]
 	control, exports := west.cancelAndExports(east)
@@ -108,8 +105,8 @@ func TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement(
 	arrival.take(control, got.Add)
 	arrival.take(exports, got.Add)
 	check(t, arrival.finish())
-	if got.OverQuota == 1 && got.Relayed == 1 {
-		t.Error("the export is kept without its cancel")
+	if got.OverQuota != 2 {
+		t.Errorf("the export is kept without its cancel: %+v", got)
 	}
 }
 

@@ -59,7 +59,7 @@ type peer struct {
 
 	// Likewise one at a time takes its calls.
 	listener chan struct{}
-	begun    []byte
+	inbox    inbox
 	hellos   *rate.Limiter
 
 	// Guarded by Courier.mu.
@@ -84,6 +84,7 @@ func newPeer(region charter.RegionID) *peer {
 		work:          make(chan struct{}, 1),
 		calling:       make(chan struct{}, 1),
 		windowOpening: make(chan struct{}),
+		rota:          newRota(),
 		patience:      leastPatience,
 		parcelRecords: certificate.MaxRecords,
 		signAt:        make(map[charter.RegionID]time.Time),
@@ -139,6 +140,7 @@ func (c *Courier) arrangeLinks() {
 		}
 		if c.peers[id] == nil {
 			c.peers[id] = newPeer(id)
+			c.peers[id].inbox = c.openInbox(id)
 		}
 		p, wanted := c.peers[id], leads && !pauses.Covers(id)
 		if p.link != nil && (!wanted || p.link.charter != network.Number || p.link.fenced != fenced) {

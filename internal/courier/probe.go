@@ -153,8 +153,12 @@ func (c *Courier) connectAside(ctx context.Context, nodes []charter.Node, leader
 }
 
 func (c *Courier) connect(ctx context.Context, node charter.Node) (net.Conn, error) {
+	address := cmp.Or(c.config.Via[node.Link], node.Link)
+	if c.config.Network != nil {
+		return c.config.Network.Dial(ctx, address)
+	}
 	dialer := net.Dialer{Timeout: dialTime, Control: tuneForSatellite, KeepAliveConfig: keepAlive(max(keepAliveAfter, c.probeInterval()))}
-	return dialer.DialContext(ctx, "tcp", cmp.Or(c.config.Via[node.Link], node.Link))
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 func keepAlive(idle time.Duration) net.KeepAliveConfig {

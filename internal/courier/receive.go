@@ -29,7 +29,7 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 	var answering atomic.Bool
 	c.running.Go(func() { sendReplies(arrival, line, replies, &answering) })
 	for {
-		kind, body, err := from.nextMessage(line)
+		kind, body, err := from.inbox.next(line)
 		if err != nil {
 			break
 		}
@@ -110,7 +110,7 @@ func (c *Courier) answerHello(arrival *arrival, caller *peer, body []byte) ([]by
 	}
 	arrival.beginAfresh(greeting.asks)
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
-	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.begun)}
+	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.inbox.begun)}
 	relaying := slices.ContainsFunc(greeting.asks, func(region charter.RegionID) bool { return region != home })
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.

@@ -132,7 +132,7 @@ const mostOffered = 64
 
 // keepBehindControl puts a parcel for another region in the spool, unless it is exports whose control has
 // been turned away, and is still missing. A full quota may be one key's junk, so that stops another key's exports
-// only if the spool lacks control which their source's statement counts.
+// only if the spool lacks control which their label names, or their source's statement counts.
 func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 	if err := a.catchUpFor(piece.Parcel); err != nil {
 		return cargo.Delivery{}, err
@@ -141,7 +141,7 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 		return cargo.Delivery{}, nil // It is no relay, so the unload has no lack of room to report.
 	}
 	control, by := controlOf(piece.Parcel.Stream), spool.SealerOf(piece.Parcel)
-	if rank(piece) == rankExports && (a.stillUnkept(control, by) || a.stillUnkept(control, spool.AnyKey)) {
+	if rank(piece) == rankExports && (a.stillUnkept(control, by) || a.stillUnkept(control, spool.AnyKey) || a.refusedCancelsOf(piece.Parcel.Label)) {
 		return cargo.Delivery{OverQuota: 1}, nil
 	}
 	if rank(piece) == rankExports && a.unamended[control] {
@@ -159,6 +159,9 @@ func (a *arrival) keepBehindControl(piece cargo.Piece) (cargo.Delivery, error) {
 		result = a.keepWithin(quota, piece)
 	} else {
 		by = spool.AnyKey
+	}
+	if a.way == bySibling && result.Relayed > 0 {
+		a.noteInherited(control.Destination)
 	}
 	if rank(piece) != rankControl {
 		return result, nil

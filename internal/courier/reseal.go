@@ -135,7 +135,7 @@ func (c *Courier) reseal(line *line) error {
 	for _, span := range spans {
 		span.Records.End = min(span.Records.End, span.Records.First+left)
 		left -= span.Records.Len()
-		if err := c.loadSpan(frameWriter{line}, network, checkpoints[span.Stream], span.Records); err != nil {
+		if err := c.loadSpan(frameWriter{line}, network, checkpoints[span.Stream], span.Records, spans); err != nil {
 			return err
 		}
 	}

@@ -3,15 +3,19 @@ package courier
 import (
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // A full parcel can take longer to send than a bad line stays up. So the called
 // end keeps the beginning of the frame that a cut fell in, and names it in its
-// next answer, and the caller sends only the rest. Both keep this in memory: a
-// change of leader costs one frame.
+// next answer, and the caller sends only the rest. A relay cannot make a parcel smaller, so
+// that must outlast a restart of either end: the beginning is kept on disk, and the relay finds the
+// parcel in its spool. A source seals its own afresh, and smaller.
 
 // A beginning names the first bytes of a frame. It is only a hint, since the
 // frame is checked like any other once it is whole.
@@ -56,15 +60,32 @@ func (p *peer) forget(span cargo.Span) {
 	p.unreceipted = slices.DeleteFunc(p.unreceipted, func(parcel sealed) bool { return parcel.Span == span })
 }
 
-// nextMessage reads a message from the peer. It gives the rest of a frame its
-// beginning, and keeps what has come of a frame that is cut off.
-func (p *peer) nextMessage(from *line) (kind byte, body []byte, err error) {
-	kind, body, err = readMessage(from, fromCaller)
-	if kind == kindRest {
-		kind, body, p.begun = kindFrame, append(p.begun, body...), nil
+// findBegun looks once among the held parcels that are next to go, for the one that the peer has begun.
+func (s *session) findBegun(now time.Time, held map[charter.RegionID][]charter.RegionID) (_ certificate.Stream, found bool) {
+	if !s.seeksBegun {
+		return certificate.Stream{}, false
 	}
-	if err != nil && kind == kindFrame && len(body) > 0 && len(body) < cargo.MaxFrameBytes {
-		p.begun = body
+	s.seeksBegun = false
+	for source, destinations := range held {
+		for _, destination := range destinations {
+			if span, frame := s.nextHeld(now, source, destination); s.begun.begins(frame) {
+				return span.Stream, true
+			}
+		}
 	}
-	return kind, body, err
+	return certificate.Stream{}, false
+}
+
+// followsAnOutage reports whether this node's first call to a peer finds exports that have long been waiting.
+func (c *Courier) followsAnOutage(p *peer) (follows bool) {
+	if p.linkedAt.Load() != 0 {
+		return false
+	}
+	aMinuteAgo := c.node.Now() - charter.Time(time.Minute.Milliseconds())
+	_ = c.node.ViewStale(func(view ledger.View) error { // A node that cannot read has stopped, and says why.
+		standing, _ := view.Peer(p.region)
+		follows = standing.OldestPending != 0 && standing.OldestPending < aMinuteAgo
+		return nil
+	})
+	return follows
 }

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -18,6 +19,28 @@ type rota struct {
 	heldTurns map[charter.RegionID]int     // among each source's destinations
 	// owed is how many bytes of exports may go before the next parcel of control.
 	owed int
+}
+
+// A restart forgets the rota. So the first turns are drawn by lot, or else a node that is
+// on for only one parcel at a time would always send the same stream's.
+func newRota() rota {
+	return rota{ownTurns: [...]int{anyTurn(), anyTurn()}}
+}
+
+func anyTurn() int { return rand.IntN(1 << 20) }
+
+// heldTurn returns whose turn it is among a source's destinations.
+func (r *rota) heldTurn(source charter.RegionID) int {
+	if turn, drawn := r.heldTurns[source]; drawn {
+		return turn
+	}
+	return anyTurn()
+}
+
+// shuffled settles ties among sources.
+func shuffled(sources []charter.RegionID) []charter.RegionID {
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	return sources
 }
 
 // clone returns a rota that is ready for use, even from the zero value.

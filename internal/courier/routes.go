@@ -39,6 +39,9 @@ type routes struct {
 	chosen  map[charter.RegionID][]charter.RegionID
 	// detours are for the destinations whose cargo is waiting: see detours.go.
 	detours map[charter.RegionID]*detour
+	// inherited has the destinations of cargo that this node found on its disk, or had from a sibling,
+	// since it last reached them. Nobody knows how long that has waited.
+	inherited map[charter.RegionID]bool
 }
 
 func newRoutes(hop time.Duration) *routes {
@@ -52,6 +55,7 @@ func newRoutes(hop time.Duration) *routes {
 		through:   make(map[charter.RegionID]map[charter.RegionID]time.Time),
 		chosen:    make(map[charter.RegionID][]charter.RegionID),
 		detours:   make(map[charter.RegionID]*detour),
+		inherited: make(map[charter.RegionID]bool),
 	}
 }
 
@@ -64,6 +68,7 @@ func (r *routes) heard(now time.Time, peer charter.RegionID, reaches []reach) {
 		r.opened = now
 	}
 	r.connected[peer] = true
+	delete(r.inherited, peer)
 	r.through[peer] = make(map[charter.RegionID]time.Time)
 	for _, reach := range reaches {
 		r.through[peer][reach.region] = now.Add(-reach.age).Add(-r.hop)

@@ -40,6 +40,8 @@ type session struct {
 
 	welcomed bool
 	begun    beginning // of a frame, which the peer has from an earlier call
+	// seeksBegun is set until the spool has been searched for that frame.
+	seeksBegun bool
 	greetings
 	consignments
 }

@@ -102,6 +102,13 @@ func (s *Spool) lacksCounted(span cargo.Span, except Sealer) bool {
 	return !s.coversUnder(span, func(by Sealer) bool { return by != except })
 }
 
+// Counted returns the control of a stream that its source's newest statement says has been written.
+func (s *Spool) Counted(control certificate.Stream) certificate.Interval {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counted[control]
+}
+
 // LacksAnyCounted is lacksCounted for several spans, under whatever key.
 func (s *Spool) LacksAnyCounted(spans []cargo.Span) bool {
 	s.mu.Lock()
