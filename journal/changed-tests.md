@@ -1021,3 +1021,14 @@ No independent reader has checked these yet.
 - `agreement.TestAnAnswerTakesASecondNodeOrAmongBuildsAMajority` has the five cases of the test about refusals that it replaces, and two more.
 - `raftlog.TestOnlyABadSectorThatMayHoldTheNewestWriteKeepsALogShut` demanded that a spare's unreadable first sector keeps the log shut. A spare now [proves that it is blank](bugs/ruined-headers-in-three-logs-stop-the-region.md), so the log must open, whole. For the same reason the tests in `consensus` know a spare by its first sector alone.
 - `webhook.TestAShopHearsOfAPaymentThoughItsLastLineIsLost` made every line unreadable, the new one too, and asked only that the feed be opened. It now loses the old line, and demands the new one's webhook.
+## Cancels that are lost
+
+Their author changed these, and **nobody else has checked them.**
+
+| Test | Change |
+|---|---|
+| `api.TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain` | It copied a sound file beside the damaged one, and wanted the exports to go. No unload can tell that drive from one whose damaged file held a newer cancel, so the test demanded [the bug](cancels-first.md). Now a real relay loads the ferry again, with and without a logbook |
+| `ledger.TestExportsOverTheCapWaitAndCanStillBeCancelled`, `TestANotedCancelIsAnsweredOnceWheneverItsRequestComesAgain`, `TestADamagedCancelIsNotNoted` and `audit.TestCapsThatWereKeptPass` | Each runs the leader's release after it raises the cap, since [the order lets nothing in](bugs/a-new-cap-let-held-exports-pass-their-cancels.md). No assertion changed |
+| `courier.TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery`, `TestALinkOffersACancelThatWasLeftOutAgainAndCarriesExportsMeanwhile` and `drive.TestACancelThatNeedsALostVolumeIsSkippedAndKeepsNoExportOnTheDrive` | Each had a mock drop a true cancel, and wanted its export paid though that had not left. The mocks stand for a forgery, which no true label names, and for the cancel of an export that has arrived. The export now leaves before its cancel. No assertion changed |
+| The reader's tests in `cargo` | Their frame of a format to come has version 4, since 3 is now in use |
+| `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement` | No longer expected to fail, and stricter: both parcels must be refused |

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -48,6 +49,11 @@ func TestALinkOffersACancelThatWasLeftOutAgainAndCarriesExportsMeanwhile(t *test
 	lost.Store(true)
 	away.reopenCouriers(func(n Node) Node { return forgetfulNode{n, &lost, &leftOut} })
 	home.export(away.ID, 1, noMemo)
+	drive := framesOf(home.load()) // Only an export that has arrived can be in a volume.
+	nodetest.Eventually(t, "the drive to be unloaded", func(ctx context.Context) bool {
+		_, err := away.leader().Unload(ctx, bytes.NewReader(drive))
+		return err == nil
+	})
 	home.Do(1, order.Cancel{Destination: away.ID, Index: 0}, home.Member(1))
 	window(true, home, away)
 	nodetest.Eventually(t, "the link to offer the cancel four times", func(context.Context) bool { return leftOut.Load() >= 4 })

@@ -117,5 +117,8 @@ func (s *session) announce(parcel cargo.Span) error {
 	if newest.Raw == nil || s.offered[offerOf(newest)] {
 		return nil
 	}
+	if line := certificate.CutLine(newest.Raw, s.peer.region); line != nil && !s.isSmall() && parcel.Stream.Destination == s.peer.region {
+		return s.sendStatement(queued{newest, line})
+	}
 	return s.sendStatement(queued{newest, newest.Raw})
 }

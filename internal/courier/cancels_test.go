@@ -93,7 +93,10 @@ func (i *island) cancelAndExports(to *island) (control, exports cargo.Piece) {
 
 func TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery(t *testing.T) {
 	home, away := pair(t)
-	control, exports := home.cancelAndExports(away)
+	home.export(away.ID, 1, noMemo)
+	loaded := home.load()
+	exports := loaded[len(loaded)-1] // Its label names no cancel.
+	control, _ := home.cancelAndExports(away)
 	reasons := make(chan error, 1)
 	away.reopenCouriers(func(n Node) Node { return fussyNode{patient(n), reasons} })
 	arrival := away.leader().newArrival(nodetest.Patience(t), byLink)

@@ -17,10 +17,15 @@
 // applied. So a cancel in the same delivery wins. If control finds no room, meets a fence or awaits
 // a statement, that source's exports are turned away until it has been taken.
 //
+// From level 3, exports that leave after their cancels name those in their parcel's label (see package
+// cargo). Whatever is lost on the way, the destination counts that parcel as early until it has them.
+// A relay that has had no room for them does not keep the parcel.
+//
 // From level 3, exports that a cap holds wait for control too. The leader lets none in while it lacks
 // control that their source's statement counts, or that lies before some which has come. It goes on
 // once 30 seconds have brought none of that, and none that was missing from another source as the wait
-// began. An order that sets the cap lets nothing in by itself.
+// began. An order that sets the cap lets nothing in by itself. On a link, a source makes a statement
+// and sends it unasked before control that leaves cancels behind. A relay sends the newest that it has.
 //
 // A bad piece is counted and skipped. A replacement node that cannot open an older parcel hands it
 // to the other four in turn.
@@ -42,7 +47,8 @@
 //     and not on that list, control first, bridging gaps of up to 128 records. It always sends its
 //     newest unsettled record, which exposes a fork.
 //  3. Resuming. After a cut, the next answer says how much of the interrupted frame arrived, and
-//     only the rest is sent. So a cut wastes at most 4 KB, or one frame if a leader changes.
+//     only the rest is sent. So a cut wastes at most 4 KB, or one frame if a leader changes. The
+//     called keeps that beginning on disk, and a relay that has restarted finds the parcel again.
 //  4. Ending. Every amendment ends all calls, so that keys are checked again. So does the start or
 //     end of a fence or a hold, so that no stream stays in backoff. Once a pause has been answered,
 //     no frame is begun, and none that arrives is taken.
@@ -101,6 +107,7 @@
 //     region makes eight rounds of them a second, or up to eighty if a peer would otherwise wait
 //     over two seconds.
 //   - After an outage, the first parcel has at most 64 records, and the size doubles from there.
+//     It is the same if a node's first call finds exports that have waited a minute.
 //   - If the node that accepted the last call answers again, a parcel of each kind follows the
 //     hello without waiting.
 //   - A peer's hellos are answered at most 20 times a second. An idle link carries one every ten
@@ -108,7 +115,8 @@
 //
 // # Notices
 //
-// Notices are offered by number, and sent only on request. A peer is offered its own statement too.
+// Except ahead of control, notices are offered by number, and sent on request.
+// A peer is offered its own statement too.
 // Standing links offer every region's statement. Other links offer those of the regions whose cargo
 // they carry. Statements that nothing waits for travel in random order, within 0.5% of the uplink.
 //
@@ -143,8 +151,8 @@
 // With no such peer, one is tried on a guess, since it may have forgotten its route in a restart.
 // It gets a sample: all the control, since a cancel may be anywhere in it, and the oldest 16,384
 // exports. It gets the rest once some are acknowledged.
-// A relay gives such a peer a sample of what it has held for half an hour. A harbour guesses too, since
-// its last boat may have been the last of all.
+// A relay gives such a peer a sample of what it has held for half an hour, or found on its disk, or had
+// from another of its nodes. A harbour guesses too, since its last boat may have been the last of all.
 //
 // A peer may lie about whom it reaches, and only a destination's statement shows that cargo has
 // arrived. So when nothing of a stream has been acknowledged for half an hour, the source and any
@@ -177,7 +185,7 @@
 // A source starts with eight parcels in flight, and earns one more for each that is taken. It drops
 // to one when a parcel is skipped, so its junk delays nobody else. Turns outlast a call: the next
 // begins with the first parcel that did not arrive. If the peer twice keeps nothing of that
-// parcel, its turn is spent.
+// parcel, its turn is spent. After a restart, the first turns are drawn by lot.
 //
 // # Link messages
 //

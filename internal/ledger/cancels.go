@@ -6,6 +6,7 @@ import (
 )
 
 // CancelsOf spans the requests, among some control records, to cancel any of one slice's exports.
+// Those that have been acknowledged do not count: their cancels may await a lost volume.
 // Rather than read more records than a slice holds, it returns them all if any of the exports is being cancelled.
 func (v View) CancelsOf(destination charter.RegionID, exports, controls certificate.Interval) (cancels certificate.Interval) {
 	if controls.Len() > certificate.MaxRecords {
@@ -16,10 +17,10 @@ func (v View) CancelsOf(destination charter.RegionID, exports, controls certific
 		}
 		return certificate.Interval{}
 	}
-	next := controls.First
+	next, acked := controls.First, v.indexes(ackedTable, destination, certificate.Exports)
 	_ = v.stream(destination, certificate.Controls).Leaves(controls.First, controls.End, func(leaf []byte) bool {
 		record, _ := certificate.ParseControl(leaf)
-		if request, isRequest := record.(certificate.CancelRequest); isRequest && exports.Contains(request.Index) {
+		if request, isRequest := record.(certificate.CancelRequest); isRequest && exports.Contains(request.Index) && !acked.Contains(request.Index) {
 			if cancels.Empty() {
 				cancels.First = next
 			}

@@ -214,6 +214,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
+- [An export passed a relay's lost cancel that no statement counted](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A device never learnt of a restore if an old machine answered its second question](a-device-never-learnt-of-a-restore-if-an-old-machine-answered.md)
 - [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
@@ -237,10 +238,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A line that a second restore brought back looked like a repeated webhook](a-line-that-came-back-looked-like-a-repeat.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
+- [`courier load --new` left an export on a drive without its cancel](a-load-of-what-is-new-left-an-export-without-its-cancel.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
+- [A cap that was set during an unload let held exports pass their cancels](a-new-cap-let-held-exports-pass-their-cancels.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
@@ -352,6 +355,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
+- [Exports that a cap held passed cancels made just before a link opened](held-exports-passed-cancels-as-a-link-opened.md)
+- [Exports that a cap held passed cancels that were queued behind another source's](held-exports-passed-cancels-behind-another-source.md)
 - [Exports that a cap held passed their cancels on the same drive](held-exports-passed-cancels-on-the-same-drive.md)
 - [History gave fewer lines than it was asked for](history-gave-fewer-lines-than-asked.md)
 - [Home and a purse abroad both paid a till on the member's own island](home-and-a-purse-abroad-both-paid-a-till-at-home.md)
@@ -486,6 +491,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node hung when its log was not read](a-node-hung-when-its-log-was-not-read.md)
 - [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
+- [A parcel longer than every window never arrived if either end was off between them](a-parcel-longer-than-every-window-never-arrived.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
@@ -493,6 +499,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
+- [A relay that was off between short windows starved a source](a-relay-that-was-off-between-windows-starved-a-source.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
@@ -518,6 +525,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Batches stuck to a node that was catching up](batches-stuck-to-a-lagging-node.md)
 - [Busy hosts shut out the phones behind one address](busy-hosts-shut-out-phones-behind-one-address.md)
 - [Cargo for a dark region used up a relay's quota](cargo-for-a-dark-region-used-up-a-relay.md)
+- [Cargo never crossed two relays if every region was off between its windows](cargo-never-crossed-two-relays-that-were-off-between-windows.md)
 - [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)

@@ -1,32 +1,25 @@
-# An export passes a relay's lost cancel that no statement counts
+# An export passed a relay's lost cancel that no statement counted
 
 - Kind: wrong answer
-- State: limit
-- Test: `api.TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement`, `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`
+- State: fixed
+- Test: `api.TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement`, `api.TestTheLoadOfARelayThatLacksADamagedCancelFreesNoExport`, `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement`, `links.TestAnExportWaitsForItsCancelThatWasLostWithoutATrace`
 
 ## How it showed
 
-A developer found it while mending [a ferry that was stopped for good](one-bad-bit-stopped-a-ferrys-exports.md). A relay loads an export and its cancel before it has the statement that counts the cancel. The cancel is damaged, and the export is paid.
-It is the same if such a cancel finds the next relay's quota full, and another node sealed the export.
+A developer found it while mending [a ferry that was stopped for good](one-bad-bit-stopped-a-ferrys-exports.md). A relay loaded an export and its cancel before it had the statement that counted the cancel. The cancel was damaged, and the export was paid.
+It was the same if such a cancel found the next relay's quota full, and another node had sealed the export.
 
 ## What caused it
 
-Only the source's statement says what a damaged file may have held, and a relay's copy may be older than its cargo.
+Only the source's statement said what a lost parcel might have held, and a relay's copy may be older than its cargo. We had called this a limit, since a relay cannot tell a cancel from a thief's junk. But it need not.
 
-## What was tried
+## How it was fixed
 
-Holding the exports for as long as the damaged file is there stopped all of a pair's payments on a ferry, which was worse. Going by the relay's own word on what it wrote
-would let one stolen key's junk, which is never supplied again, do the same.
+Any damage in a relay's file of control holds back the pair's exports. A relay's next load removes both, and writes all that it holds, so no ferry stops for good. That needs no level.
 
-[Going by the source's statement](a-full-relay-keeps-an-export-without-its-cancel.md) was built for a full quota, and cures every case in which a statement counts the cancel. Both tests here still fail with it.
-Beyond the statement, a true cancel and a thief's junk have the same label, and a relay sees no more.
+From level 3, a parcel's label also names the cancels that left before it, and the destination waits for them. [The choice](../cancels-first.md) has the other designs.
 
-## Why no fix is possible
+## What it cost
 
-A relay must either hold exports behind anything that might be their cancel, which lets junk stop a pair's payments, or pass some whose cancel it has lost.
-A cancel is a request. The payment still has one outcome, and the payer is told it.
-
-## Known issue
-
-If a drive is damaged just where it holds a very recent cancel that another region was passing on, or the next such region has no room for that cancel among many thousands,
-the payment may be made all the same. The payer is told so, and no money is lost or doubled.
+A new version of the frame, only for parcels with a cancelled export. Couriers see that a parcel has one. Its other payments wait with it if the cancel is lost.
+Damage in a relay's control delays that pair's exports by a voyage, even if the file held nothing that was still needed.

@@ -22,5 +22,5 @@ The case was run again in one process, with 1,200 cancels and a quota of 32 KiB.
 
 ## What it cost
 
-[A cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md) may still be passed. Availability: a stolen key that fills the quota can keep a pair's exports off a relay,
+[A cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md) needed a later fix. Availability: a stolen key that fills the quota can keep a pair's exports off a relay,
 or have them dropped and sent again, for as long as the relay lacks some of that pair's true control. A node that is short of quota asks its leader once in each unload whether it is up to date. No format changed.

@@ -16,9 +16,8 @@ and nobody clears a file in a newer format. The unload dropped every count of ca
 
 ## How it was fixed
 
-The exports go once all the control that the source's newest statement on the drive counts is sound there, or acknowledged. The unload counts exports that it left, and parcels that found no room.
+A relay's load removes the damaged file with the pair's exports, and writes what it holds afresh. The unload counts exports that it left, and parcels that found no room.
 
 ## What it cost
 
-[A damaged cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md) may be passed. Availability: the damaged file stays on such a drive, so the pair's exports wait whenever
-the drive lacks control that is not yet acknowledged, as after `load --new`. Formatting the drive ends that. `unload` now exits 1 at a relay that is full. No format changed.
+The first fix let the exports go by the source's newest statement, and so [passed a cancel that none counted](a-damaged-cancel-that-no-statement-counts-is-passed.md). `unload` now exits 1 at a relay that is full. No format changed.

@@ -60,7 +60,8 @@
 //     destination has applied all that are. Only exports under older keys than that control's wait.
 //
 // Other junk that a relay has carried holds nothing back. An empty file counts as damaged. A cancel
-// whose file is missing altogether was not in the delivery. A load leaves damaged control in place
+// whose file is missing altogether was not in the delivery, and holds back only a parcel whose label
+// names it. A load leaves damaged control in place
 // while its pair has exports on the drive. The source's load for that destination replaces it, even
 // with `--new`, and only then clears it away. A relay that has cargo of the pair to load removes a
 // relay's damaged control together with the pair's exports, and then loads all that it holds of them.

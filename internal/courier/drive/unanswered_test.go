@@ -22,7 +22,9 @@ func (h forgetfulHarbour) UnloadCargo(ctx context.Context, frames []byte) (cargo
 
 func TestACancelThatNeedsALostVolumeIsSkippedAndKeepsNoExportOnTheDrive(t *testing.T) {
 	home, away, drive := voyage(t)
-	home.export(away.ID, 3)
+	home.export(away.ID, 1)
+	home.load(drive, cargo.Wanted{}) // Only an export that has left can be in such a volume.
+	home.export(away.ID, 2)
 	home.Do(1, order.Cancel{Destination: away.ID, Index: 0}, home.Member(1))
 	home.load(drive, cargo.Wanted{})
 	got, err := drive.Unload(nodetest.Patience(t), away.ID, forgetfulHarbour{away}, nil)

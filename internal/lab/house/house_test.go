@@ -16,7 +16,7 @@ const module = "kestrelsound.coop/islandline/"
 var floors = [][]string{
 	{"check", "cmd", "internal/lab/house", "internal/lab/mutants"},
 	{"internal/lab"},
-	{"internal/lab/drill", "internal/lab/sim", "internal/lab/adversary", "internal/cli"},
+	{"internal/lab/drill", "internal/lab/sim", "internal/lab/links", "internal/lab/adversary", "internal/cli"},
 	{"internal/localnet"},
 	{"internal/lab/releasetest", "internal/lab/seeds"},
 	{"internal/server", "internal/founding", "internal/doctor"},

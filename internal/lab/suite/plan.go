@@ -25,6 +25,7 @@ type rule struct {
 var plan = []rule{
 	{pkg: "internal/lab/sim", background: true, flags: []string{"-fresh=384"}},
 	{pkg: "internal/lab/adversary", background: true},
+	{pkg: "internal/lab/links", background: true},
 	{pkg: "internal/lab/losses", background: true},
 	{pkg: "internal/web", cores: 4, each: 26},
 	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
