@@ -44,4 +44,17 @@ Shunning both had been rejected, since it leaves no spare. The sound one is now 
 
 ## The cost
 
-`go test ./internal/node -bench Answers` measures it.
+`go test ./internal/node -bench Answers` ran a region in one process on three cores, alternately with the hold and without. Each member reads and then pays, with no TLS or HTTP.
+The figures are microseconds for each such pair, as medians of three runs of a second. The machine's load average was between 19 and 80, and one run took twice its median.
+
+| Nodes up | Members | Elapsed, without | With | Processor, without | With |
+|---|---|---|---|---|---|
+| 5 | 1 | 1,737 | 1,950 | 2,649 | 3,187 |
+| 5 | 64 | 153 | 171 | 313 | 392 |
+| 5 | 512 | 64 | 83 | 159 | 195 |
+| 3 | 1 | 1,594 | 2,478 | 2,225 | 3,345 |
+| 3 | 64 | 120 | 154 | 244 | 290 |
+| 3 | 512 | 43 | 53 | 116 | 131 |
+
+So a lone payment takes 0.2 to 0.9 ms more. Under load the region's processors spend 15 to 80 µs more on each pair, which is 13 to 25% here, and less as the load rises.
+No drill was run for this, and the published figures are from before it.

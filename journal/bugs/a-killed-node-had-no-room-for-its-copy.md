@@ -17,6 +17,8 @@ It fetched a second copy of the hot state beside its stale one. Nothing asked fi
 
 If the copy does not fit, and three other nodes are proved to hold all of the stale hot state, the node [gives that up first](../room-for-a-copy.md). It keeps its log and its closed volumes.
 
+The tester's script then passed, and so did its control. That seed passed too, but timing is not replayed, and that run killed only one node.
+
 ## What it cost
 
 The node closes and opens again within its process, and fetches its id files afresh. Without the proof [it still waits for room](a-stranded-node-fills-its-own-disk.md).

@@ -22,6 +22,8 @@ Each rule now forbids only what is unsafe.
 | Entries in place of a deposed leader's | They end in a later term than its log, and in no earlier one than its own. That term's leader could have sent the same append |
 | One change of membership | Only if its log holds no other that is not known to be committed, which is all that an election assumes |
 
+`consensus.TestAgreementSurvivesRotDuringReplacements` then passed 1,500 fresh stories.
+
 ## What it cost
 
 A node with no leader asks a rotten peer two questions where it asked one. No format changed.
