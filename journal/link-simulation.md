@@ -22,7 +22,7 @@ A seed fixes the story, but not the order of goroutines. So `make test` tells fi
 
 The planted bugs named `links-*` take out those fixes, and the three earlier ones. Each is hunted by a story that is written for its kind of trouble. The random storm is too small for 20,000 cancels, and a later fault often cures a stream that is stuck.
 
-The story of the starved source passed twice without its fix. At first its cargo came by link, in small parcels. Then its window had room for two.
+The story of the starved source passed three times without its fix. At first its cargo came by link, in small parcels. Then its window had room for two. Then the destination kept the beginning of the second, which is enough by itself.
 
 ## What it leaves out
 

@@ -14,7 +14,7 @@ Both ends kept a cut frame only in memory. A relay cannot make a parcel smaller,
 
 ## How it was fixed
 
-The called keeps the beginning on disk. A relay looks for that parcel among those that are next to go, and sends it first. A source starts small if its first call finds exports over a minute old. The same cargo now takes 7 to 19 windows.
+The called keeps the beginning on disk. A relay looks for that parcel among those that are next to go, and sends it first. A source starts small if its first call finds exports over a minute old. The same cargo now takes 3 to 21 windows, in 200 stories.
 
 ## What it cost
 

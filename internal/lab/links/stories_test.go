@@ -144,6 +144,7 @@ func TestARelayThatIsOffBetweenShortWindowsStarvesNoSource(t *testing.T) {
 				}
 			}
 			w.open(hop / 3)
+			east.wipe(charter.NodeID(east.leader.Load())) // Or the parcel that was cut off would go first.
 			w.open(0, w.edges[2])
 			relay.restartUnderItsLeader()
 			time.Sleep(8 * time.Second)
