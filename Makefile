@@ -53,7 +53,7 @@ release:
 
 # make soak FOR=8h simulates fresh seeds on every core for that long. Then a region
 # with valid keys attacks running nodes over their links, and thieves of every kind of
-# key attack ledgers, each for ATTACK. Last come the long search over losses, and the console at the largest island's size.
+# key attack ledgers, each for ATTACK. Last come the long searches over losses and payrolls, and the console at the largest island's size.
 FOR ?= 10m
 ATTACK ?= 5m
 .PHONY: soak
@@ -62,6 +62,7 @@ soak:
 	$(GO) test ./internal/courier -count=1 -timeout 0 -run SignsAnything -attack-for $(ATTACK) -attack-seed $$(date +%s)
 	$(GO) test ./internal/lab/adversary -v -count=1 -timeout 0 -run Soak -for $(ATTACK)
 	GO=$(GO) internal/lab/losses/soak -moves 5 -seeds 5000 -first $$(date +%s)00000
+	$(GO) test ./internal/lab/payrolls -v -count=1 -timeout 0 -run Search -seeds 10000 -first $$(date +%s)00000
 	for job in ALostPhoneIsFrozen EveryMemberIsPaid ALargePayroll TheDailyJobs; do \
 		$(GO) test ./internal/web -v -count=1 -timeout 0 -run $$job -members 300000 || exit; done
 

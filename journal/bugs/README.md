@@ -28,6 +28,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
+- [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 
 **Limits**
 

@@ -27,6 +27,7 @@ var plan = []rule{
 	{pkg: "internal/lab/adversary", background: true},
 	{pkg: "internal/lab/links", background: true},
 	{pkg: "internal/lab/losses", background: true},
+	{pkg: "internal/lab/payrolls", background: true},
 	{pkg: "internal/web", cores: 4, each: 26},
 	{pkg: "internal/consensus", race: true, cores: 2, each: 40},
 	// An upgrade or a storm loads fifteen nodes, which three cores of a slow host cannot carry.
