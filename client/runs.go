@@ -22,7 +22,7 @@ type RunPage struct {
 	Next     string       `json:"next,omitempty" doc:"Unless it is left out, ask again with this as from"`
 }
 
-// A RunOrder is an order that paid some rows of a run.
+// A RunOrder is an order that paid or proposed some rows of a run.
 type RunOrder struct {
 	ID  order.ID `json:"id"`
 	Run string   `json:"run"`

@@ -14,7 +14,7 @@ These were weighed on paper, and only the last was built.
 | A mark for each payee's first, second and third row | A bonus that is put first shifts the wages |
 | A sum for each payer, run and payee | Sound for one name and one address. A saved order still pays after a colleague has corrected the address, or used another name |
 | A count of the payer's orders alone | Every payroll would end every waiting proposal |
-| **The sum, and the count too unless the order is proposed** | Chosen. Any payroll makes the account's unsent ones stale. They are planned again, and then see it |
+| **The sum, and the count, which a draft meets only when it is proposed** | Chosen. Any payroll makes the account's unsent ones stale. They are planned again, and then see it |
 
 One order carries rows for any regions. So a proposal is one order, which makes approving and declining atomic, and 5,000 rows abroad are five orders in single file.
 A draft may have 8,192 rows, or a dividend for 300,000 would be 293 approvals. An order that one key can give has 1,024.
@@ -63,3 +63,4 @@ The text that the last release's `--period` added to memos is read as that payro
 The rows of an order were first sorted by payee, as the old ids needed. The outside check demands the file's order, and nothing now needs another.
 The reason why a proposal cannot be approved first gave the treasury's balance, which a registrar may not see.
 A row that was refunded, paid again and then sent back asked its question a second time.
+A model acting as a tester then found [five gaps](bugs/named-runs-first-had-five-gaps.md) on real nodes.

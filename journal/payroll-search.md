@@ -23,7 +23,6 @@ Another 18 ended in a panic that was not traced.
 - It takes the manual's periods as they are: six days for a corrected row outside its run, 90 for the same row, and 25 after a restore.
 - A payment by hand comes before its payroll is planned, and never between a plan and its order.
 - Only the payer's region is restored, and nobody books the corrections.
-- It passes over [a proposal that races a payroll](bugs/a-proposal-that-races-a-payroll-pays-it-again.md).
 
 ## Mistakes on the way
 

@@ -14,8 +14,8 @@ import (
 type PayRun struct {
 	// Run is the payroll's name. The ledger compares it byte for byte.
 	Run string
-	// Follows is how many such orders of the payer's have been carried out, in any run.
-	// It is not checked on a treasury's draft, which waits for days.
+	// Follows is how many such orders of the payer's have been carried out, in any run, and how many proposed.
+	// A treasury's draft waits for days, so it is checked when it is proposed, and not when it is approved.
 	Follows uint64
 	Rows    []RunRow
 }

@@ -17,8 +17,8 @@ func startLimited(t *testing.T) *region {
 }
 
 // proposeWages returns a run's order, and its draft as it was before it was signed and proposed.
-func (r *region) proposeWages(t *testing.T, before charter.Amount) (order.PayRun, order.Order) {
-	wages := order.PayRun{Run: "may", Rows: []order.RunRow{{To: r.at(bob), Before: before, Amount: 10}}}
+func (r *region) proposeWages(t *testing.T, follows uint64, before charter.Amount) (order.PayRun, order.Order) {
+	wages := order.PayRun{Run: "may", Follows: follows, Rows: []order.RunRow{{To: r.at(bob), Before: before, Amount: 10}}}
 	unsigned := order.Order{
 		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(wages.Kind()), Body: wages,
 		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
@@ -34,8 +34,9 @@ func (r *region) newestProposal(t *testing.T) client.Proposal {
 
 func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
 	r := startLimited(t)
-	wages, _ := r.proposeWages(t, 0)
+	wages, _ := r.proposeWages(t, 0, 0)
 	before := r.newestProposal(t).State
+	wages.Follows++
 	r.decree(wages, r.officers.Treasurer)
 	if after := r.newestProposal(t).State; before != client.ProposalWaiting || after != client.ProposalLapsed {
 		t.Errorf("it was %s, and is %s", before, after)
@@ -44,8 +45,8 @@ func TestAProposalLapsesIfItsPayrollWasPaidMeanwhile(t *testing.T) {
 
 func TestAPayeesSecondProposalWaitsForHerFirst(t *testing.T) {
 	r := startLimited(t)
-	_, first := r.proposeWages(t, 0)
-	r.proposeWages(t, 10)
+	_, first := r.proposeWages(t, 0, 0)
+	r.proposeWages(t, 1, 10)
 	before := r.newestProposal(t)
 	must(r.client.Submit(r.ctx, must(first.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
 	if after := r.newestProposal(t); before.Obstacle == "" || after.Obstacle != "" || after.State != client.ProposalWaiting {
@@ -59,7 +60,7 @@ func TestAPayrollThatIsApprovedDuringADirectRunIsPaidOnce(t *testing.T) {
 	balance := func() charter.Amount { return must(treasurer.Account(r.ctx, charter.Treasury))(t).Balance }
 	before := balance()
 	// The direct run has read the books by now, and found nothing paid or proposed.
-	wages, unsigned := r.proposeWages(t, 0)
+	wages, unsigned := r.proposeWages(t, 0, 0)
 	must(r.client.Submit(r.ctx, must(unsigned.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
 	_, err := treasurer.Send(r.ctx, charter.Treasury, order.NewID(), wages)
 	if paid := before - balance(); paid != order.Commits(wages) {

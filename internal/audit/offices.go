@@ -57,6 +57,9 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.setLimit(r, body)
 	case order.Propose:
 		d.forbid(r, r.Account != charter.Treasury, "only a treasury has proposals")
+		if draft, is := proposedRun(r.Order); is && d.past3 {
+			d.takeTurn(r, run{charter.Treasury, draft.Run})
+		}
 	case order.GrantLimit:
 		d.changeLimit(r, body.Account, certificate.Limit{Daily: body.Daily})
 	case order.FileCards:

@@ -33,6 +33,9 @@ func newRuns() runs {
 
 // isStale reports whether an order misstates what its run, or its payer, had paid before it.
 func (d *deep) isStale(r *ruling) bool {
+	if draft, is := proposedRun(r.Order); is {
+		return draft.Follows != d.runs.orders[charter.Treasury]
+	}
 	body, isRun := r.Body.(order.PayRun)
 	of := run{d.firstPurse(r.Account), body.Run}
 	added := map[charter.Address]charter.Amount{}
@@ -45,16 +48,30 @@ func (d *deep) isStale(r *ruling) bool {
 	return isRun && !r.IsProposed() && body.Follows != d.runs.orders[of.payer]
 }
 
-func (d *deep) payRun(r *ruling, body order.PayRun) {
+func proposedRun(o *order.Order) (body order.PayRun, is bool) {
+	proposal, _ := o.Body.(order.Propose)
+	if drafts, _ := proposal.Drafts(o.Network, o.Region); len(drafts) == 1 {
+		body, is = drafts[0].Body.(order.PayRun)
+	}
+	return body, is
+}
+
+// takeTurn returns the place among its payer's of an order that pays or proposes some of a run.
+func (d *deep) takeTurn(r *ruling, of run) uint64 {
 	d.forbid(r, d.isStale(r), "it misstates what had been paid before it")
-	d.maySpend(r)
-	of := run{d.firstPurse(r.Account), body.Run}
 	d.runs.orders[of.payer]++
 	place := d.runs.orders[of.payer]
+	d.runs.file(d.view.RunOrder(of.payer, place) == ledger.RunOrder{Name: of.name, ID: r.ID, Account: r.Account, Time: r.receipt.Time})
+	return place
+}
+
+func (d *deep) payRun(r *ruling, body order.PayRun) {
+	d.maySpend(r)
+	of := run{d.firstPurse(r.Account), body.Run}
+	place := d.takeTurn(r, of)
 	if d.runs.numbers[of] == 0 {
 		d.runs.numbers[of] = place
 	}
-	d.runs.file(d.view.RunOrder(of.payer, place) == ledger.RunOrder{Name: body.Run, ID: r.ID, Account: r.Account, Time: r.receipt.Time})
 	for _, row := range body.Rows {
 		d.runs.sums[runPayee{of, row.To}] += row.Amount
 		due := ledger.RunPayment{RunRow: row, Order: place, Number: d.payRow(r, row)}

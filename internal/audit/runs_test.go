@@ -78,6 +78,10 @@ func TestAProposalIsOneOrderAndAPayrollsNamesItsRun(t *testing.T) {
 	n.gets(propose(order.PayMany{Shares: []order.Share{{To: n.ben.Account, Amount: 1}}}), ledger.NeedsRun)
 	n.gets(propose(pay), ledger.Accepted)
 	n.gets(propose(n.wages(0, 1)), ledger.Accepted)
+	respelt := n.wages(0, 1)
+	respelt.Run = "2031 5"
+	n.gets(propose(respelt), ledger.AlreadyRun)
+	n.gets(n.skerry.Treasury().Order(respelt), ledger.AlreadyRun)
 	n.isSound()
 }
 

@@ -36,14 +36,17 @@ func (paid paidSoFar) text(s *session) string {
 	return text
 }
 
-// isRetry reports whether --id names an order that was carried out, and the run has sent every row that is to be paid.
+// isRetry reports whether --id names an order that has paid some of the run.
 func (r *payrollRun) isRetry(plan payroll.Plan) bool {
 	id := r.Spend.Order.ID
-	return id != nil && slices.Contains(plan.Orders, client.RunOrder{ID: *id, Run: r.RunName()}) &&
-		!slices.ContainsFunc(r.Rows, func(row payroll.Row) bool { return row.Time == 0 && row.State != payroll.Skipped })
+	return id != nil && slices.Contains(plan.Orders, client.RunOrder{ID: *id, Run: r.RunName()})
 }
 
 func (r *payrollRun) reportFirstReceipt() error {
+	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDone() && row.State != payroll.Skipped }); len(left) > 0 {
+		return usagef("the order with that id was carried out, but these rows are not paid:\n%sThis command paid nothing.", r.list(left, mostRowsShown)).
+			hinting("to go on, leave out --id, and add --resume")
+	}
 	receipt, err := r.payer.Order(r.s.patience(), r.payer.account, *r.Spend.Order.ID)
 	if err != nil {
 		return unknownf("the payroll has been paid, but its receipt could not be read: %s", cause(err))

@@ -215,6 +215,9 @@ func (s *session) propose(by *actor, title string, bodies []order.Body) error {
 			if i > 0 {
 				f.afterSomeSuccess()
 			}
+			if f.Code == client.CodeAlreadyRun {
+				return f.hinting(resumeHint)
+			}
 			return f.hinting(`"islandline approval list" shows what has been proposed. Nothing is paid until it is approved`)
 		}
 		total += order.Commits(body)

@@ -18,7 +18,7 @@ const (
 	runPaymentTable Table = 103 // the same, and the sum before it
 )
 
-// A RunOrder is an [order.PayRun] that was carried out.
+// A RunOrder is an [order.PayRun] that was carried out, or the proposal of one.
 type RunOrder struct {
 	Name    string
 	ID      order.ID
@@ -33,7 +33,7 @@ func (o *RunOrder) code(c *coder) {
 	number(c, &o.Time)
 }
 
-// A RunPayment is one row of such an order.
+// A RunPayment is one row that was paid.
 type RunPayment struct {
 	order.RunRow
 	Order uint64 // its place among the payer's, from 1
@@ -63,9 +63,7 @@ func (l *Ledger) payRun(o *order.Order, body order.PayRun) Refusal {
 		return refusal
 	}
 	payer := l.accounts.get(o.Account).FirstPurse()
-	place := l.view.RunOrders(payer) + 1
-	l.putCount(runTable, key(uint64(payer)), place)
-	l.insert(runOrderTable, key(uint64(payer), place), &RunOrder{body.Run, o.ID, o.Account, l.now})
+	place := l.countRunOrder(payer, o, body.Run)
 	run := l.view.Run(payer, body.Run)
 	if run == 0 {
 		run = place
@@ -77,6 +75,27 @@ func (l *Ledger) payRun(o *order.Order, body order.PayRun) Refusal {
 		l.put(runPaymentTable, appendKey(sum, uint64(row.Before)), &RunPayment{row, place, l.payRow(o, row)})
 	}
 	l.askTopUps(o.Account)
+	return Accepted
+}
+
+func (l *Ledger) countRunOrder(payer charter.AccountID, o *order.Order, run string) (place uint64) {
+	place = l.view.RunOrders(payer) + 1
+	l.putCount(runTable, key(uint64(payer)), place)
+	l.insert(runOrderTable, key(uint64(payer), place), &RunOrder{run, o.ID, o.Account, l.now})
+	return place
+}
+
+// proposeRun gives a run's draft its turn as it is proposed, since it has none when it is approved.
+func (l *Ledger) proposeRun(o *order.Order) Refusal {
+	drafts, _ := o.Body.(order.Propose).Drafts(o.Network, o.Region)
+	if len(drafts) != 1 || drafts[0].Body.Kind() != order.KindPayRun || l.Level() < charter.Level3 {
+		return Accepted
+	}
+	body := drafts[0].Body.(order.PayRun)
+	if body.Follows != l.view.RunOrders(charter.Treasury) {
+		return AlreadyRun
+	}
+	l.countRunOrder(charter.Treasury, o, body.Run)
 	return Accepted
 }
 

@@ -73,6 +73,9 @@ func (l *Ledger) propose(signed *order.Signed) Refusal {
 	if oldest := new(Proposal); l.view.get(proposalTable, place, oldest) && oldest.isRecent(l.now) && oldest.Made <= l.now {
 		return TooManyProposals
 	}
+	if refusal := l.proposeRun(&signed.Order); refusal != Accepted {
+		return refusal
+	}
 	l.put(proposalTable, place, &p)
 	l.putCount(proposalTable, p.By[:], made+1)
 	return Accepted

@@ -1,6 +1,7 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -54,7 +55,12 @@ type earlierPayment struct {
 	payment
 	SimilarPayment
 	refunded charter.Amount
+	// oldPayroll is what the ids of one payroll of level 2 have in common. It is set only if that had no period.
+	oldPayroll string
 }
+
+// began is when the run did, or now.
+func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
 
 func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {
 	if strings.HasPrefix(run, singleMark) {
@@ -65,6 +71,10 @@ func earlier(row order.RunRow, time charter.Time, state State, run string) earli
 
 // readPast reads what waits before what is paid, so that an order which is approved meanwhile is seen as one or the other.
 func (p *Payroll) readPast(ctx context.Context, books Books, here charter.RegionID) (*past, error) {
+	first, err := books.Run(ctx, "", "") // Whatever is paid or proposed after this makes the plan stale.
+	if err != nil {
+		return nil, err
+	}
 	waiting, err := books.Waiting(ctx)
 	if err != nil {
 		return nil, err
@@ -73,6 +83,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, here charter.Region
 	if err != nil {
 		return nil, err
 	}
+	found.Follows = first.Follows
 	accounts, hidden, err := books.Replaced(ctx)
 	if err == nil && hidden {
 		found.lacksAPurse, err = isRecent(ctx, books, found.Now)
@@ -147,6 +158,9 @@ func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
 			paid.Run = fold(label)
 		}
 	}
+	if paid.Run == "" && (id.IsPayroll() || id.IsDraft()) {
+		paid.oldPayroll = string(id[order.DraftBytes:][:5])
+	}
 	found.outside = append(found.outside, paid)
 }
 
@@ -162,7 +176,7 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 	for _, row := range p.Rows {
 		payees[row.Address] = row.to
 	}
-	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(found.Now-runLife, 0)}
+	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(found.began()-runLife, 0)}
 	if p.network.RestoredGeneration(here) != 0 {
 		query.From = max(found.Now-restoredHistory, 0)
 	}
@@ -179,7 +193,7 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 			}
 			to, isInFile := payees[line.Counterparty]
 			stands := line.Kind == client.KindPaid || line.Kind == client.KindExported && !cameBack[*line.Export]
-			if !isInFile || !stands || found.Now-line.Time > runLife {
+			if !isInFile || !stands || found.began()-line.Time > runLife {
 				continue
 			}
 			row := order.RunRow{To: to, Amount: -line.Amount, Memo: line.Memo}

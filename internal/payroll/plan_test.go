@@ -147,6 +147,8 @@ func TestAPayrollThatLevel2HalfPaidIsFinishedOnce(t *testing.T) {
 		o.network.Now += 20 * day
 		skerry.Activate()
 		o.pay("2031-05", wages, "", similar, due, due)
+		o.pay("2031-05", "ann,11,Wages bo,20,Wages", "", similar, due)
+		o.pay("2031-05", "ann,10,Pay bo,20,Pay", "", similar, due)
 		o.pay("2031-05", wages, payroll.SkipSimilar, skipped, due, due)
 		o.pay("2031-05", wages, payroll.SkipSimilar, skipped, paid, onItsWay)
 		if refusal := payAsLevel2("bo", 20_00, "Wages"+label); refusal != ledger.NeedsRun {
@@ -164,6 +166,9 @@ func TestARowThatWasPaidByHandIsNotPaidAgain(t *testing.T) {
 	o.pay("", "ann,10,Wages", "", similar)
 	o.pay("May", wages, "", similar, due, similar)
 	o.hasPaid(10, 0, 30)
+	o.pay("May", wages, payroll.SkipSimilar, skipped, due, skipped)
+	o.network.Now += 89 * day
+	o.pay("May", wages, payroll.SkipSimilar, skipped, paid, skipped)
 }
 
 func TestALateRowEndsNoProposal(t *testing.T) {
@@ -286,5 +291,18 @@ func TestAPursePaysARunOnce(t *testing.T) {
 	o.payer = o.payer.In(o.network.Ledgers[1])
 	o.pay("May", wages, "", due, due, due)
 	o.pay("May", wages, "", onItsWay, onItsWay, paid)
+	o.hasPaid(10, 20, 30)
+}
+
+func TestAnOldSavedPayrollIsNotPaidAfterItsRun(t *testing.T) {
+	if knownbug.StillFails(t, "an-old-saved-payroll-can-be-paid-after-its-run", "ann has 2000, want 1000") {
+		return
+	}
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	skerry := o.payer.Region
+	saved := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wages"}}}, o.payer.Secret)
+	skerry.Activate()
+	o.pay("May", wages, "")
+	skerry.Submit(saved)
 	o.hasPaid(10, 20, 30)
 }

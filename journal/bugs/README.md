@@ -27,9 +27,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that was made again cost the trader the whole price](a-refund-made-again-cost-the-whole-price.md)
 - [A restore gave a second daily limit](a-restore-gave-a-second-daily-limit.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
+- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
-- [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 
 **Limits**
 
@@ -41,6 +41,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
@@ -59,6 +60,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
 - [A forged load that level 1 could not take back was kept, if the purse's region had been restored](a-forged-load-that-level-1-spared-outlived-a-restore.md)
 - [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
+- [Named runs first had five gaps](named-runs-first-had-five-gaps.md)
 - [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
 - [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)

@@ -1,8 +1,8 @@
 # A proposal that races a payroll under another name pays it again
 
 - Kind: lost data
-- State: open
-- Test: `payrolls.TestAProposalThatRacesAnotherPayrollPaysNobodyTwice`
+- State: fixed
+- Test: `audit.TestAProposalIsOneOrderAndAPayrollsNamesItsRun`, `payrolls.TestSearchPayrolls`
 
 ## How it showed
 
@@ -13,10 +13,10 @@ Both proposals waited, both were approved with no warning, and everyone was paid
 
 The count of a payer's orders ends a stale plan, but a proposal neither raises that count nor is held to it. The sums protect only one name and one address.
 
-## What was tried
+## How it was fixed
 
-Nothing was built. A proposal could be held to the count as it is made, and raise it.
+A proposal is held to the count as it is made, and raises it. The search no longer passes over the race.
 
-## Known issue
+## What it cost
 
-Before you approve, look for the same total in the list of proposals and in the history.
+Of two payrolls that are proposed at once, one is refused, and is run again.

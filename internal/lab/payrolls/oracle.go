@@ -21,7 +21,7 @@ func (w *world) judgePayments(made []*payment) {
 	for _, p := range w.payments {
 		// A proposal is approved later than it is planned, so the other's clerk may have been the one to answer.
 		wasAsked := slices.ContainsFunc(made, func(next *payment) bool { return p.by != by && p.by.excused[next.key] })
-		if p.by.period != by.period || p.kept() == 0 || by.excused[p.key] || wasAsked || w.isKnownGap(p, by) {
+		if p.by.period != by.period || p.kept() == 0 || by.excused[p.key] || wasAsked {
 			continue
 		}
 		rows[p.row], wages[p.number] = append(rows[p.row], p), append(wages[p.number], p)
@@ -76,9 +76,9 @@ func (c *command) excuseTheOld() {
 			isTooOld = c.Now-c.restoredAt >= 25*day
 		case c.isOfRun(p.by):
 		case p.by.name == c.name || p.by.name == "" && c.file.has(p.row):
-			isTooOld = c.Now-p.time > 90*day
+			isTooOld = min(began, c.Now)-p.time > 90*day
 		default:
-			isTooOld = began-p.time >= 6*day || c.Now-p.time > 90*day
+			isTooOld = began-p.time >= 6*day
 		}
 		if isTooOld {
 			c.excused[p.key] = true

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
-
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 var (
@@ -30,7 +28,7 @@ func TestSearchPayrolls(t *testing.T) {
 	players.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*stories && failed.Err() == nil; seed++ {
 		players.Go(func() error {
-			tally, err := Play(seed, false)
+			tally, err := Play(seed)
 			counting.Lock()
 			defer counting.Unlock()
 			for what, times := range tally {
@@ -46,17 +44,6 @@ func TestSearchPayrolls(t *testing.T) {
 	for _, what := range mustSee {
 		if seen[what] == 0 && *stories >= 500 {
 			t.Errorf("no story has %s", what)
-		}
-	}
-}
-
-func TestAProposalThatRacesAnotherPayrollPaysNobodyTwice(t *testing.T) {
-	if knownbug.StillFails(t, "a-proposal-that-races-a-payroll-pays-it-again", `seed \d+: paid twice`) {
-		return
-	}
-	for seed := range uint64(2000) {
-		if _, err := Play(seed, true); err != nil {
-			t.Fatal(err)
 		}
 	}
 }

@@ -49,7 +49,6 @@ type world struct {
 	setBacks   uint64
 	takenBack  charter.Time
 
-	strict  bool
 	lines   []string
 	seen    Tally
 	verdict error
@@ -58,10 +57,9 @@ type world struct {
 // A Tally counts what stories have come upon, so that a search can show that it is not idle.
 type Tally map[string]int
 
-// Play plays a seed's story. Its error names the broken promise, and tells the story. Unless it is strict, it passes over open bugs.
-func Play(seed uint64, strict bool) (Tally, error) {
+// Play plays a seed's story. Its error names the broken promise, and tells the story.
+func Play(seed uint64) (Tally, error) {
 	w := newWorld(seed)
-	w.strict = strict
 	for range 30 + w.random.IntN(90) {
 		if w.verdict == nil {
 			w.move()
