@@ -29,9 +29,9 @@ func (n *Node) seekSeconds() {
 	for n.life.Err() == nil {
 		want := s.want.Next()
 		if index := s.wanted.Load(); index > n.Agreement.Seconded().Index {
-			s.sought.Store(&sought{index, time.Now()})
+			s.seekingSince.Store(new(time.Now()))
 			c.seek(index)
-			s.sought.Store(nil)
+			s.seekingSince.Store(nil)
 			continue
 		}
 		select {

@@ -28,16 +28,10 @@ var errUnseconded = fmt.Errorf("%w: no other node has confirmed its ledger", rep
 
 // seconding is what the held answers share, so that any number cost one call at a time.
 type seconding struct {
-	wanted  atomic.Uint64          // the highest index that any has waited for
-	want    broadcast.Signal       // when that rises
-	changed broadcast.Signal       // when the Second or the Verdict does
-	sought  atomic.Pointer[sought] // nil between searches
-}
-
-// sought is an index for which the node began to seek a second, and when.
-type sought struct {
-	index uint64
-	since time.Time
+	wanted       atomic.Uint64             // the highest index that any has waited for
+	want         broadcast.Signal          // when that rises
+	changed      broadcast.Signal          // when the Second or the Verdict does
+	seekingSince atomic.Pointer[time.Time] // nil between searches
 }
 
 // A Standing names a stretch of time in which a node's ledger was neither disputed nor replaced.
@@ -76,8 +70,8 @@ func (s *seconding) raiseWanted(index uint64) {
 
 // Unseconded reports whether the node has long sought a second in vain, and should begin no more answers.
 func (n *Node) Unseconded() bool {
-	last := n.seconding.sought.Load()
-	return last != nil && last.index > n.Agreement.Seconded().Index && time.Since(last.since) > unsecondedAfter
+	since := n.seconding.seekingSince.Load()
+	return since != nil && n.seconding.wanted.Load() > n.Agreement.Seconded().Index && time.Since(*since) > unsecondedAfter
 }
 
 // submitSeconded makes an answer unknown unless it is seconded in time.
