@@ -27,7 +27,11 @@ func (t *thief) forgeParcel(victim *region) {
 	}
 	doctored.Network = header.Checkpoint.Network
 	signer := 1 + charter.NodeID(t.IntN(charter.Majority))
-	frame, err := cargo.Seal(&doctored, signer, t.Regions[robbed].Nodes[signer], cut[0])
+	var cancels certificate.Interval
+	if header.Checkpoint.Stream.Kind == certificate.Exports && signer != 1 {
+		cancels = header.Records // Any indexes will do, and these are as wild as his slices.
+	}
+	frame, err := cargo.SealBehind(cancels, &doctored, signer, t.Regions[robbed].Nodes[signer], cut[0])
 	if err != nil {
 		return
 	}
