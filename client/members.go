@@ -12,6 +12,7 @@ type Member struct {
 	Address   string        `json:"address"`
 	Name      string        `json:"name,omitempty"`
 	Key       charter.Key   `json:"key" doc:"The account's first key, which may have been revoked since"`
+	Revoked   bool          `json:"revoked,omitempty" doc:"That key has been"`
 	LaterKeys []charter.Key `json:"later_keys,omitempty" doc:"The other keys that can spend it now"`
 	Closed    bool          `json:"closed,omitempty"`
 }

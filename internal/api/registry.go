@@ -41,7 +41,7 @@ func (s *Server) getMembers(ctx context.Context, in *struct {
 }
 
 func (s *Server) member(account ledger.Account) client.Member {
-	member := client.Member{Address: s.address(account.ID), Name: account.Name, Key: account.Keys[0].Key, Closed: account.Closed}
+	member := client.Member{Address: s.address(account.ID), Name: account.Name, Key: account.Keys[0].Key, Revoked: account.Keys[0].Revoked, Closed: account.Closed}
 	for _, later := range account.Keys[1:] {
 		if !later.Revoked && !later.ReadOnly {
 			member.LaterKeys = append(member.LaterKeys, later.Key)

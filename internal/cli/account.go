@@ -77,6 +77,9 @@ func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
 	if other := account.findAmong(page.Members); other != nil && account.isNamed(other.Name) {
 		return usagef("%s. Nothing was opened.", keyIsTaken(other)).hinting("a second account takes another --name")
 	}
+	if slices.ContainsFunc(page.Members, func(m client.Member) bool { return m.Address == account.address && m.Revoked && !m.Closed }) {
+		return usagef("that key opened the account %s, and has since been revoked there. Nothing was opened.", account.address).hinting("a second account takes another --name")
+	}
 	for account.address == "" || account.closed {
 		s.forgetReported()
 		opened, err := s.open(by, []order.Member{member}, account.address)

@@ -17,6 +17,7 @@ An opening's id is a hash of all its members, so any other grouping was a new or
 
 From level 3 the ledger refuses such an opening as `already_member` if one of its keys has opened an account of the same name. Openings under other ids are as before, so programs keep working.
 Both commands now look first. A key that was added to an account of that name stops them with its address. They do not take that account for hers, since anyone can add any key to his own.
+A second tester found that the single command then gave a revoked key its old account as if it were usable. It now refuses.
 
 ## What it cost
 
