@@ -60,4 +60,4 @@ On five processes, with one put back and two off, the payment was kept in both r
 - With ten idle nodes on three cores, the median of 15 `account freeze` commands took 97 ms, and 50 with no follower. From `pay` to the credit abroad took 102 ms, and 62.
 - While the follower is away, nothing settles with other regions, and a freeze does not reach its purses. So too once the operator who allowed it leaves office.
 - An inheritance stops at its freeze until the follower is back.
-- A region that was rolled back whole, and has a node down, may elect nobody until an operator acts.
+- A region that was rolled back whole, and has a node down, elects nobody until that node is started or [excused](bugs/the-followers-word-stopped-payments-with-no-way-out.md), or the region is restored from the follower.

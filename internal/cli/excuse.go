@@ -30,7 +30,7 @@ func (c excuseCommand) Run(s *session) error {
 		defer alone.Close()
 		outgoing = append(outgoing, alone.As(by.key.Secret))
 	}
-	if !c.Yes && !s.confirm("If two of the other four disks were restored, copied or rolled back, this can lose payments that were acknowledged.\nIs the node dead, and the region to go on without it?") {
+	if !c.Yes && !s.confirm("If two of the other four disks were restored, copied or rolled back, or the nodes lack what the backup follower holds, this can lose payments that were acknowledged.\nIs the node dead, and the region to go on without it?") {
 		return failf("nothing was excused").hinting("starting node %d ends the wait without anyone's word", c.Node)
 	}
 	untold := []charter.NodeID{}

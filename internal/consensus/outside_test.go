@@ -75,3 +75,43 @@ func TestFiveNodesThatAllLackWhatTheFollowerHoldsGoOn(t *testing.T) {
 		t.Fatalf("nobody is elected:\n%s", r)
 	}
 }
+
+func TestNodesThatLackWhatTheFollowerHoldsGoOnOnceTheDeadAreExcused(t *testing.T) {
+	for _, living := range []int{4, 3} {
+		r := newRegion(t, 1, withWitnessDir)
+		leader, a, b, c, d := r.settle()
+		all, snapshots := []*member{leader, a, b, c, d}, map[*member]machine{}
+		for _, n := range all {
+			snapshots[n] = copyMachine(r, n)
+		}
+		leader.commit("paid")
+		paid := lastCommitted(leader)
+		for _, n := range all {
+			n.kill()
+		}
+		for _, n := range all[:living] {
+			n.moveTo(snapshots[n])
+			n.core.HearOfCommit(paid)
+		}
+		for range all[living:] {
+			if r.within(20_000, func() bool { return a.core.leader != 0 }) {
+				t.Fatalf("%d nodes go on, though one that may have the payment is not excused", living)
+			}
+			dead := a.core.Status().CanExcuse
+			for _, n := range all[:living] {
+				if err := n.core.Excuse(dead); err != nil {
+					t.Fatalf("with %d nodes, the status offers to excuse node %d: %v", living, dead, err)
+				}
+			}
+		}
+		if !r.within(20_000, func() bool { return ready(a) }) {
+			t.Fatalf("nobody is elected:\n%s", r)
+		}
+		r.run(200)
+		for _, n := range all[:living] {
+			if n.core.election.outside.isHeard() {
+				t.Errorf("node %d would heed the old word at the next election", n.core.self.id)
+			}
+		}
+	}
+}

@@ -446,6 +446,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
 - [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
