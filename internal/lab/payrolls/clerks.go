@@ -71,7 +71,6 @@ func (c *command) plan(answer payroll.Answer, proposes bool) ([]payroll.Row, pay
 		panic(err)
 	}
 	clear(c.truths)
-	c.planned = len(c.lines)
 	plan, err := wages.Plan(context.Background(), books{c, c.from.Account}, payroll.Payer{Address: c.from.Address(), Similar: answer, Proposes: proposes})
 	if err != nil {
 		c.tell("clerk %d: %v", c.clerk, err)
@@ -182,9 +181,6 @@ func (w *world) submit(signed *order.Signed) bool {
 	if proposal, is := signed.Body.(order.Propose); is && isAccepted && !replayed {
 		drafts, _ := proposal.Drafts(signed.Network, signed.Region)
 		w.drafts = append(w.drafts, drafts...)
-	}
-	if isAccepted && !replayed && !signed.ID.IsDraft() {
-		by.sent = len(w.lines)
 	}
 	w.judgePayments(w.record(signed, before))
 	return isAccepted

@@ -17,8 +17,6 @@ type intent struct {
 	// name is the run's, or the old program's period. It is empty if there was neither.
 	name            string
 	isOld, proposes bool
-	// planned and sent are the story's lines at which its plan began, and its latest order or proposal was taken.
-	planned, sent int
 	// excused are the payments that the command may repeat without breaking a promise.
 	excused map[paymentKey]bool
 }
