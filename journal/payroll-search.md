@@ -12,7 +12,8 @@ Clerks answer questions at random, and an answer excuses only payments that had 
 
 ## That it can fail
 
-It catches eleven planted bugs, each within the first 40 stories. One of them, a new purse that forgets its runs, is first caught by the deep audit with which a story ends.
+It catches ten planted bugs, each within the first 40 stories. It caught an eleventh, a ledger that ignores the sums, until proposals too were held to the count.
+That one now survives its 500 stories, and is left to a test in package audit.
 
 A throwaway adapter ran it on the planner of 94b3d19f, with the run's name as the period, one name for each payroll, no level 2 and no last clerk.
 Of 500 stories, 162 paid someone twice or too much, and 119 showed a row as paid that its period had not paid, or that had been given back. Those are by today's manual, which promises more than that one did.
