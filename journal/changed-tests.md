@@ -977,6 +977,10 @@ The same reader found the courier's test of turns looser, since it no longer awa
 | `TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce` | The same file is three orders and not 103, so it is cut after two and not twenty |
 | `TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo` | The same payment again takes an answer, and not a period |
 | `TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused` | `562,50;1041` with no header is now refused |
+
+A model acting as a tester, who wrote none of this, read these changes, but only the names of the deleted tests of `internal/payroll`. They are as strict, with two exceptions.
+The scripts no longer demand that a new period's same sums are paid unasked, which is now so only after six days.
+And the deleted tests of corrected rows have no full successor for a payroll that level 2 paid with no period.
 ## A lift must speak of the old machines
 
 `longoff.txtar`, `recover_new_homes.txtar` and the outside check's restores waited out the term, which [is now an override](accounting-for-old-machines.md). They give `--unaccounted`, and demand what they did.
