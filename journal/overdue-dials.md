@@ -40,4 +40,4 @@ A node that gets hedges now calls a roll ten times a second. A peer is absent if
 Hosts are divided by rendezvous hashing, so that one node's going moves only its own.
 
 Two more changes were made by reasoning, and not measured alone. A node that is catching up is idle, and no longer counts as quicker than a busy one, which would send its own phones away.
-And while only three nodes are sound, imports get only the time that is truly spare, or a trickle.
+And while only three nodes are sound, imports get only a trickle once members take half of the cores. In a small drill they had gone on at 100,000 a second while hedges were being refused.

@@ -74,7 +74,7 @@ func TestABareMajorityWithNothingToSpareTakesOnlyATrickleOfBulk(t *testing.T) {
 	leader, a, b, c, d := r.settle()
 	c.pausedUntil, d.pausedUntil = r.now+60_000, r.now+60_000
 	for _, n := range []*member{leader, a, b} {
-		n.withProcessor(2, 0)
+		n.withProcessor(1.2, 0)
 	}
 	if got := a.bulkPerSecond(2000); got > flow.TricklePerSecond+1 || got == 0 {
 		t.Errorf("%v entries a second", got)

@@ -14,6 +14,9 @@ const (
 	headroomFactor = 2
 	// MostHeadroom is the largest share of the cores that is kept idle while members do not wait.
 	MostHeadroom = 0.12
+	// neededHeadroom takes its place while the region has no node to spare. The absent nodes' members come
+	// by hedges, which leave them little time to wait, and multiply if they do.
+	neededHeadroom = 0.5
 	// Once members wait, more is kept idle, by the square of their wait for a turn: little for the few milliseconds that
 	// any busy node has, and all of it at LongestWaitSeconds. That also covers what the processor's
 	// clock cannot see, such as time that a host withholds.
@@ -88,14 +91,14 @@ func loadOf(rate activity, waitSeconds, cores float64, needed bool) Load {
 		return l
 	}
 	pressure := math.Pow(min(waitSeconds/LongestWaitSeconds, 1), 2)
-	headroom := min(rate.servingSeconds*headroomFactor, cores*MostHeadroom) + cores*pressure
+	// Cores that are full while no member waits are full of work that is no more urgent than bulk.
+	share, mostHeadroom := LeastBulkPerSecond*(1-pressure), MostHeadroom
+	if needed {
+		share, mostHeadroom = 0, neededHeadroom
+	}
+	headroom := min(rate.servingSeconds*headroomFactor, cores*mostHeadroom) + cores*pressure
 	unused := cores - headroom - rate.processorSeconds
 	l.limited = true
-	// Cores that are full while no member waits are full of work that is no more urgent than bulk.
-	share := LeastBulkPerSecond * (1 - pressure)
-	if needed {
-		share = 0 // It serves the absent nodes' members too, and they can go nowhere else.
-	}
 	l.sparePerSecond = uint64(max(rate.bulk+unused/bulkSeconds, share))
 	return l
 }
