@@ -41,3 +41,39 @@ Hosts are divided by rendezvous hashing, so that one node's going moves only its
 
 Two more changes were made by reasoning, and not measured alone. A node that is catching up is idle, and no longer counts as quicker than a busy one, which would send its own phones away.
 And while only three nodes are sound, imports get only a trickle once members take half of the cores. In a small drill they had gone on at 100,000 a second while hedges were being refused.
+
+## At full size
+
+`flood --phones --down 2 --give-up 2m --lines 0`, on 32 cores that ran nothing else, with all of the above. The drill also read three nodes' metrics every few seconds.
+The two builds took turns, on fresh seeds. Neither yet made each answer wait for a peer's digest. **No payment went unanswered, and every promise was kept.**
+
+| Hedges are refused behind | Seed | Worst window's p99, s | Catching up, s | Core-seconds withheld |
+|---|---|---|---|---|
+| 128 dials a core | 884465155403 | 7.0 | 39 | 4 |
+| 128 | 978152971498 | 5.6 | 45 | 14 |
+| 128 | 645506237315 | 4.0 | 33 | 4 |
+| **32** | 781265557112 | 2.3 | 34 | 4 |
+| **32** | 940747853569 | 4.8 | 35 | 2 |
+| **32** | 550634588452 | 4.1 | 34 | 2 |
+
+The third run of each left one read unanswered, which the checker did not hold against it. No flood had drained in its two minutes.
+We kept 32, though the ranges overlap. It [had been worse](backlog.md#a-last-resort) while a silence took two seconds to notice. It was not tried in a market.
+
+**The 300 ms is still missed,** in three places.
+
+- For eight seconds after the failure the three nodes use nearly all of their six cores, and up to 4,100 dials wait. The worst second's p99 is 1.9 to 2.7 s.
+- For the rest of the minute they use 4.4 to 5.4 cores, and the worst second of each ten mostly has 0.3 to 0.9 s.
+- As the two return, 4,600 to 10,700 dials wait at the other three, and the worst second has 2 to 6 s. Most likely those are old dials that a booting node's closed port passes on.
+  [Binding the port early](return.md#what-was-kept) once cured that. We did not try it again.
+
+## Small drills
+
+These ran on eight cores of a machine with a load of about 100, so they mostly measure its other work. *Starved* is the drill's word for its own load.
+
+| | Before | After |
+|---|---|---|
+| Two down for 30 s, at 1,300 a second: worst window, s. Nobody was unanswered | 1.3 (starved), 0.53 | 18.7 (starved, and without the imports' headroom), 0.31, 2.4 (starved) |
+| The same at 1,800 a second: unanswered | 17,835 (starved) | Not run |
+| A stall of ten seconds, at 1,500 a second: unanswered | 2 (starved) | 0 (starved) |
+
+The stall was not run at full size.

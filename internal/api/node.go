@@ -103,7 +103,7 @@ type monitor interface {
 	Clock() charter.Time
 	Disputed() bool
 	Lagging() bool
-	Covers(fair.Host) (othersAreAbsent, isLastResort bool)
+	IsLastResort(fair.Host) bool
 	IsLearner() bool
 }
 

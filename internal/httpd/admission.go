@@ -17,8 +17,8 @@ import (
 //
 // While nodes are absent, each host has one last resort among the others, which keeps its hedge.
 
-// longBacklogPerCore takes a core about as long as a wallet waits before it hedges.
-const longBacklogPerCore = 128
+// longBacklogPerCore takes a busy core about as long as a wallet waits between two hedges.
+const longBacklogPerCore = 32
 
 // An admission has a place for each core, and lets so many dials at a time go on to wait for a turn, in its backlog's order.
 type admission struct {

@@ -52,13 +52,12 @@ func affinity(host fair.Host, id consensus.NodeID) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Covers reports whether this node must keep a host's hedged dials, however crowded it is.
+// IsLastResort reports whether this node must keep a host's hedged dials, however crowded it is.
 //
 // While some nodes are absent, the phones that dialled them first can come in only by a hedge.
 // If crowded nodes refused them all, they would dial until they gave up. If they kept them all,
 // each phone would cost three handshakes. So the nodes that serve divide the hosts between them
 // by a hash. They need not agree: a host that none takes is refused, and one that two take costs more.
-func (n *Node) Covers(host fair.Host) (othersAreAbsent, isLastResort bool) {
-	isLastResort = n.attendance.isLastResort(consensus.NodeID(n.ID()), host)
-	return isLastResort, isLastResort
+func (n *Node) IsLastResort(host fair.Host) bool {
+	return n.attendance.isLastResort(consensus.NodeID(n.ID()), host)
 }

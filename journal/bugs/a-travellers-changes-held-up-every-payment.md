@@ -25,4 +25,4 @@ An account's new keys and limits have a share of their own at each node, of four
 ## What it cost
 
 A batch with more than four of them for one account is answered `busy` in part.
-The share does not bound several such members together, a registrar's orders about them, or revocations, which keep their sixteen. Only budgets do.
+The share does not bound several such members together, a registrar's orders about them, or revocations, which keep their sixteen. [The window now does](several-travellers-changes-held-up-every-payment.md).

@@ -18,7 +18,7 @@ And imports kept a share of three full nodes.
 ## How it was fixed
 
 A connection that has waited 15 s goes first, and old ones have all idle time. Nodes learn who serves by a roll call. Imports keep only a trickle while three full nodes are all that serve.
-See [overdue dials](../overdue-dials.md). A drill now tells of a broken promise at once, ends its report with the evidence, and keeps that report beside the record.
+Six full runs then left no payment unanswered, but still missed the 300 ms: see [overdue dials](../overdue-dials.md). A drill now tells of a broken promise at once, ends its report with the evidence, and keeps that report beside the record.
 
 ## What it cost
 

@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -13,6 +14,7 @@ const (
 	paymentWork = 1
 	exportWork  = 16 // It writes rows.
 	cancelWork  = 48 // It reads them too, and works out an old root. A refund reads as much.
+	purseWork   = 32 // to tell one purse of a change, with its deed
 	// checkpointWork is for its three signatures.
 	checkpointWork = 512
 
@@ -37,4 +39,26 @@ func (o *Orders) workOf(signed *order.Signed) int {
 		work = exportWork
 	}
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
+}
+
+// workOnPurses is that of telling a traveller's purses of an order. One such order alone
+// never counts for enough to take the bulk lane, since it may be the one that stops a thief.
+func (o *Orders) workOnPurses(signed *order.Signed) (work int) {
+	account := signed.Account
+	switch body := signed.Body.(type) {
+	case order.AddKey, order.RevokeKey, order.SetLimit:
+	case order.Recover:
+		account = body.Account
+	case order.Freeze:
+		account = body.Account
+	case order.GrantLimit:
+		account = body.Account
+	default:
+		return 0
+	}
+	_ = o.replica.ViewStale(func(view ledger.View) error { // If that fails, it counts as any other member's.
+		work = min(len(view.Purses(account))*purseWork, requestWork/2)
+		return nil
+	})
+	return work
 }

@@ -77,7 +77,7 @@ func (o *Orders) Submit(ctx context.Context, orders ...*order.Signed) []replica.
 	heavy := o.isHeavy(orders)
 	requests := o.admit(orders, tickets, heavy, answers)
 	for _, request := range requests {
-		if heavy {
+		if heavy || request.work > lightWork {
 			o.proposeHeavy(ctx, request)
 		} else {
 			o.queue.put(ctx, request)
@@ -149,7 +149,7 @@ func (o *Orders) admit(orders []*order.Signed, tickets []ticket, heavy bool, ans
 			o.busy.Add(1)
 			continue
 		}
-		work := o.workOf(signed)
+		work := max(o.workOf(signed), o.workOnPurses(signed))
 		if open == nil || len(open.orders) >= proposalOrders || open.bytes >= proposalBytes || open.work+work > requestWork {
 			open = &request{tickets: tickets, done: make(chan struct{})}
 			requests = append(requests, open)
