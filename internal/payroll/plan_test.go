@@ -306,3 +306,21 @@ func TestAnOldSavedPayrollIsNotPaidAfterItsRun(t *testing.T) {
 	skerry.Submit(saved)
 	o.hasPaid(10, 20, 30)
 }
+
+func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
+	if knownbug.StillFails(t, "a-corrected-payroll-of-the-last-release-is-paid-again", "ann has 2000, want 1000") {
+		return
+	}
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	skerry := o.payer.Region
+	for i, share := range []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wagse"}, {To: o.members["bo"].Account, Amount: 7_00, Memo: "Bonus"}} {
+		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{share}}).Order
+		old.ID = order.ID{order.DraftBytes: byte(i + 1)}.AsPayroll()
+		signed, _ := old.Sign(o.payer.Secret)
+		skerry.Submit(signed)
+		o.network.Now += 4 * day
+	}
+	skerry.Activate()
+	o.pay("May", wages, payroll.SkipSimilar)
+	o.hasPaid(10, 27, 30)
+}

@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A corrected payroll of the last release can be paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
