@@ -39,6 +39,18 @@ Two models acting as testers attacked the designs on paper.
 
 An entry's hash covers that entry and the chain of terms. Two histories in one term pass for one if they have the same entry at the follower's last index, to the millisecond.
 
+## A follower that is behind
+
+At first each request waited for all that the node had applied, and each retry began afresh. A busy region never gets there with a slow follower.
+
+| Option | Verdict |
+|---|---|
+| Wait longer | Chosen for loads and statements. A link would do nothing else meanwhile, and a short window would send nothing |
+| Keep the oldest withheld checkpoint, and release it when the follower passes it | Chosen for links, which already send under older checkpoints and hold back an export whose cancel is not certified |
+| Tell an order's entry by its time | The region's time can be put back |
+| Store the entry's index in each receipt | A new format, and bytes for every payment |
+| Remember where the history ended at two recent entries | Chosen. It is lost at a restart, so `not_copied` says only that the order is not known to be copied |
+
 ## Elections
 
 The other critique said not to ask the follower before an election, and to demand a fourth node after a reboot. That would stop a majority with two nodes dead, so it was not built.

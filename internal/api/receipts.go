@@ -107,6 +107,9 @@ func (s *Server) explainConflict(ctx context.Context, from *sender, signed *orde
 	if conflict.Differs = client.InContent; !found {
 		return (*problem)(&conflict)
 	}
+	if err := s.node.ConfirmCopied(ctx, like.Order, like.Receipt); err != nil {
+		return (*problem)(s.verdict(from, like.Order, replica.Answer{Receipt: like.Receipt, Err: err}).Problem)
+	}
 	verdict := s.verdict(from, like.Order, replica.Answer{Receipt: like.Receipt, Replayed: true})
 	conflict.Differs, conflict.Earlier = client.InDeadline, &verdict.Receipt
 	conflict.Detail = "that order was carried out under another deadline"

@@ -25,7 +25,7 @@ type History struct {
 	Base *Summary
 	// Contradicted is the copy's last entry, if the region has denied it.
 	Contradicted *consensus.Cursor
-	// Reached is the last entry that the follower may have called copied, or zero if there is no note of that.
+	// Reached is the last entry that the follower may have called copied. With no note of that, it is the last that the log shows, or zero.
 	Reached consensus.Cursor
 	// These are noted with that.
 	tail  store.Tail
@@ -81,7 +81,10 @@ func (h *History) readNotes() error {
 			return err
 		}
 	}
-	reached, _, err := h.readReached()
+	reached, noted, err := h.readReached()
+	if err == nil && !noted {
+		reached.Cursor, err = h.lastSoundEntry()
+	}
 	if err != nil {
 		return err
 	}

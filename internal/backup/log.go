@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,24 @@ func runsIn(segment []byte) iter.Seq[run] {
 			}
 		}
 	}
+}
+
+// lastSoundEntry returns the end of the newest sound run, even one beyond a gap, or zero.
+func (d Dir) lastSoundEntry() (last consensus.Cursor, err error) {
+	_, all, err := d.segments(0)
+	for _, after := range slices.Backward(all) {
+		segment, err := d.read(d.segmentPath(after))
+		if err != nil && !isBadSector(err) {
+			return last, err
+		}
+		for next := range runsIn(segment) {
+			last = next.last
+		}
+		if last.Index > 0 {
+			break
+		}
+	}
+	return last, err
 }
 
 // A Gap is the loss of entries that a log once had. A torn end, which was never called copied, is none.

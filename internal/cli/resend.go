@@ -3,6 +3,7 @@ package cli
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -40,7 +41,9 @@ func (s *session) resend(signed *order.Signed) error {
 		return unknownf("%v", err)
 	}
 	receipt, err := s.deliver(region, signed, true)
-	if err != nil && failureOf(err).unexplained {
+	if err != nil && failureOf(err).Code == client.CodeBeforeRestore && order.Protects(signed.Body) {
+		return s.repeatUnanswered(region, signed)
+	} else if err != nil && failureOf(err).unexplained {
 		return mayBeItsOwnRetry(signed)
 	} else if err != nil {
 		return err

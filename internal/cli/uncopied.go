@@ -33,6 +33,17 @@ type uncopiedOrder struct {
 	applied charter.Time
 }
 
+func (s *session) uncopied(signed *order.Signed, applied charter.Time) uncopiedOrder {
+	return uncopiedOrder{signed, s.path(uncopiedDir, fmt.Sprintf(uncopiedForm, applied, signed.ID.String()+".order")), applied}
+}
+
+func (kept uncopiedOrder) write() error {
+	if err := durable.MakeDir(durable.Local, filepath.Dir(kept.path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(kept.path, encodeOrder(kept.Signed), 0o600)
+}
+
 // supersedes reports whether an order undoes an earlier one, or takes its place.
 func supersedes(later, earlier *order.Signed) bool {
 	if later.Region != earlier.Region || later.Account != earlier.Account {
@@ -55,13 +66,9 @@ func supersedes(later, earlier *order.Signed) bool {
 
 // keepUntilCopied is for an order that has just been applied.
 func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
-	path := s.path(uncopiedDir, fmt.Sprintf(uncopiedForm, receipt.Time, signed.ID.String()+".order"))
+	latest := s.uncopied(signed, receipt.Time)
 	if order.Protects(signed.Body) && !s.isCopied(region) {
-		err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o700)
-		if err == nil {
-			err = durable.WriteFile(path, encodeOrder(signed), 0o600)
-		}
-		if err != nil {
+		if err := latest.write(); err != nil {
 			fmt.Fprintf(s.stderr, "islandline: the order was applied, but could not be kept. If the region is restored from a backup, give it again: %v\n", err)
 			return
 		}
@@ -71,7 +78,7 @@ func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, r
 		if receipt.Replayed && earlier.Generation >= signed.Generation {
 			continue // A replay may be the older of the two.
 		}
-		if earlier.path != path && (supersedes(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
+		if earlier.path != latest.path && (supersedes(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
 			earlier.forget()
 		}
 	}
@@ -169,6 +176,23 @@ func (s *session) repeatIn(id charter.RegionID, kept []uncopiedOrder) (repeated 
 		}
 	}
 	return repeated, failures
+}
+
+// repeatUnanswered is for one in the outbox, which may have been in force until its region was restored.
+func (s *session) repeatUnanswered(region *client.Client, signed *order.Signed) error {
+	saved, err := s.save(signed)
+	if err != nil {
+		return err
+	}
+	kept := s.uncopied(signed, s.draftingTime(signed.Region).Time)
+	if err := kept.write(); err != nil {
+		saved.Close()
+		return err
+	}
+	if err := saved.discard(); err != nil {
+		return err
+	}
+	return s.signAfresh(region, kept)
 }
 
 // signAfresh is for an order that its region has forgotten, and will not take as it was signed.

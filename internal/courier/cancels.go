@@ -94,7 +94,8 @@ func (s *session) announceOwn(parcel cargo.Span) error {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, leastPatience)
 	defer cancel()
-	if _, err := s.node.Statement(ctx); err != nil {
+	// An earlier one will do if it counts them, as when the backup follower is too far behind for a new one.
+	if _, err := s.node.Statement(ctx); err != nil && s.spool.Counted(parcel.Stream).End < behind.End {
 		return err
 	}
 	return s.announce(parcel)

@@ -71,8 +71,13 @@ func (s *session) ownLacking(now time.Time) (map[certificate.Stream]certificate.
 	if len(due) == 0 {
 		return own, nil
 	}
-	if err := s.renewCheckpoints(due...); err != nil {
+	uncopied := s.renewCheckpoints(due...)
+	if err := s.unlessUncopied(uncopied); err != nil {
 		return nil, err
+	} else if uncopied != nil {
+		for _, span := range due { // What has a checkpoint gets as long to leave as this wait took.
+			s.destinations[span.Stream.Destination].signedAt = time.Now().Add(time.Since(now))
+		}
 	}
 	return s.firstLacking() // What came meanwhile would otherwise need a parcel of its own.
 }

@@ -85,7 +85,7 @@ func (c *Courier) loadRelayed(to io.Writer, wanted cargo.Wanted, relayed []cargo
 	return nil
 }
 
-// certify returns a checkpoint for each stream among the spans.
+// certify returns a checkpoint for each stream among the spans. With replica.ErrNotCopied it may return some earlier ones.
 func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certificate.Stream]certificate.SignedCheckpoint, error) {
 	var streams []certificate.Stream
 	for _, span := range spans {
@@ -93,13 +93,13 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	}
 	signed, err := c.node.Certify(ctx, slices.Compact(streams)...)
 	if err != nil {
-		return nil, fmt.Errorf("signing checkpoints: %w", err)
+		err = fmt.Errorf("signing checkpoints: %w", err)
 	}
 	checkpoints := make(map[certificate.Stream]certificate.SignedCheckpoint)
 	for _, checkpoint := range signed {
 		checkpoints[checkpoint.Stream] = checkpoint
 	}
-	return checkpoints, nil
+	return checkpoints, err
 }
 
 func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) error {

@@ -2,6 +2,8 @@ package courier
 
 import (
 	"context"
+	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -37,6 +39,43 @@ func TestCargoThatWaitedForTheFollowerLeavesByItselfWithItsCancels(t *testing.T)
 	nodetest.Eventually(t, "the link to try twice", func(context.Context) bool { return refused.Load() >= 2 })
 	home.Do(1, order.Cancel{Destination: abroad.ID, Index: 0}, home.Member(1))
 	away.Store(false)
+	home.awaitSettled()
+	if paid := abroad.balance() - purse; paid != 1 {
+		t.Errorf("of two exports one was cancelled before it left, and the payee was paid %d", paid)
+	}
+}
+
+// A laggingNode's backup follower has only ever passed the checkpoints of the call before.
+type laggingNode struct {
+	Node
+	withheld *sync.Map
+}
+
+func (n laggingNode) Certify(ctx context.Context, streams ...certificate.Stream) (earlier []certificate.SignedCheckpoint, err error) {
+	signed, err := n.Node.Certify(ctx, streams...)
+	if err != nil {
+		return nil, err
+	}
+	for _, checkpoint := range signed {
+		if last, found := n.withheld.Swap(checkpoint.Stream, checkpoint); found {
+			earlier = append(earlier, last.(certificate.SignedCheckpoint))
+		}
+	}
+	return earlier, replica.ErrNotCopied
+}
+
+func TestCargoLeavesUnderEarlierCheckpointsButNotAheadOfItsCancels(t *testing.T) {
+	home, abroad := pair(t)
+	var withheld sync.Map
+	home.reopenCouriers(func(n Node) Node { return laggingNode{n, &withheld} })
+	home.export(abroad.ID, 2, noMemo)
+	nodetest.CatchUp(t, home.Nodes[1])
+	nodetest.Eventually(t, "a checkpoint from before the cancel", func(ctx context.Context) bool {
+		_, err := laggingNode{home.Nodes[1], &withheld}.Certify(ctx, certificate.Stream{Source: home.ID, Destination: abroad.ID, Kind: certificate.Exports})
+		return errors.Is(err, replica.ErrNotCopied)
+	})
+	home.Do(1, order.Cancel{Destination: abroad.ID, Index: 0}, home.Member(1))
+	window(true, home, abroad)
 	home.awaitSettled()
 	if paid := abroad.balance() - purse; paid != 1 {
 		t.Errorf("of two exports one was cancelled before it left, and the payee was paid %d", paid)

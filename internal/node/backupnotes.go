@@ -207,7 +207,7 @@ func (n *Node) tellPeers(ctx context.Context, news backupNews) int {
 
 func (n *Node) hearOfBackups(news backupNews) {
 	if news.Follower != nil {
-		n.following.advance(*news.Follower)
+		n.hearProgress(*news.Follower)
 	}
 	if news.Notes != nil {
 		if err := n.hearBackupNotes(*news.Notes); err != nil {

@@ -17,6 +17,8 @@ const signingAttempts = 3
 // Certify returns checkpoints, signed by three nodes, that cover all that this
 // node has applied of outbound streams. Signing happens only here, on demand,
 // so a stream that nobody carries costs nothing.
+//
+// With replica.ErrNotCopied it may return earlier ones. The caller must then see that no export passes its cancel.
 func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (signed []certificate.SignedCheckpoint, err error) {
 	if n.isContradicted() {
 		return nil, ErrContradicted
@@ -25,6 +27,9 @@ func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (sign
 		if signed, err = n.certify(ctx, streams); err == nil || errors.Is(err, replica.ErrNotCopied) {
 			break
 		}
+	}
+	if errors.Is(err, replica.ErrNotCopied) && !n.isContradicted() {
+		signed = n.copiedCheckpoints(streams)
 	}
 	return signed, err
 }
@@ -54,6 +59,7 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 	}
 	for i, checkpoint := range stale {
 		checkpoint.Quorum = quorums[i]
+		n.following.withheld.Delete(checkpoint.Stream)
 		n.certified.Store(checkpoint.Stream, *checkpoint)
 	}
 	return signed, nil

@@ -49,6 +49,7 @@ type followerProgress struct {
 type following struct {
 	advanced broadcast.Signal
 	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
+	withheld sync.Map                    // of a certificate.Stream, a *withheldCheckpoint
 
 	mu       sync.Mutex
 	progress followerProgress
@@ -60,6 +61,10 @@ type following struct {
 	// absence is the time since the last claim or grant in which this node was in touch with the others, and so could expect to hear.
 	absence time.Duration
 	counted time.Time // up to when
+	// pace is the absence that the last claim ended. A slow follower is allowed as much again.
+	pace time.Duration
+	// passed is a moment of this node's history that the follower has claimed, and ahead is the next. They bound the entry of an order.
+	passed, ahead store.Tail
 }
 
 func (f *following) advance(to followerProgress) {
@@ -68,7 +73,7 @@ func (f *following) advance(to followerProgress) {
 	if to.Withdrawn {
 		f.progress.Index, f.progress.Withdrawn, f.progress.Damaged = 0, true, to.Damaged
 	} else if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
-		f.progress, f.heard, f.absence = to, time.Now(), 0
+		f.progress, f.heard, f.pace, f.absence = to, time.Now(), min(f.absence, longestLag/2), 0
 		f.advanced.Raise()
 	}
 }
@@ -92,7 +97,7 @@ func (f *following) countAbsence(now time.Time, inTouch bool) {
 func (f *following) isAbsent() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.absence > followerAbsence
+	return f.absence > followerAbsence+f.pace
 }
 
 // follower returns the grant of the region's follower, with its feed, or nil if it has none.
@@ -178,7 +183,7 @@ func (n *Node) FeedBase(ctx context.Context, to io.Writer, asked backup.Request)
 
 func (n *Node) noteCopied(progress followerProgress) {
 	f := &n.following
-	f.advance(progress)
+	n.hearProgress(progress)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.untold = true

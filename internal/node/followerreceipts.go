@@ -12,8 +12,8 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// ErrUnconfirmed withholds the receipt of an order that is in force, and that a restore would still undo.
-var ErrUnconfirmed = fmt.Errorf("%w: the backup follower does not have the order", replica.ErrUnknown)
+// ErrUnconfirmed withholds the receipt of an order that is in force, and that a restore might still undo.
+var ErrUnconfirmed = fmt.Errorf("%w: the backup follower is not known to have the order", replica.ErrUnknown)
 
 func needsCopy(signed *order.Signed, receipt ledger.Receipt) bool {
 	return receipt.Refusal == ledger.Accepted && order.Protects(signed.Body)
@@ -24,11 +24,11 @@ func (n *Node) ConfirmCopied(ctx context.Context, signed *order.Signed, receipt 
 	if !needsCopy(signed, receipt) {
 		return nil
 	}
-	return n.confirmCopied(ctx, copiedTimeout)
+	return n.confirmCopied(ctx, signed, copiedTimeout)
 }
 
-func (n *Node) confirmCopied(ctx context.Context, patience time.Duration) error {
-	switch err := n.awaitFollower(ctx, patience); {
+func (n *Node) confirmCopied(ctx context.Context, signed *order.Signed, patience time.Duration) error {
+	switch err := n.awaitFollower(ctx, n.decidedBy(signed), patience); {
 	case err == nil:
 		return nil
 	case errors.Is(err, errFollowerBehind):
@@ -53,8 +53,8 @@ func (n *Node) withholdUncopied(ctx context.Context, orders []*order.Signed, ans
 	if slices.ContainsFunc(orders, func(signed *order.Signed) bool { return !order.Protects(signed.Body) }) {
 		patience = 0
 	}
-	err := n.confirmCopied(ctx, patience)
+	deadline := time.Now().Add(patience)
 	for _, place := range places {
-		answers[place].Err = err
+		answers[place].Err = n.confirmCopied(ctx, orders[place], time.Until(deadline))
 	}
 }

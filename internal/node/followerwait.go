@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	copiedTimeout = 2 * time.Second
 	// followerAbsence is how long a follower may claim nothing before requests stop waiting for it. It allows for a restart.
 	followerAbsence = 10 * time.Second
+	// longestLag is how long signatures wait for a follower that is behind, if their caller will.
+	longestLag = 2 * time.Minute
 )
 
 var errFollowerBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
@@ -31,17 +34,26 @@ func (n *Node) awaitsFollower() (bool, error) {
 }
 
 // awaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.
-func (n *Node) awaitFollower(ctx context.Context, patience time.Duration) error {
+func (n *Node) awaitFollower(ctx context.Context, index uint64, patience time.Duration) error {
 	if awaits, err := n.awaitsFollower(); !awaits {
 		return err
 	}
-	return n.awaitCopy(ctx, patience)
+	return n.awaitCopy(ctx, index, patience)
 }
 
-// awaitCopy returns nil once the follower holds all that this node had applied before the call.
+// outwaitFollower is awaitFollower for as long as the follower is heard from.
+func (n *Node) outwaitFollower(ctx context.Context, index uint64) (err error) {
+	for range longestLag / copiedTimeout {
+		if err = n.awaitFollower(ctx, index, copiedTimeout); !errors.Is(err, errFollowerBehind) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// awaitCopy returns nil once the follower holds the log as far as an entry that this node has applied.
 // Nothing is copied in a region that has contradicted it, since the trustees may yet restore the other history.
-func (n *Node) awaitCopy(ctx context.Context, patience time.Duration) error {
-	applied := n.Store.Applied().Index
+func (n *Node) awaitCopy(ctx context.Context, index uint64, patience time.Duration) error {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
@@ -49,7 +61,7 @@ func (n *Node) awaitCopy(ctx context.Context, patience time.Duration) error {
 		switch progress := n.following.latest(); {
 		case n.isContradicted():
 			return ErrContradicted
-		case progress.Index >= applied && n.isOwnHistory(ctx, progress):
+		case progress.Index >= index && n.isOwnHistory(ctx, progress):
 			return nil
 		case n.following.isAbsent():
 			return fmt.Errorf("%w: it is away, or has no sound copy", replica.ErrNotCopied)
@@ -73,6 +85,6 @@ func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 		return client.Copied{}, err
 	}
 	_, feed := n.follower()
-	copied := feed != nil && n.awaitCopy(ctx, copiedTimeout) == nil
+	copied := feed != nil && n.awaitCopy(ctx, n.Store.Applied().Index, copiedTimeout) == nil
 	return client.Copied{Copied: copied, Following: feed != nil, Lineage: n.runner.Status().ClusterID.String()}, nil
 }

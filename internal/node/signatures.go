@@ -27,14 +27,16 @@ func (n *Node) signForOthers(ctx context.Context, notes []certificate.Note) ([]c
 	if len(notes) == 0 {
 		return nil, nil
 	}
-	if err := n.awaitFollower(ctx, 0); err != nil && !errors.Is(err, errFollowerBehind) {
+	if err := n.awaitFollower(ctx, n.Store.Applied().Index, 0); err != nil && !errors.Is(err, errFollowerBehind) {
 		return nil, err
 	}
 	quorums, err := n.gatherSignatures(ctx, notes)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.awaitFollower(ctx, followerAbsence); err != nil {
+	applied := n.Store.Applied().Index
+	if err := n.outwaitFollower(ctx, applied); err != nil {
+		n.withholdCheckpoints(notes, quorums, applied)
 		return nil, err
 	}
 	return quorums, nil

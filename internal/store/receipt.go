@@ -15,6 +15,7 @@ import (
 // what is implied: the network, the region, what the cause says, and those of
 // the signers' keys that are the account's own.
 type storedReceipt struct {
+	at         place // set only by storedReceipts
 	cause      place
 	account    charter.AccountID
 	receipt    ledger.Receipt
@@ -131,7 +132,7 @@ func (s *storedReceipt) read(r *wire.Reader, at place) {
 func (r *reader) storedReceipts(account charter.AccountID, id order.ID) iter.Seq[*storedReceipt] {
 	return func(yield func(*storedReceipt) bool) {
 		for _, at := range r.receiptsNear(account, id) {
-			var s storedReceipt
+			s := storedReceipt{at: at}
 			record := wire.NewReader(r.bytesAt(at))
 			s.read(record, at)
 			sound(record, "a receipt")

@@ -4,6 +4,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"kestrelsound.coop/islandline/order"
 )
 
 // A Tail is a fingerprint of how the history ended at one moment. Unlike an entry of the log, it can still be
@@ -52,4 +54,15 @@ func (s *Store) Denies(tail Tail) (denies bool) {
 		})
 	}
 	return denies
+}
+
+// HadDecided reports whether an order had its receipt when the history ended so. It is false if that cannot be read.
+func (s *Store) HadDecided(tail Tail, signed *order.Signed) (had bool) {
+	err := s.View(func(v *View) error {
+		for stored := range v.books.storedReceipts(signed.Account, signed.ID) {
+			had = stored.at < place(tail.End) // Of several under one id, the newest counts.
+		}
+		return nil
+	})
+	return had && err == nil
 }

@@ -239,3 +239,24 @@ func aForgottenFreezeIsListed(t *testing.T, w *world, backup, restore func()) {
 		const keys = await (await import("/console/officers.js")).officerKeys(network);
 		return (await (await import("/console/desk-orders.js")).forgotten({ network, keys })).length === 0`)
 }
+
+func anUnconfirmedFreezeIsKept(t *testing.T, w *world, backup, restore func()) {
+	robbed := w.enrol(t, w.skerry, "Robbed")
+	robbed.open("about:blank")
+	registrar := w.console(t, "skerry-registrar-1")
+	registrar.see("Members")
+	backup()
+	registrar.find(robbed.address)
+	registrar.see("Save the card")
+	registrar.await(`const real = fetch;
+		const withhold = () => Response.json({ answer: "unknown", code: "not_copied", detail: "the order is in force, but a restore may undo it" }, { status: 504 });
+		window.fetch = async (url, options) => { const reply = await real(url, options); return url.includes("/v1/orders") && reply.ok ? withhold() : reply };
+		return true`)
+	registrar.press("Freeze the account")
+	registrar.see("safe to try again", "is in force")
+	restore()
+
+	later := registrar.anotherTab()
+	later.open(w.front(w.skerry) + "/console#desk")
+	later.see("forgotten the freeze of " + robbed.address)
+}

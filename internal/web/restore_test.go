@@ -124,6 +124,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 		"a new key repeats no removal":           aNewKeyRepeatsNoRemoval,
 		"what the wallet only saw is remembered": whatTheWalletOnlySawIsRemembered,
 		"a forgotten freeze is listed":           aForgottenFreezeIsListed,
+		"so is one that was never confirmed":     anUnconfirmedFreezeIsKept,
 		"closings outlast it":                    closingsOutlastARestore,
 		"a random day":                           aRandomDay,
 	}

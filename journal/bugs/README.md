@@ -19,6 +19,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A corrected payroll of the last release can be paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
+- [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
+- [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
+- [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
@@ -195,6 +198,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Limits**
 
+- [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
+- [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
 - [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
@@ -447,6 +452,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
 - [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)

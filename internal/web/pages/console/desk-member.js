@@ -1,7 +1,7 @@
 // @ts-check
 // One member's account, as a registrar sees it, and her statement.
 
-import { ask, bodies, give, keep, letGo, search } from "/console/desk-orders.js";
+import { ask, bodies, give, letGo, protect, search, signOrder } from "/console/desk-orders.js";
 import { consentForm } from "/lib/consent.js";
 import { saveCSV, statementRows } from "/lib/csv.js";
 import { h, show } from "/lib/dom.js";
@@ -42,8 +42,8 @@ export const whose = ({ name, address, home }) => facts(["Name", name], ["Addres
 
 /** @param {Console} app @param {Held} held */
 export async function freeze(app, { address, account, history }) {
-  const { bytes } = await give(app, bodies.freeze(account));
-  await keep(app, { address, what: "freeze", bytes, history });
+  const { bytes } = await signOrder(app, bodies.freeze(account));
+  await protect(app, { address, what: "freeze", bytes, history });
 }
 
 /** It lifts only the freeze that was shown. @param {Console} app @param {Held} held */

@@ -37,14 +37,19 @@ export async function send({ network, keys }, bytes) {
   if (problem) throw declined(problem) ? problem : new Error(`${problem.message} It is safe to try again.`);
 }
 
-/** Signs and sends an order, and returns its id and its bytes. @param {Console} app @param {Uint8Array} body */
-export async function give(app, body) {
-  const { network, keys } = app;
+/** Returns an order's id and its bytes. @param {Console} app @param {Uint8Array} body */
+export async function signOrder({ network, keys }, body) {
   await network.here.catchUp();
   const { id } = newPart(body);
   const bytes = await new Signer(network, keys.registrar, network.here.generation).sign(id, body);
-  await send(app, bytes);
   return { id, bytes };
+}
+
+/** Signs and sends an order. @param {Console} app @param {Uint8Array} body */
+export async function give(app, body) {
+  const order = await signOrder(app, body);
+  await send(app, order.bytes);
+  return order;
 }
 
 /** @param {Console} app @param {string} path */
@@ -59,31 +64,57 @@ export async function search(app, words) {
 /** @param {Console} app @param {(all: Kept[]) => Kept[]} change */
 const changeKept = ({ network }, change) => network.shelf.update("protections", (/** @type {Kept[]} */ all = []) => change(all));
 
-/** Keeps a freeze or a recovery, since a restore that forgets one lets a thief back in. @param {Console} app @param {Omit<Kept, "time">} kept */
-export function keep(app, kept) {
+/** @param {Console} app @returns {Promise<Kept[]>} */
+const allKept = async ({ network }) => (await network.shelf.get("protections")) ?? [];
+
+/**
+ * Sends a freeze or a recovery, and keeps it, since a restore that forgets one lets a thief back in.
+ * It is kept first, because it may be in force though no answer comes.
+ *
+ * @param {Console} app
+ * @param {Omit<Kept, "time">} kept
+ */
+export async function protect(app, kept) {
+  const isThis = (/** @type {Kept} */ other) => isSameOrder(other, kept);
+  const isNew = !(await allKept(app)).some(isThis);
+  // It replaces an earlier one only once it is confirmed.
+  if (isNew) await changeKept(app, (all) => [...all, { ...kept, time: app.network.here.clock.now() }]);
+  try {
+    await send(app, kept.bytes);
+  } catch (problem) {
+    if (isNew && declined(problem)) await changeKept(app, (all) => all.filter((other) => !isThis(other)));
+    throw problem;
+  }
+  await keep(app, kept);
+}
+
+/** @param {Console} app @param {Omit<Kept, "time">} kept */
+function keep(app, kept) {
   const time = app.network.here.clock.now();
   return changeKept(app, (all) => [...all.filter((other) => time - other.time < keptFor && !isSame(other, kept)), { ...kept, time }]);
 }
 
 /** @typedef {Pick<Kept, "address" | "what">} Subject */
 const isSame = (/** @type {Subject} */ a, /** @type {Subject} */ b) => a.address === b.address && a.what === b.what;
+/** @param {Pick<Kept, "bytes">} a @param {Pick<Kept, "bytes">} b */
+const isSameOrder = (a, b) => a.bytes.join() === b.bytes.join();
 
 /** @param {Console} app @param {Subject} subject */
 export const letGo = (app, subject) => changeKept(app, (all) => all.filter((other) => !isSame(other, subject)));
 
 /** Returns those kept that a restore has forgotten. An order that the region remembers only gets its first answer again. @param {Console} app */
 export async function forgotten(app) {
-  /** @type {Kept[]} */
-  const all = (await app.network.shelf.get("protections")) ?? [];
+  const all = await allKept(app);
   const { history } = all.length ? await ask(app, all[0].address) : { history: undefined };
+  /** @type {Kept[]} */
   const lost = [];
   for (const kept of all.filter((kept) => kept.history !== history)) {
     try {
       await send(app, kept.bytes);
-      await keep(app, { ...kept, history });
+      await changeKept(app, (all) => all.map((other) => (isSameOrder(other, kept) ? { ...other, history } : other)));
     } catch (problem) {
       if (!declined(problem)) throw problem;
-      lost.push(kept);
+      if (!lost.some((other) => isSame(other, kept))) lost.push(kept);
     }
   }
   return lost;

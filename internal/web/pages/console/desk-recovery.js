@@ -2,7 +2,7 @@
 // Two registrars give an account to a new phone, or to an heir's. Each scans that phone for herself.
 
 import { freeze, readMember, thaw, whose } from "/console/desk-member.js";
-import { bodies, give, keep, send } from "/console/desk-orders.js";
+import { bodies, give, protect } from "/console/desk-orders.js";
 import { countersign, newPart, Signer } from "/console/spending.js";
 import { fromBase64, sha256 } from "/lib/bytes.js";
 import { readCodes, viewfinder } from "/lib/camera.js";
@@ -98,8 +98,7 @@ export async function secondRegistrar(app, { address }, signal) {
   const outcome = h("div.stack", { role: "status" });
   async function sign() {
     const bytes = await countersign(fromBase64(order), second);
-    await send(app, bytes);
-    await keep(app, { address, what: "recovery", bytes, history: held.history });
+    await protect(app, { address, what: "recovery", bytes, history: held.history });
     if (isHeir) {
       await give(app, bodies.close(held.account)).catch((problem) => problem.code === "account_closed" || Promise.reject(problem));
       await thaw(app, held);

@@ -125,7 +125,7 @@ export class Region {
         const within = patient ? Math.min(patientAsk.patience, deadline - began) : patience;
         return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
-        if (declined(problem)) throw problem;
+        if (declined(problem) || problem.code === "not_copied") throw problem;
         lostPlace ||= problem.code === "unknown" && performance.now() - began >= patientAsk.atOnce;
         let pause = backoff.after(problem);
         if (patient && attempts === most - 1) pause = this.#planLastAttempt(pause, lostPlace, deadline);
