@@ -14,7 +14,7 @@ Every node is afflicted alike for a minute. Medians of twelve seeds, before and 
 | Nodes are stopped for every other second | 14, 11 | 1.9, 1.9 |
 
 Every message already carries its sender's delay. So each node takes the delay that a majority do not exceed, and stretches its limits until a lease holds eight of those (`consensus/flow/slowdown.go`).
-The stretch is at most sixteen, and halves in five seconds. Raft's check for a quorum cannot be changed while it runs, so the leader repeats its followers' last replies to it.
+The stretch is at most sixteen, and halves in five seconds, or [ends once most nodes are quick](bugs/one-stall-slowed-the-next-failover.md). Raft's check for a quorum cannot be changed while it runs, so the leader repeats its followers' last replies to it.
 
 We weighed doubling the lease with each recent term, as patience is doubled. That needs no measurement. But true failures begin terms too, so a run of them would have left a lease of many seconds for minutes.
 

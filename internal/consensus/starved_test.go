@@ -79,3 +79,24 @@ func TestLeadersStopHandingOverOnceEachHasBeenSlowInTurn(t *testing.T) {
 		t.Errorf("%d terms began in the next minute", terms)
 	}
 }
+
+func TestOneStallOfAllTheNodesDoesNotSlowTheNextFailover(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := newRegion(t, seed)
+		r.settle()
+		r.run(warmUpMs + r.about(500))
+		stallMs := []int64{4000, 15_000}[seed%2]
+		for _, n := range r.nodes[1:] {
+			n.offer("paid", Urgent)
+			n.pausedUntil = r.now + stallMs
+		}
+		r.run(stallMs)
+		crowd := r.payEvery(5)
+		r.run(2000)
+		freeze(r.leader())
+		if crowd.measure(1000); crowd.gapMs > 500 {
+			t.Errorf("seed %d: the gap was %d ms", seed, crowd.gapMs)
+		}
+	}
+}

@@ -1,9 +1,12 @@
 package httpd
 
 import (
+	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
@@ -21,4 +24,25 @@ func TestWorkThatTakesTurnsEndsWhenItsCallerHangsUp(t *testing.T) {
 	eventually(t, "the work to begin", began.Load)
 	caller.Close()
 	eventually(t, "the work to end", ended.Load)
+}
+
+func TestAClientThatClosesOnlyItsSendingHalfIsAnswered(t *testing.T) {
+	p := serve(t, 8, func(w http.ResponseWriter, r *http.Request) {
+		c := r.Context().Value(connKey{}).(*conn)
+		eventually(t, "its half to close", func() bool { return hasHungUp(c.Conn) })
+		select {
+		case <-r.Context().Done():
+		case <-time.After(200 * time.Millisecond): // A slow machine can only miss a fault here.
+			io.WriteString(w, "paid")
+		}
+	})
+	p.mu.Lock()
+	p.halfClosed = time.Hour
+	p.mu.Unlock()
+	caller := p.dial(p.ours)
+	caller.send(get("/"))
+	caller.NetConn().(*net.TCPConn).CloseWrite()
+	if answer := caller.hear(); answer != "200 paid" {
+		t.Errorf("it heard %q", answer)
+	}
 }

@@ -26,6 +26,9 @@ const (
 	thinking = 15 * time.Second
 	// lastCall is how long a connection is kept after ExpectNoMore.
 	lastCall = 5 * time.Second
+	// A client that has left looks just like one that has closed only its sending half, and still reads.
+	// halfClosed is as long as a payment or a read may take.
+	halfClosed = 5 * time.Second
 	// parting is how long a client has to read an answer to a request that it is still sending.
 	parting = 500 * time.Millisecond
 )
@@ -82,7 +85,7 @@ func (c *conn) serveHTTP1() {
 	v.parked = false
 	c.hold(visitBytes)
 	if c.parker != nil {
-		c.parker.OnHangUp(c.cancel) // Nothing reads while a Handler runs.
+		c.parker.OnHangUp(c.cancelSoon) // Nothing reads while a Handler runs.
 	}
 	_ = c.server.http1.ServeConn(v) // It has answered whatever it could not read.
 	c.hold(0)
@@ -94,6 +97,11 @@ func (c *conn) serveHTTP1() {
 	default:
 		go c.part()
 	}
+}
+
+func (c *conn) cancelSoon() {
+	timer := time.AfterFunc(c.server.halfClosed, c.cancel)
+	context.AfterFunc(c.ctx, func() { timer.Stop() })
 }
 
 // park waits for a request. A browser never closes an idle connection, so one that brings none soon

@@ -714,6 +714,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
 - [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
+- [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
+- [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)

@@ -23,5 +23,5 @@ A slow leader that stays sends its clients to other nodes. A call that is given 
 
 ## What it cost
 
-While most nodes are slow, and for some 20 s after, a leader that truly fails without a broken connection is replaced later: by up to seven seconds.
+While most nodes are slow, a leader that truly fails without a broken connection is replaced later: by up to seven seconds.
 After two slow leaders, a third whose disk is slow can stay for a minute. No message changed.

@@ -15,8 +15,8 @@ So a registrar's search, for one, ran to its end past both its caller and its de
 
 ## How it was fixed
 
-On Linux a hang-up ends the context, and an ended context gets no turn. Every route's costly work waits for turns, so all of it stops at its next one.
+On Linux a hang-up ends the context five seconds later, and an ended context gets no turn. Every route's costly work waits for turns, so all of it stops at its next one.
 
 ## What it cost
 
-A client that closes its own half of a connection before it has its answer counts as gone, as with Go's standard server. It may be answered `busy` or `unknown`.
+A client that closes its own half of a connection [looks the same](a-half-closed-client-got-no-receipt.md). So its long requests, such as a backup, end five seconds after that.
