@@ -116,7 +116,11 @@ func (d *deep) addPaid(account charter.AccountID, peer charter.RegionID, of char
 // gaveBack returns how much of a payment its payee no longer holds.
 func (d *deep) gaveBack(p payment) charter.Amount {
 	name := charter.PaymentName{Source: p.source, Number: p.number, Mark: p.mark}
-	return d.refunded[p] + max(d.cases.Cases[ledger.CaseKey{Account: p.payee, Peer: p.source, Payment: name}].Paid, 0)
+	adjusted := d.cases.Cases[ledger.CaseKey{Account: p.payee, Peer: p.source, Payment: name}].Paid
+	if d.past3 {
+		return max(d.refunded[p]+adjusted, 0)
+	}
+	return d.refunded[p] + max(adjusted, 0)
 }
 
 // isAdjustment reports whether a line sends one abroad.

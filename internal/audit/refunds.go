@@ -15,7 +15,12 @@ type refundedExport struct {
 
 func (d *deep) importRefund(source charter.RegionID, index uint64, refund certificate.Export) {
 	of := refundedExport{source, refund.Ref, refund.RefMark, refund.Payee}
-	if of.mark != 0 && (d.wentBack(of) || refund.Amount > refund.RefAmount-d.refundsHad[of]) {
+	kept := d.refundsHad[of]
+	if d.past3 {
+		payment := charter.PaymentName{Source: d.report.Region, Number: of.index, Mark: of.mark}
+		kept = max(kept-max(d.cases.Cases[ledger.CaseKey{Account: of.payer, Peer: source, Payment: payment}].Paid, 0), 0)
+	}
+	if of.mark != 0 && (d.wentBack(of) || refund.Amount > refund.RefAmount-kept) {
 		d.find(ForbiddenOrder, "export %d from region %d was credited, though the refunds then exceeded their payment", index, source)
 	}
 	d.countRefund(of, refund.Amount)

@@ -347,3 +347,20 @@ func TestNoMoreThanAPaymentIsRefundedThoughARestoreBringsBackARefundThatBothForg
 	d.correct(d.holm)
 	d.ends(95, 100, 105)
 }
+
+func TestTheRestOfAPaymentCanBeRefundedOnceARefundTooManyHasComeBack(t *testing.T) {
+	d := beforeDisaster(t)
+	payment := d.holm.Books.Posted(d.cai.Account) + 1
+	d.recover(d.holm, d.refundAgainWhatBothForgot())
+	d.correct(d.skerry)
+	d.correct(d.holm)
+	d.ends(95, 100, 105)
+	if got := d.cai.Order(order.Refund{Posting: payment, Amount: 6}).Refusal; got != ledger.RefundTooLarge {
+		t.Fatalf("more than the rest got %s", got.Code())
+	}
+	if got := d.cai.Order(order.Refund{Posting: payment, Amount: 5}).Refusal; got != ledger.Accepted {
+		t.Fatalf("the rest got %s", got.Code())
+	}
+	d.Settle()
+	d.ends(100, 100, 100)
+}

@@ -64,3 +64,25 @@ func TestAForgottenPaymentCountsAgainstTheDailyLimitOnceItIsCorrected(t *testing
 		}
 	})
 }
+
+func TestATreasurysForgottenPaymentCountsAgainstItsLimitOnceItIsCorrected(t *testing.T) {
+	atLevels2And3(t, func(d *disaster, level3 bool) {
+		treasury := d.skerry.Treasury()
+		d.ada.Pay(treasury, 100)
+		d.announce(d.SetTreasuryLimit(30))
+		backup := d.skerry.Books.Clone()
+		treasury.Pay(d.cai, 20)
+		d.Settle()
+		d.restoreAtItsLevel(d.skerry, backup)
+		d.correct(d.skerry)
+		if refusal := treasury.Pay(d.ben, 11).Refusal; (refusal != ledger.Accepted) != level3 {
+			t.Errorf("level 3 is %v, and a payment over the limit is answered %v", level3, refusal)
+		}
+		if refusal := treasury.Pay(d.ben, 10).Refusal; refusal != ledger.Accepted {
+			t.Errorf("the rest of the limit is answered %v", refusal)
+		}
+		if found := d.deep(d.skerry); len(found) > 0 {
+			t.Errorf("the deep audit finds %v", found)
+		}
+	})
+}

@@ -277,13 +277,15 @@ type Uncollected struct {
 	Home   charter.RegionID
 	Purse  charter.Address
 	Amount charter.Amount
+	// Closed is set if the purse can be neither paid nor loaded.
+	Closed bool
 }
 
 func visitorsDebts(view ledger.View) (homes []charter.RegionID, debts []Uncollected) {
 	for _, id := range slices.Sorted(maps.Keys(view.Indexes().Debts)) {
 		if debtor, _ := view.Account(id); debtor.Visitor() {
 			homes = append(homes, debtor.Home.Region)
-			debts = append(debts, Uncollected{debtor.Home.Region, charter.Address{Region: view.Region(), Account: id}, view.Debt(id)})
+			debts = append(debts, Uncollected{debtor.Home.Region, charter.Address{Region: view.Region(), Account: id}, view.Debt(id), debtor.Closed})
 		}
 	}
 	slices.Sort(homes)

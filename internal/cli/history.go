@@ -43,7 +43,7 @@ func (c historyCommand) Run(s *session) error {
 		return nil
 	}
 	for line, err := range member.FeedFrom(s.ctx, member.account, newest) {
-		if client.CodeOf(err) == client.CodeStaleCursor {
+		if code := client.CodeOf(err); code == client.CodeStaleCursor || code == client.CodeNotFound { // The latter after a rollback.
 			fmt.Fprintln(s.stderr, "The region has been restored or restarted, and may have forgotten lines shown above. This is how the history ends now.")
 			return c.Run(s)
 		}

@@ -56,12 +56,12 @@ type askBackCommand struct {
 
 func (c askBackCommand) Run(s *session, payer *actor) error {
 	var payment client.Line
-	later := map[[2]string]bool{}
+	var later []client.Line
 	err := s.linesSince(payer, claimLife, func(line client.Line) {
 		if line.Cursor() == c.Line {
 			payment = line
 		} else if line.Seq > c.Line.Seq {
-			later[[2]string{line.Counterparty, line.Memo}] = true
+			later = append(later, line)
 		}
 	})
 	if err != nil {
@@ -71,10 +71,11 @@ func (c askBackCommand) Run(s *session, payer *actor) error {
 		return err
 	}
 	name := s.nameOfPayment(payment)
-	if later[[2]string{payment.Counterparty, returnWords + name}] {
+	later = slices.DeleteFunc(later, func(line client.Line) bool { return line.Counterparty != payment.Counterparty })
+	if isReturned(payment, returnWords+name, later) {
 		return usagef("that payment has been returned. Nothing was sent.")
 	}
-	if later[[2]string{payment.Counterparty, requestWords + name}] && c.Spend.Order.ID == nil {
+	if slices.ContainsFunc(later, func(line client.Line) bool { return line.Memo == requestWords+name && line.Amount < 0 }) && c.Spend.Order.ID == nil {
 		return usagef("that payment has been asked back already. Nothing was sent.")
 	}
 	payee, err := s.charter.ParseAddress(payment.Counterparty)
@@ -83,6 +84,19 @@ func (c askBackCommand) Run(s *session, payer *actor) error {
 	}
 	return s.spend(payer, c.Spend, order.Pay{To: payee, Amount: 1, Memo: requestWords + name},
 		"Asked %s to return %s, by a payment of %s. Only they can return it.", payment.Counterparty, s.money(-payment.Amount), s.money(1))
+}
+
+// isReturned needs a refund with the memo of a return, and enough of them, since anyone can write a memo. A return is
+// of what earlier refunds left, and their lines need not say what they refund. So each counts unless it names another payment.
+func isReturned(payment client.Line, memo string, later []client.Line) bool {
+	left, claimed := -payment.Amount, false
+	for _, line := range later {
+		ofAnother := line.Refunds != 0 && line.Refunds != payment.Seq || line.Memo != memo && strings.HasPrefix(line.Memo, returnWords)
+		if line.Kind == client.KindRefundReceived && !ofAnother {
+			left, claimed = left-line.Amount, claimed || line.Memo == memo
+		}
+	}
+	return claimed && left <= 0
 }
 
 func (s *session) checkCanBeAskedBack(payer *actor, payment client.Line, at client.Cursor) error {

@@ -30,7 +30,7 @@ type recoverRegionCommand struct {
 	// Reopen has no gain to measure. It is off since a forgotten revocation lets a thief spend as soon as the fence is
 	// lifted. Use it once the registrars have run resend. See journal/one-command-recovery.md.
 	Reopen  bool              `group:"In the office" help:"The registrars have given their revocations, freezes and recoveries again, so members may pay."`
-	Wait    bool              `group:"In the office" help:"Do not exit until members can pay, and take each step as soon as it is possible."`
+	Wait    bool              `group:"In the office" help:"Do not exit until members can pay or another flag is needed, and take each step as soon as it is possible."`
 	Cap     map[string]string `group:"In the office" placeholder:"REGION=AMOUNT" mapsep:"none" help:"A pair's own cap that the backup lacks, or has wrong."`
 	Rulings rulingFlags       `group:"In the office" embed:""`
 	// LostVolumes has no gain to measure. It is empty since another backup may have them. Use it once every
@@ -44,11 +44,17 @@ func (recoverRegionCommand) Help() string {
 }
 
 // A need is what a recovery waits for. Its stage is a word for scripts.
-type need struct{ stage, next string }
+type need struct {
+	stage, next string
+	// lacksFlag is set if only a run with another flag can meet it, so that this one has nothing to wait for.
+	lacksFlag bool
+}
 
 func (n need) Error() string { return n.next }
 
-func needf(stage, format string, args ...any) error { return need{stage, fmt.Sprintf(format, args...)} }
+func needf(stage, format string, args ...any) error {
+	return need{stage: stage, next: fmt.Sprintf(format, args...)}
+}
 
 // recoveryPoll is how often --wait looks again.
 const recoveryPoll = 250 * time.Millisecond

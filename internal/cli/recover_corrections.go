@@ -93,13 +93,21 @@ func (r *recovery) correct(reopened bool) error {
 }
 
 // checkCollected needs every visitor's debt to be paid, since only her home's books show whether it can collect one.
+// A closed purse's is only named, since it can be neither forgiven nor repaid by a load.
 func (r *recovery) checkCollected(round *audit.Draft) error {
-	if len(round.Uncollected) == 0 {
-		return nil
-	}
 	var p page
+	waits := false
 	for _, debt := range round.Uncollected {
+		if debt.Closed {
+			fmt.Fprintf(r.stderr, "%s is closed, and still owes %s. Have the operator of %s run \"islandline corrections %[3]s -o FILE\". This region bears what that does not collect.\n",
+				r.charter.FormatAddress(debt.Purse), r.money(debt.Amount), r.regionName(debt.Home))
+			continue
+		}
+		waits = true
 		p.line(`  %s owes %s: have the operator of %s run "islandline corrections %[3]s -o FILE".`, r.charter.FormatAddress(debt.Purse), r.money(debt.Amount), r.regionName(debt.Home))
+	}
+	if !waits {
+		return nil
 	}
 	return needf("debts", "visitors' purses owe money here, which only their own regions' rounds can collect.\n%s"+
 		"Then run this again. What such a round does not collect is repaid by the purse's next load, or forgiven when the treasurer here pays the purse that much.", &p)

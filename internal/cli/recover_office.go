@@ -113,7 +113,7 @@ func (r *recovery) pursue() (needed need, _ error) {
 			return needed, err
 		}
 		sending := r.hasHistoryToSend()
-		if !sending && !(waits && r.flags.Wait) {
+		if !sending && !(waits && r.flags.Wait && !needed.lacksFlag) {
 			return needed, nil
 		}
 		if waits && needed != told {

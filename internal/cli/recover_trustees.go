@@ -47,7 +47,7 @@ func (r *recovery) liftFence(fence client.Fence) error {
 			"Once they are accounted for, run this with --destroyed, and the trustees can sign that.", askRegistrars, roundUp(fence.WaitSeconds))
 	}
 	if !r.flags.Reopen {
-		return needf("registrars", "%s\nThen run this with --reopen.", askRegistrars)
+		return need{stage: "registrars", next: askRegistrars + "\nThen run this with --reopen.", lacksFlag: true}
 	}
 	if err := r.submitDraft(path, signed.order); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (r *recovery) restart(amendments [][]byte) error {
 func (r *recovery) draftReopening(fence client.Fence, generation uint32, path string) error {
 	// A statement that came later would restart the region again, and void what had been drafted meanwhile.
 	if r.flags.Old == (oldMachinesFlags{}) && !statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
-		return needf("old_machines", "%s", askForOldMachines(r.charter, r.by.region.ID))
+		return need{stage: "old_machines", next: askForOldMachines(r.charter, r.by.region.ID), lacksFlag: true}
 	}
 	var bundle []byte
 	amended := r.charter

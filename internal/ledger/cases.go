@@ -100,6 +100,9 @@ func (l *Ledger) givenBack(payment []byte) charter.Amount {
 		p := paymentUnder(payment, l.summary.Region)
 		l.view.get(caseTable, CaseKey{p.Payee, p.Source, charter.PaymentName{Source: p.Source, Number: p.Number, Mark: p.Mark}}.key(), &record)
 	}
+	if l.Level() >= charter.Level3 { // An adjustment may have brought a refund back.
+		return max(l.view.refunded(payment)+record.Paid, 0)
+	}
 	return l.view.refunded(payment) + max(record.Paid, 0)
 }
 

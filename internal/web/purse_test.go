@@ -1,9 +1,12 @@
 package web_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -70,4 +73,33 @@ func TestAPurseIsSpentThoughHomeHasNotHeardOfItsIslandsRestore(t *testing.T) {
 	ada.press("Pay 15.00")
 	ada.see("Paid 15.00 KSD")
 	cora.has(115_00)
+}
+
+func TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced(t *testing.T) {
+	if knownbug.StillFails(t, "a-wallet-stays-in-doubt-once-its-purse-is-replaced", `the cancellation leaves the payment unknown, by not_entitled`) {
+		return
+	}
+	w := calm(t)
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	id := ada.payUnheard(cora, "down").ID
+	ada.press("Close")
+	ada.see("is not confirmed yet")
+	for range 9 {
+		key := charter.NewSecret().Key()
+		must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.AddKey{Key: key}))(t)
+		must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.RevokeKey{Key: key}))(t)
+	}
+	for must(ada.ledger.Account(t.Context(), ada.account))(t).Balance != 100_00 { // The purse sends all home as it is replaced.
+		time.Sleep(100 * time.Millisecond)
+	}
+	ada.setNetwork("")
+	ending := ada.await(`const { attempt, outcome } = await import("/lib/attempt.js"), { inconclusive } = await import("/lib/problem.js");
+		const network = await (await import("/lib/network.js")).Network.load(), { key } = await network.shelf.get("holder/wallet");
+		const entry = (await network.shelf.under("order/")).find(({ id }) => id === %s), purse = { ...network.locate(entry.address), key };
+		const reply = await attempt(purse, entry, "cancelling");
+		return !inconclusive(reply) && outcome(reply, true).state + ", by " + reply.code`, id.String())
+	if state, code, _ := strings.Cut(ending, ", "); state != "refused" {
+		t.Errorf("the cancellation leaves the payment unknown, %s", code)
+	}
 }

@@ -456,3 +456,28 @@ func TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack(t *testing.T) 
 	w.pays(ada, bram, 20_00, till.memo())
 	till.see("Paid 20.00 KSD")
 }
+
+func TestAnOpenTillStartsAfreshOnceItsNewestLineIsGone(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	w.pays(ada, bram, 1_00, "kept")
+	// The first feed has one line more than the region, as if it had been read before a rollback.
+	till.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			const response = await real(url, options);
+			if (!url.includes("/live?quiet")) return response;
+			window.rolledBack ||= response.status === 404;
+			if (window.rolledBack || !response.ok) return response;
+			let text = "", last;
+			for await (const piece of response.body.pipeThrough(new TextDecoderStream()))
+				if ((last = /data: (.*"kept".*)\n\n/.exec((text += piece)))) break;
+			const line = JSON.parse(last[1]), lost = { ...line, seq: line.seq + 1, memo: "lost" };
+			return new Response(text.slice(0, last.index) + last[0] + "data: " + JSON.stringify(lost) + "\n\n:\n\n", response);
+		} }`)
+	till.reload()
+	till.await(`return window.rolledBack`)
+	till.see("Live", "1 payment: 1.00")
+	w.pays(ada, bram, 4_00, "new")
+	till.see("2 payments: 5.00")
+}

@@ -252,3 +252,15 @@ func TestATreasuryAsksForAPaymentBackAndReturnsOne(t *testing.T) {
 	treasurer.see("Returned.")
 	ann.holds(100_00)
 }
+
+func TestTheMemoOfAReturnDoesNotMakeACentOne(t *testing.T) {
+	w := calm(t)
+	left := w.enrol(t, w.skerry, "Ann").await(`const { claimOn, returnMemo, standingIn } = await import("/lib/mistakes.js");
+		const payment = { seq: 1, kind: "paid", amount: -120, counterparty: "bo", order: "ab" }, claim = claimOn(payment);
+		const refund = (amount, memo) => ({ seq: 2, kind: "refund_received", amount, counterparty: "bo", memo });
+		const left = (...refunds) => standingIn([payment, ...refunds], claim, "payer").left;
+		return [left(refund(1, returnMemo(claim))), left(refund(50), refund(70, returnMemo(claim)))].join()`)
+	if left != "119,0" {
+		t.Errorf("a cent, and a return of the rest after a refund, leave %s", left)
+	}
+}

@@ -45,6 +45,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A restore gave a treasurer a second daily limit](a-restore-gave-a-treasurer-a-second-limit.md)
 - [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
@@ -211,6 +212,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
+- [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
+- [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
@@ -453,6 +457,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
+- [Webhooks end when a purse is replaced](webhooks-end-when-a-purse-is-replaced.md)
+- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
@@ -468,6 +474,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
+- [`recover` never ended if a debtor's purse was closed](recover-never-ended-with-a-closed-purse.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 - [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)

@@ -42,6 +42,19 @@ export function requestIn(line) {
 const settles = (line, claim) => line.counterparty === claim.party && line.memo === returnMemo(claim);
 
 /**
+ * Whether a payer's refunds include a return, and are enough, since anyone can write a memo. A return is of what earlier
+ * refunds left, and their lines need not say what they refund. So each counts unless it names another payment.
+ *
+ * @param {Line} payment
+ * @param {Claim} claim
+ * @param {Line[]} refunds
+ */
+function isReturned(payment, claim, refunds) {
+  const own = refunds.filter((line) => (line.refunds ?? payment.seq) === payment.seq && (settles(line, claim) || !line.memo?.startsWith("Returned as asked: ")));
+  return own.some((line) => settles(line, claim)) && own.reduce((sum, { amount }) => sum + amount, 0) >= claim.amount;
+}
+
+/**
  * Finds a claim's payment among an account's lines, with what has followed it.
  *
  * @param {Line[]} lines oldest first
@@ -58,9 +71,9 @@ export function standingIn(lines, claim, side) {
   const cameBack = new Set(later.filter(({ kind }) => kind === "returned").map((line) => line.export));
   const isRefund = (/** @type {Line} */ { kind }) => (side === "payer" ? kind === "refund_received" : kind === "refund_sent" || kind === "exported");
   const refunds = later.filter((line) => isRefund(line) && !cameBack.has(line.export) && (line.refunds === payment.seq || settles(line, claim)));
-  const isWhole = cameBack.has(payment.export) || refunds.some((line) => side === "payer" && settles(line, claim));
+  const isWhole = cameBack.has(payment.export) || (side === "payer" && isReturned(payment, claim, later.filter(isRefund)));
   const left = isWhole ? 0 : refunds.reduce((left, { amount }) => left - Math.abs(amount), claim.amount);
-  return { payment, isAsked: later.some(({ memo }) => memo === requestMemo(claim)), left: Math.max(left, 0) };
+  return { payment, isAsked: later.some(({ memo, amount }) => memo === requestMemo(claim) && Math.sign(amount) === Math.sign(payment.amount)), left: Math.max(left, 0) };
 }
 
 /**
