@@ -1036,3 +1036,4 @@ Their author changed these, and **nobody else has checked them.**
 | `courier.TestExportsWaitForControlThatAwaitsAStatementAndNotForAForgery`, `TestALinkOffersACancelThatWasLeftOutAgainAndCarriesExportsMeanwhile` and `drive.TestACancelThatNeedsALostVolumeIsSkippedAndKeepsNoExportOnTheDrive` | Each had a mock drop a true cancel, and wanted its export paid though that had not left. The mocks stand for a forgery, which no true label names, and for the cancel of an export that has arrived. The export now leaves before its cancel. No assertion changed |
 | The reader's tests in `cargo` | Their frame of a format to come has version 4, since 3 is now in use |
 | `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement` | No longer expected to fail, and stricter: both parcels must be refused |
+| `courier.TestCargoThatWaitedForTheFollowerLeavesByItselfWithItsCancels` | It let the cargo go once any node had answered the cancel, which the node that keeps the link might not yet have applied. It now waits for all five. No assertion changed |

@@ -38,6 +38,9 @@ func TestCargoThatWaitedForTheFollowerLeavesByItselfWithItsCancels(t *testing.T)
 	window(true, home, abroad)
 	nodetest.Eventually(t, "the link to try twice", func(context.Context) bool { return refused.Load() >= 2 })
 	home.Do(1, order.Cancel{Destination: abroad.ID, Index: 0}, home.Member(1))
+	for _, n := range home.Nodes { // The node that answered need not be the one that keeps the link.
+		nodetest.CatchUp(t, n)
+	}
 	away.Store(false)
 	home.awaitSettled()
 	if paid := abroad.balance() - purse; paid != 1 {
