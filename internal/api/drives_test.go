@@ -262,10 +262,14 @@ func TestARelayIsGivenNoExportWhoseCancelIsDamaged(t *testing.T) {
 	}
 }
 
-// passOffAsRelayed leaves the drive as if a relay had loaded it, and returns the path of its control.
+// passOffAsRelayed leaves the drive as if a relay had loaded it, and returns the path of its one record of control.
 func (s stick) passOffAsRelayed(t *testing.T) string {
+	return s.passOffAs(t, "from-001-control-via-0-1-A.cargo")
+}
+
+func (s stick) passOffAs(t *testing.T, name string) string {
 	notices := must(filepath.Glob(filepath.Join(s.dir, "islandline", "*", "notices", "from-001.cargo")))(t)[0]
-	control := filepath.Join(filepath.Dir(s.controlFile(t)), "from-001-control-via-A.cargo")
+	control := filepath.Join(filepath.Dir(s.controlFile(t)), name)
 	for from, to := range map[string]string{notices: filepath.Join(filepath.Dir(notices), "from-009.cargo"), s.controlFile(t): control} {
 		if err := os.Rename(from, to); err != nil {
 			t.Fatal(err)
@@ -314,7 +318,7 @@ func TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain(t *testing.T) {
 	holder, ferry := relay.holder(s), relay.newStick()
 	logbook := relay.loadFrom(holder, ferry, drive.Logbook{})
 	for _, earlier := range []drive.Logbook{{}, logbook} {
-		ferry.damageControl(t)
+		ferry.damageRelayedControl(t)
 		if delivery := relay.unload(ferry); delivery.Early != 1 || ferry.offersExports(t) {
 			t.Fatalf("with the cancel damaged, the exports are not left: %+v", delivery)
 		}
@@ -350,7 +354,10 @@ func TestTheLoadOfARelayThatLacksADamagedCancelFreesNoExport(t *testing.T) {
 	second.damageControl(t)
 	relay.loadFrom(relay.holder(first), second, drive.Logbook{})
 	away.unload(second)
-	away.expectPaid(1, "after the relay's load")
+	away.expectPaid(0, "after the relay's load")
+	home.load(second)
+	away.unload(second)
+	away.expectPaid(1, "after the source's load")
 }
 
 func TestALoadOfWhatIsNewPutsACancelBesideAnExportThatIsAboard(t *testing.T) {
@@ -409,6 +416,10 @@ func TestExportsUnderOldKeysWaitForARelaysControlWhoseAmendmentIsMissing(t *test
 }
 
 func TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement(t *testing.T) {
+	loseAnUncountedCancel(t, "from-001-control-via-0-1-A.cargo")
+}
+
+func loseAnUncountedCancel(t *testing.T, fileName string) {
 	home, away := startTwo(t)
 	home.give(alice, order.Pay{To: charter.Address{Region: away.ID, Account: bob}, Amount: 300})
 	s := home.newStick()
@@ -418,7 +429,7 @@ func TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement(t *testing.
 	home.give(alice, order.Cancel{Destination: away.ID, Index: 0})
 	home.load(s)
 	writeFile(t, notices, earlier)
-	s.passOffAsRelayed(t)
+	s.passOffAs(t, fileName)
 	s.damageControl(t)
 	away.unload(s)
 	away.expectPaid(0, "with the cancel damaged")

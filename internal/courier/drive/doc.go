@@ -6,6 +6,7 @@
 //	islandline/NETWORK/notices/from-001.cargo
 //	islandline/NETWORK/to-002/from-001-control-5KQ2XW7A.cargo
 //	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
+//	islandline/NETWORK/to-002/from-003-control-via-40-52-WB4N6YPE.cargo
 //	islandline/NETWORK/to-002/from-003-exports-via-7HD2LQXC.cargo
 //
 // Files are small, have plain names and need no links or permissions, so FAT32
@@ -24,7 +25,8 @@
 // leaves a copy of every notice that it holds. The names also say in what order to look.
 //
 // `via` marks a file that a relay wrote, which may hold junk. So its source loads those records
-// again, and a relay adds any parcel that is not identical to one there.
+// again, and a relay adds any parcel that is not identical to one there. A relay's file of control is
+// named for the records that it may hold: 40 to 51 above.
 //
 // # Loading and unloading
 //
@@ -54,7 +56,8 @@
 //     file of notices counts is sound on the drive, or acknowledged by a statement there. If that
 //     statement is lost too, until the source loads the drive again.
 //   - Some of the pair's control is damaged or too new in a file that a relay wrote. The exports
-//     wait for as long as that file is there, since no statement need count what it held.
+//     wait until all the records in the file's name are sound on the drive, or acknowledged. An
+//     older release's file names none, and is judged by the source's newest statement on the drive.
 //   - Some of the pair's control is called forged in a file that a relay wrote. The exports wait
 //     until the amendment that names its keys is on the drive or in the office's charter, and the
 //     destination has applied all that are. Only exports under older keys than that control's wait.
@@ -63,8 +66,8 @@
 // whose file is missing altogether was not in the delivery, and holds back only a parcel whose label
 // names it. A load leaves damaged control in place
 // while its pair has exports on the drive. The source's load for that destination replaces it, even
-// with `--new`, and only then clears it away. A relay that has cargo of the pair to load removes a
-// relay's damaged control together with the pair's exports, and then loads all that it holds of them.
+// with `--new`, and only then clears it away. A relay's load removes nothing, and writes again the
+// control that it holds and the drive lacks.
 //
 // Each node of a relay has its own spool. So every request with exports to pass on begins with all
 // of their pair's control on the drive. Damage holds them back as above. The relay also declines

@@ -96,12 +96,10 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	if err != nil {
 		return loaded, err
 	}
-	dropped := d.dropDamagedRelayed(wanted.Of(manifest.Relayed))
 	damaged := d.review(region, manifest, &loaded)
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	earlier = earlier.without(dropped)
 	earlier = earlier.without(d.controlOfExports(earlier, unsettled))
 	for _, parcel := range earlier.Relayed {
 		loaded.relayedEarlier[parcel] = true
@@ -254,6 +252,8 @@ func (d *Drive) clearPairs(files []file, needed func(file, *cargo.Parcel) bool) 
 			cleared++
 		case holdsExports(f):
 			waiting[f.pair()] = true
+		case f.isRelayed() && d.isDamaged(f, neededHere): // It would hold back the exports that are about to be loaded.
+			damaged = append(damaged, f)
 		}
 	}
 	return cleared, damaged
@@ -276,7 +276,11 @@ func (d *Drive) clearReplaced(damaged []file, unsettled []cargo.Span, loaded *Lo
 			return span.Stream == f.pair().control() && !loaded.fromSource.Covers(span)
 		}
 		if !slices.ContainsFunc(unsettled, lacking) {
-			loaded.Cleared += d.clearAway([]file{f}, func(parcel *cargo.Parcel) bool { return !loaded.isSettled(parcel.Span) })
+			loaded.Cleared += d.clearAway([]file{f}, func(parcel *cargo.Parcel) bool {
+				// What is sound in the source's own file was not written again.
+				replaced := f.isRelayed() && parcel.Stream == f.pair().control()
+				return !replaced && !loaded.isSettled(parcel.Span)
+			})
 		}
 	}
 }

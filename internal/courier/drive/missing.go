@@ -21,10 +21,6 @@ func (p pair) control() certificate.Stream {
 	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Controls}
 }
 
-func (p pair) exports() certificate.Stream {
-	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Exports}
-}
-
 // pair goes by a file's name, which is all that a damaged one may have. A region that is not named is zero.
 func (f file) pair() (named pair) {
 	fmt.Sscanf(strings.ToLower(filepath.Base(f.path)), "from-%d", &named.source)
@@ -41,6 +37,8 @@ type missingControl struct {
 	awaited map[pair]bool
 	// doubted pairs have lost something from a file that their source wrote. It may have been loaded again since.
 	doubted map[pair]bool
+	// damaged are the files that a relay wrote, and that have lost something.
+	damaged []file
 	sound   cargo.Spans
 	// unknownKeys is the newest epoch of the control that a relay left, and that was called forged.
 	// An amendment may be missing, which only exports under older keys could do without.
@@ -89,13 +87,12 @@ func (m *missingControl) forgetKnownKeys(ctx context.Context, destination Harbou
 	})
 }
 
-// noteRead takes what could not be read of a file of control. Nothing says what a relay's
-// file held, since its cargo may be newer than every statement.
+// noteRead takes what could not be read of a file of control.
 func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
 	switch {
 	case !lostSomething(skipped):
 	case f.isRelayed():
-		m.awaited[f.pair()] = true
+		m.damaged = append(m.damaged, f)
 	default:
 		m.doubted[f.pair()] = true
 	}
@@ -104,22 +101,46 @@ func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
 // lostSomething takes what could not be read of a file.
 func lostSomething(skipped cargo.Delivery) bool { return skipped.Damaged+skipped.TooNew > 0 }
 
-// settleDoubts lets a pair's exports go if all the control that their source's statement counts
+// settleDoubts lets a pair's exports go if all the control that may have been lost
 // is sound or has been acknowledged. The statements need no checking: whoever
 // could forge one here could as well remove the cancel.
 func (m *missingControl) settleDoubts() {
-	for doubted := range m.doubted {
-		for _, notice := range m.notices {
-			if statement := statementBy(doubted.destination, notice); statement != nil {
-				m.sound.Add(cargo.Acknowledged(statement)...)
-			}
+	for _, f := range m.damaged {
+		m.noteAcknowledged(f.pair().destination)
+		if !m.hasAllOf(f) {
+			m.awaited[f.pair()] = true
 		}
+	}
+	for doubted := range m.doubted {
+		m.noteAcknowledged(doubted.destination)
 		// What the source left when it last loaded this drive counts just what it wrote. Another region's copy may be older.
 		statement := m.drive.statementLeftBy(doubted.source)
 		if statement == nil || !m.hasAllControl(statement, doubted.destination) {
 			m.awaited[doubted] = true
 		}
 	}
+}
+
+func (m *missingControl) noteAcknowledged(destination charter.RegionID) {
+	for _, notice := range m.notices {
+		if statement := statementBy(destination, notice); statement != nil {
+			m.sound.Add(cargo.Acknowledged(statement)...)
+		}
+	}
+}
+
+// hasAllOf judges a relay's file by its name, or else by the source's newest statement, which [Drive.Notices] puts first.
+func (m *missingControl) hasAllOf(relayed file) bool {
+	of := relayed.pair()
+	if records, named := relayed.bounds(); named {
+		return m.sound.Covers(cargo.Span{Stream: of.control(), Records: records})
+	}
+	for _, notice := range m.notices {
+		if statement := statementBy(of.source, notice); statement != nil {
+			return m.hasAllControl(statement, of.destination)
+		}
+	}
+	return false
 }
 
 func (m *missingControl) hasAllControl(source *certificate.Statement, destination charter.RegionID) bool {

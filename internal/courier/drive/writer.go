@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -19,13 +18,6 @@ import (
 // fileBytes is where one file ends and the next begins. It bounds what a broken
 // directory entry loses, and what a part-settled file keeps from being cleared.
 const fileBytes = 8 << 20
-
-// relayedMark is in the name of a file that another region than its source wrote.
-const relayedMark = "-via-"
-
-func (f file) isRelayed() bool {
-	return strings.Contains(strings.ToLower(filepath.Base(f.path)), relayedMark)
-}
 
 var (
 	// ErrFull means that the drive had no room for the rest. What it holds is sound.
@@ -61,19 +53,22 @@ type writer struct {
 
 	file    writableFile
 	path    string
+	infix   string
 	pending []ParcelName
 	bytes   int64
 }
 
 func (w *writer) add(piece cargo.Piece, parcel ParcelName) error {
 	span := piece.Parcel.Span
-	if w.file != nil && (span.Stream != w.pending[0].Span.Stream || w.bytes >= fileBytes) {
+	infix := w.infixFor(span)
+	if w.file != nil && (span.Stream != w.pending[0].Span.Stream || infix != w.infix || w.bytes >= fileBytes) {
 		if err := w.finish(); err != nil {
 			return err
 		}
 	}
 	if w.file == nil {
-		w.path = filepath.Join(w.root, dirFor(span.Stream.Destination), w.newName(span.Stream))
+		name := nameFor(span.Stream.Source) + "-" + span.Stream.Kind.String() + infix + rand.Text()[:8] + suffix
+		w.path, w.infix = filepath.Join(w.root, dirFor(span.Stream.Destination), name), infix
 		file, err := w.create(w.path)
 		if err != nil {
 			return explain(err)
@@ -90,12 +85,23 @@ func (w *writer) add(piece cargo.Piece, parcel ParcelName) error {
 	return nil
 }
 
-func (w *writer) newName(stream certificate.Stream) string {
-	separator := "-"
-	if stream.Source != w.region {
-		separator = relayedMark
+// infixFor returns what stands between the kind and the random part in the name of a parcel's file.
+func (w *writer) infixFor(parcel cargo.Span) string {
+	if parcel.Stream.Source == w.region {
+		return "-"
+	} else if parcel.Stream.Kind == certificate.Exports {
+		return relayedMark
 	}
-	return nameFor(stream.Source) + "-" + stream.Kind.String() + separator + rand.Text()[:8] + suffix
+	// A run of the manifest shares a file. A parcel that has come since has its own.
+	bounds := parcel.Records
+	if runs := w.written.Unsettled[parcel.Stream]; runs != nil {
+		for run := range runs.All() {
+			if run.First <= bounds.First && bounds.End <= run.End {
+				bounds = run
+			}
+		}
+	}
+	return relayedMark + fmt.Sprintf(boundsFormat, bounds.First, bounds.End)
 }
 
 // finish makes the open file durable, if there is one.
