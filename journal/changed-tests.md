@@ -1037,3 +1037,11 @@ Their author changed these, and **nobody else has checked them.**
 | The reader's tests in `cargo` | Their frame of a format to come has version 4, since 3 is now in use |
 | `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement` | No longer expected to fail, and stricter: both parcels must be refused |
 | `courier.TestCargoThatWaitedForTheFollowerLeavesByItselfWithItsCancels` | It let the cargo go once any node had answered the cancel, which the node that keeps the link might not yet have applied. It now waits for all five. No assertion changed |
+
+## A relay's damaged control
+
+Their author changed these, and **nobody else has checked them.** [A relay now names its control for its records, and removes nothing](cancels-first.md#why-d-replaced-c).
+
+- `api.TestTheLoadOfARelayThatLacksADamagedCancelFreesNoExport` wanted the relay's own export paid while the cancel was lost, which is the bug. It now wants nothing paid until the source's load, and then only that export.
+- `api.TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain` damages every file of control, since the first one now stays. No assertion changed.
+- `passOffAsRelayed` gives the name that a relay now gives. `api.TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement` uses it too. With the old name it is [a second test, which is expected to fail](bugs/an-old-relays-damaged-cancel-is-passed.md).

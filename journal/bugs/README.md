@@ -197,12 +197,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Wrong answers
 
+**Open**
+
+- [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
+
 **Limits**
 
 - [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
-- [An export passes a relay's lost cancel that no statement counts](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
 - [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
@@ -215,6 +218,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
+- [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
@@ -476,6 +480,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
 - [`recover` never ended if a debtor's purse was closed](recover-never-ended-with-a-closed-purse.md)
+- [The source's load did not mend a relay's damaged control](the-sources-load-did-not-mend-a-relays-file.md)
+- [A relay's load deleted the source's sound exports from a drive](a-relay-deleted-the-sources-sound-exports.md)
 - [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 - [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)

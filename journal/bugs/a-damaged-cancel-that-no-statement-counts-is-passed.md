@@ -15,11 +15,11 @@ Only the source's statement said what a lost parcel might have held, and a relay
 
 ## How it was fixed
 
-Any damage in a relay's file of control holds back the pair's exports. A relay's next load removes both, and writes all that it holds, so no ferry stops for good. That needs no level.
+A relay's file of control is named for its records. If it is damaged, the pair's exports wait until those are sound on the drive, or acknowledged. That needs no level, but [an older program's files have no such name](an-old-relays-damaged-cancel-is-passed.md).
 
 From level 3, a parcel's label also names the cancels that left before it, and the destination waits for them. [The choice](../cancels-first.md) has the other designs.
 
 ## What it cost
 
 A new version of the frame, only for parcels with a cancelled export. Couriers see that a parcel has one. Its other payments wait with it if the cancel is lost.
-Damage in a relay's control delays that pair's exports by a voyage, even if the file held nothing that was still needed.
+Damage in a relay's control delays that pair's exports until a load supplies it again.

@@ -16,7 +16,7 @@ and nobody clears a file in a newer format. The unload dropped every count of ca
 
 ## How it was fixed
 
-A relay's load removes the damaged file with the pair's exports, and writes what it holds afresh. The unload counts exports that it left, and parcels that found no room.
+A relay's load writes the lost control again, and an unload lets the exports go once all that the damaged file is named for is sound or acknowledged. The unload counts exports that it left, and parcels that found no room.
 
 ## What it cost
 
