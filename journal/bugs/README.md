@@ -7,11 +7,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 128 | 3 | 4 |
-| Wrong answers | 224 | 0 | 1 |
-| Crashes, hangs, and what stays stuck | 123 | 8 | 0 |
-| Security | 82 | 4 | 0 |
-| Under load | 22 | 0 | 0 |
+| Money or keys lost, doubled or taken | 149 | 17 | 5 |
+| Wrong answers | 240 | 1 | 9 |
+| Crashes, hangs, and what stays stuck | 135 | 15 | 0 |
+| Security | 85 | 4 | 0 |
+| Under load | 31 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -34,6 +34,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
+- [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 
 **Limits**
 

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 var (
@@ -81,4 +83,11 @@ func endsWell(t *testing.T, story string, trace io.Writer) {
 	if end := f.play(words[1:], false, trace); end.clause != "" {
 		t.Errorf("%s\n\t%s %s", story, end.clause, end.detail)
 	}
+}
+
+func TestASaleThatLevel1CorrectedIsChargedAfterASecondLoss(t *testing.T) {
+	if knownbug.StillFails(t, "a-sale-corrected-at-level-1-is-free-after-a-second-loss", "the traders have not gained what Ada has lost") {
+		return
+	}
+	endsWell(t, "legacy settle rollback:2 purse runbook thief:1 runbook", nil)
 }
