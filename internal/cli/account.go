@@ -257,7 +257,11 @@ func (c thawCommand) Run(s *session) error {
 			return err
 		}
 	}
-	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address))
+	unanswered := s.readOutbox().abandoned
+	if err := s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address)); err != nil || c.Order.ID != nil {
+		return err // A thaw that is retried may be older than a saved freeze.
+	}
+	return s.forgetFreezes(address, unanswered)
 }
 
 func (c closeCommand) Run(s *session) error {

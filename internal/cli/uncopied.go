@@ -195,6 +195,22 @@ func (s *session) repeatUnanswered(region *client.Client, signed *order.Signed) 
 	return s.signAfresh(region, kept)
 }
 
+// forgetFreezes takes a thawed account's freezes out of the outbox, or a resend after a restore would give them again.
+func (s *session) forgetFreezes(thawed charter.Address, unanswered []*order.Signed) error {
+	for _, signed := range unanswered {
+		if freeze, is := signed.Body.(order.Freeze); is && freeze.Frozen && signed.Region == thawed.Region && freeze.Account == thawed.Account {
+			saved, err := s.save(signed)
+			if err == nil {
+				err = saved.discard()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // signAfresh is for an order that its region has forgotten, and will not take as it was signed.
 func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 	forgotten := fmt.Sprintf("%s has forgotten this order: %s", s.regionName(kept.Region), s.describe(kept.Order))

@@ -218,6 +218,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
+- [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
