@@ -729,6 +729,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
 - [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
 - [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
+- [A traveller's revocation waited behind batches while the lost key spent](a-travellers-revocation-waited-behind-batches.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
 - [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
 - [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)

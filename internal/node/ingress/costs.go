@@ -41,8 +41,8 @@ func (o *Orders) workOf(signed *order.Signed) int {
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
 }
 
-// workOnPurses is that of telling a traveller's purses of an order. One such order alone
-// never counts for enough to take the bulk lane, since it may be the one that stops a thief.
+// workOnPurses is that of telling a traveller's purses of an order. It is capped, so that
+// their window holds four of the widest travellers' orders.
 func (o *Orders) workOnPurses(signed *order.Signed) (work int) {
 	account := signed.Account
 	switch body := signed.Body.(type) {

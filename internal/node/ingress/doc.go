@@ -22,7 +22,8 @@
 //
 // Three fair queues limit what enters the log. Single orders take turns by payer. Large requests
 // share a window by payer, and slices share one by source. Each is priced in microseconds of
-// applying.
+// applying. Changes that many purses must be told of have a window of their own, so that no
+// revocation waits for a batch.
 //
 // Imports and slow orders take the bulk lane, which lets only a little into the log at once, so a
 // payment is never behind much of it. The lane moves at the pace of a majority. Imports also keep

@@ -21,6 +21,7 @@ type Orders struct {
 	admission    *admission
 	queue        *orderQueue
 	window       *schedule.Turns // of heavy requests' work
+	purseWindow  *schedule.Turns // of light requests' work on purses
 	signatures   signatureChecker
 	// toLog is submit, except in tests.
 	toLog func(first *request, proposal []byte, done func(any, error))
@@ -34,11 +35,12 @@ type Orders struct {
 // NewOrders returns a pipeline, which needs at least one goroutine in [Orders.Run].
 func NewOrders(config Config, freshness *Freshness) *Orders {
 	o := &Orders{
-		backend:   config.backend(),
-		freshness: freshness,
-		admission: newAdmission(),
-		queue:     newOrderQueue(config.Log.BatchDelay),
-		window:    schedule.NewTurns(fullLoad),
+		backend:     config.backend(),
+		freshness:   freshness,
+		admission:   newAdmission(),
+		queue:       newOrderQueue(config.Log.BatchDelay),
+		window:      schedule.NewTurns(fullLoad),
+		purseWindow: schedule.NewTurns(fullLoad),
 	}
 	o.toLog = o.submit
 	return o
@@ -55,7 +57,8 @@ type request struct {
 	bytes   int
 	work    int
 	job     schedule.Job   // of a light request, in the queue
-	window  *schedule.Turn // of a heavy one
+	window  *schedule.Turn // of a heavy one, or a traveller's
+	urgent  bool           // keeps it out of the bulk lane, whatever its work
 	answers []replica.Answer
 	done    chan struct{}
 }
@@ -77,9 +80,12 @@ func (o *Orders) Submit(ctx context.Context, orders ...*order.Signed) []replica.
 	heavy := o.isHeavy(orders)
 	requests := o.admit(orders, tickets, heavy, answers)
 	for _, request := range requests {
-		if heavy || request.work > lightWork {
+		switch {
+		case heavy:
 			o.proposeHeavy(ctx, request)
-		} else {
+		case request.work > lightWork:
+			o.proposeForPurses(ctx, request)
+		default:
 			o.queue.put(ctx, request)
 		}
 	}

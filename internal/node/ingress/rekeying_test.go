@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
 	"kestrelsound.coop/islandline/internal/store"
@@ -36,7 +39,8 @@ func TestFewOrdersThatEachPurseMustBeToldOfAreInFlightAtOnce(t *testing.T) {
 }
 
 // travellersChanges returns a replica whose members each have a purse in 39 regions, and an order of each for a new key.
-func travellersChanges(t *testing.T, travellers int) (local *replica.Replica, changes []*order.Signed) {
+// The guards are orders that would stop a thief of the last one's key.
+func travellersChanges(t *testing.T, travellers int) (local *replica.Replica, changes []*order.Signed, guards []*order.Signed) {
 	network := chartertest.New("travellers", 40)
 	home := network.Regions[1]
 	books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: network.Charter, Region: 1, Memory: store.Tiny})
@@ -65,12 +69,16 @@ func travellersChanges(t *testing.T, travellers int) (local *replica.Replica, ch
 			apply(sign(account, order.LoadPurse{Region: abroad.ID, Amount: 1}, secret))
 		}
 		changes = append(changes, sign(account, order.AddKey{Key: network.Secret("phone", i).Key()}, secret))
+		guards = []*order.Signed{
+			sign(account, order.RevokeKey{Key: secret.Key()}, secret),
+			sign(charter.Treasury, order.Freeze{Account: account}, home.Registrars[0]),
+		}
 	}
-	return local, changes
+	return local, changes, guards
 }
 
 func TestManyTravellersTogetherPutFewChangesAheadOfAPayment(t *testing.T) {
-	local, changes := travellersChanges(t, 12)
+	local, changes, _ := travellersChanges(t, 12)
 	n := stalledNode(t, local)
 	n.freshness.uptime = func() time.Duration { return 0 }
 	var senders sync.WaitGroup
@@ -88,5 +96,30 @@ func TestManyTravellersTogetherPutFewChangesAheadOfAPayment(t *testing.T) {
 			}
 			p.apply()
 		}
+	}
+}
+
+func TestAnOrderThatStopsATravellersThiefWaitsForNoBatch(t *testing.T) {
+	local, changes, guards := travellersChanges(t, 1)
+	for _, orders := range [][]*order.Signed{guards[:1], guards[1:], {changes[0], guards[0]}} {
+		t.Run(fmt.Sprint(orders[0].Body.Kind()), func(t *testing.T) {
+			t.Parallel()
+			n := stalledNode(t, local)
+			batches, _ := n.window.Acquire(t.Context(), schedule.Job{Class: schedule.Batch, Size: fullLoad})
+			defer batches.Release()
+			n.freshness.uptime = func() time.Duration { return 0 }
+			var sender sync.WaitGroup
+			t.Cleanup(sender.Wait)
+			sender.Go(func() { n.Submit(t.Context(), orders...) })
+			var p proposed
+			select {
+			case p = <-n.proposed:
+			case <-time.After(time.Minute):
+				t.Fatal("it waits for batches")
+			}
+			if len(p.orders) != len(orders) || p.lane(func() consensus.Status { return consensus.Status{Ready: true} }) != consensus.Urgent {
+				t.Errorf("%d orders go at the pace of imports", len(orders))
+			}
+		})
 	}
 }
