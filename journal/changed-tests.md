@@ -1009,9 +1009,16 @@ That reader then changed these, and **nobody else has checked them.**
 
 ## Stale dials are no longer paced
 
-Three tests in `httpd` and one in `node` demanded rules that [left members unanswered](overdue-dials.md). No independent reader has checked their replacements yet.
+Three tests in `httpd` and one in `node` demanded rules that [left members unanswered](overdue-dials.md).
 The test of the stale dials' seventh now demands that they have all idle time, and still that they hold up no fresh dial. The two tests of kept hedges now demand one queue, oldest first.
 The test of last resorts takes who serves from a roll call, which has its own test. It no longer demands that a minority keeps no hedge.
+
+A model acting as a tester, who did not write them, found two of the replacements weaker. Nobody else has checked the mends.
+
+| Test | As strict? |
+|---|---|
+| `httpd.TestStaleDialsShutAHedgeOutUnlessItIsAtItsLastResort` | **No; mended.** It asked only that the hedge be kept. It again demands that it goes first. That failed, so [admission was changed](overdue-dials.md#who-is-absent) |
+| `node.TestEachHostHasOneLastResortOnlyWhileNodesAreAbsent` | **No; mended.** It had lost "two are catching up". That is now `consensus.TestARollCallMissesTwoNodesThatAreCatchingUp`, which fails if `tickLoad` ignores `behind` |
 | `follower.txtar`, `follower_contradicted.txtar` | A freeze or recovery that the follower lacks now exits 5, and the export after `accept-loss` is awaited once the follower runs. That is [the new rule](waiting-for-the-follower.md) |
 | `recover.txtar` | It gives up the follower before the payments that the backup is to miss, since they would otherwise not cross |
 | `TestNotesOfBackupsMergeAlikeInEitherOrder` | The later grant wins by replacing the earlier. It had demanded that a serving operator's win, which was [the bug](bugs/a-dismissed-follower-came-back.md) |

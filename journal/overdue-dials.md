@@ -42,6 +42,8 @@ Hosts are divided by rendezvous hashing, so that one node's going moves only its
 Two more changes were made by reasoning, and not measured alone. A node that is catching up is idle, and no longer counts as quicker than a busy one, which would send its own phones away.
 And while only three nodes are sound, imports get only a trickle once members take half of the cores. In a small drill they had gone on at 100,000 a second while hedges were being refused.
 
+At its last resort, a hedge does not count stale dials as a backlog, so it goes ahead of what a stall left. It is kept either way, so that costs no handshake. This was put back after the runs below, and is not measured.
+
 ## At full size
 
 `flood --phones --down 2 --give-up 2m --lines 0`, on 32 cores that ran nothing else, with all of the above. The drill also read three nodes' metrics every few seconds.

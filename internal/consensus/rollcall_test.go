@@ -52,3 +52,22 @@ func TestABusyNodeDoesNotSendItsClientsToIdleOnesThatAreCatchingUp(t *testing.T)
 		t.Errorf("it takes itself for the slow one:\n%s", r)
 	}
 }
+
+func TestARollCallMissesTwoNodesThatAreCatchingUp(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1, quick)
+	leader, a, b, c, d := r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1, 0)
+	}
+	r.payEvery(2)
+	for _, returned := range []*member{c, d} {
+		returned.step(func(c *Core) { c.Restrain(Restraint{Frozen: true}) })
+	}
+	r.run(15_000)
+	for _, caller := range []*member{leader, a, b} {
+		if serving := caller.rollAfter(400); len(serving) != 3 || slices.Contains(serving, c.id) || slices.Contains(serving, d.id) {
+			t.Errorf("node %d takes %v to serve, and nodes %d and %d are catching up", caller.id, serving, c.id, d.id)
+		}
+	}
+}

@@ -40,8 +40,12 @@ func newAdmission(cores int) *admission {
 func (d *admission) keepsHedge(dial *dial, isLastResort bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	now, rivals := d.now(), d.backlog.rivals(dial.host)
+	if isLastResort { // It is kept anyway, so it need not wait for what a stall left.
+		rivals -= d.backlog.common.firstAfter(now - staleAfter)
+	}
 	switch {
-	case !dial.isStale(d.now()) && d.backlog.rivals(dial.host) < longBacklogPerCore*d.cores:
+	case !dial.isStale(now) && rivals < longBacklogPerCore*d.cores:
 		dial.came -= headStart
 	case isLastResort:
 		dial.came -= staleAfter + 1 // First dials go ahead, or their phones would hedge too.

@@ -199,8 +199,8 @@ func TestStaleDialsShutAHedgeOutUnlessItIsAtItsLastResort(t *testing.T) {
 	if d.hedge(1, false) != nil {
 		t.Error("one was let in after a stall")
 	}
-	if d.hedge(1, true) == nil {
-		t.Error("its last resort refused one")
+	if hedge := d.hedge(1, true); hedge == nil || d.next() != hedge {
+		t.Error("one did not go first at its last resort")
 	}
 }
 
