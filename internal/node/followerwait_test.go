@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -231,5 +232,46 @@ func TestThreeNodesHeedAFollowerThatHasWhatOneOfThemHasForgotten(t *testing.T) {
 	forged.Term++
 	if feed := backup.NewFeed(f.dir.Key.Recipients(), f.Nodes[2].Store); feed.IsGenuine(forged) || !feed.IsGenuine(f.asked.Proof) {
 		t.Error("a node cannot tell a true proof from a forged one")
+	}
+}
+
+func TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied(t *testing.T) {
+	if knownbug.StillFails(t, "an-excuse-can-lose-a-payment-with-no-alarm", `a payment is lost, and no alarm says so`) {
+		return
+	}
+	f := newWitnessed(t)
+	living := []charter.NodeID{1, 2, 3, 4}
+	var dirs []string
+	for _, id := range living {
+		nodetest.Eventually(t, "it to know its follower", func(context.Context) bool { return f.Nodes[id].BackupStatus().Follower != nil })
+		dirs = append(dirs, f.Configs[id].HomeDir, f.Configs[id].DataDir, f.Configs[id].RunDir)
+	}
+	f.StopAll()
+	putBack := f.copyDirs(dirs...)
+	f.StartAll()
+	f.pay()
+	f.catchUp()
+	f.StopAll()
+	f.ok(f.follower.Close())
+
+	putBack()
+	f.open()
+	f.Start(1)
+	f.step() // The follower gives its word, and is never heard again.
+	for _, id := range living[1:] {
+		_ = f.Start(id).FeedLog(t.Context(), io.Discard, f.asked) // With no leader it is busy, but heeds the proof.
+	}
+	for _, id := range living {
+		nodetest.Eventually(t, "it to ask for an excuse", func(context.Context) bool { return f.Nodes[id].Consensus().CanExcuse == 5 })
+	}
+	for _, id := range living {
+		nodetest.Eventually(t, "it to take the excuse", func(context.Context) bool { return f.Nodes[id].Excuse(5) == nil || f.Nodes[id].Leader() != 0 })
+	}
+	n := f.Nodes[1]
+	nodetest.CatchUp(t, n)
+	wantBalance(t, n, 2, 100)
+	f.exportAll(1)
+	if _ = f.signed(1, signCheckpoint); !raises(n, "backup_contradicted") {
+		t.Error("a payment is lost, and no alarm says so")
 	}
 }

@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [A corrected payroll of the last release can be paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
 - [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
