@@ -7,35 +7,25 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 149 | 17 | 5 |
-| Wrong answers | 240 | 1 | 9 |
-| Crashes, hangs, and what stays stuck | 135 | 15 | 0 |
+| Money or keys lost, doubled or taken | 157 | 8 | 5 |
+| Wrong answers | 248 | 2 | 1 |
+| Crashes, hangs, and what stays stuck | 141 | 8 | 0 |
 | Security | 85 | 4 | 0 |
-| Under load | 31 | 0 | 0 |
+| Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
 **Open**
 
-- [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [A corrected payroll of the last release can be paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
-- [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
-- [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
-- [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
-- [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
-- [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
 - [A load that was spent twice is repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
-- [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
-- [A refund that was made again cost the trader the whole price](a-refund-made-again-cost-the-whole-price.md)
-- [A restore gave a second daily limit](a-restore-gave-a-second-daily-limit.md)
-- [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
-- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
-- [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
-- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
 - [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
+- [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
+- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
+- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
@@ -47,9 +37,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A restore gave a treasurer a second daily limit](a-restore-gave-a-treasurer-a-second-limit.md)
-- [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
-- [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -58,20 +45,18 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A daily limit was spent twice after clocks were put right](a-daily-limit-was-spent-twice-after-clocks-went-back.md)
+- [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
+- [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
 - [A forged load that level 1 could not take back was kept, if the purse's region had been restored](a-forged-load-that-level-1-spared-outlived-a-restore.md)
-- [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
-- [Named runs first had five gaps](named-runs-first-had-five-gaps.md)
-- [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
-- [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
-- [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
@@ -92,13 +77,17 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
 - [A proposal whose answer was lost was made again after its approval](a-proposal-in-doubt-was-made-again.md)
+- [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
+- [A refund that was made again cost the trader the whole price](a-refund-made-again-cost-the-whole-price.md)
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
 - [Repeating a recovery that the last release began moved the live ledger](a-repeated-recovery-of-the-last-release-moved-the-live-ledger.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
+- [A restore gave a second daily limit](a-restore-gave-a-second-daily-limit.md)
+- [A restore gave a treasurer a second daily limit](a-restore-gave-a-treasurer-a-second-limit.md)
 - [A restore or a rollback forgot the follower's grant](a-restore-or-rollback-forgot-the-followers-grant.md)
 - [A restore with the log discarded another history](a-restore-with-the-log-discarded-another-history.md)
 - [A restored purse came home twice](a-restored-purse-came-home-twice.md)
@@ -109,6 +98,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
+- [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
@@ -149,6 +139,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
+- [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
@@ -158,6 +149,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
 - [A mark on the data's own disk proved an old image current](mark-on-the-datas-own-disk.md)
+- [Named runs first had five gaps](named-runs-first-had-five-gaps.md)
 - [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
 - [An older tab destroyed the device's new key](older-tab-destroyed-a-key.md)
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
@@ -165,8 +157,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
 - [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
+- [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
+- [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
 - [`resend` let go of a recovery that it had only drafted](resend-let-go-of-a-recovery-that-it-had-only-drafted.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
@@ -180,7 +174,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Salvage gave a disputed ledger as sound](salvage-gave-a-disputed-ledger-as-sound.md)
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
+- [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
+- [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
+- [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
+- [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
 - [On a recent Linux, the scrub still read the page cache](the-scrub-missed-large-folios.md)
@@ -201,36 +199,25 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 
 **Limits**
 
-- [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
-- [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
-- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
-- [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
-- [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
-- [`recover` said that it was done while a visitor had her money twice](recover-said-done-with-a-debt-uncollected.md)
-- [`recover` said that it was done while no node had some of the history](recover-said-done-with-history-missing.md)
-- [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 
 **Fixed**
 
-- [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
-- [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
-- [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
-- [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
-- [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
-- [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
+- [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
 - [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
 - [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
+- [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
@@ -266,6 +253,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
 - [A cap that was set during an unload let held exports pass their cancels](a-new-cap-let-held-exports-pass-their-cancels.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
+- [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
@@ -309,6 +297,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry said that money which had come back was on its way](a-retry-called-returned-money-on-its-way.md)
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
+- [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
@@ -316,6 +305,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
 - [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
+- [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [A standing row that was once paid by itself was left out of later weeks](a-standing-row-was-left-out-of-later-weeks.md)
@@ -326,6 +316,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
 - [A theft from a purse was not repaid if it was found after the switch](a-theft-that-was-found-after-the-switch-was-not-repaid.md)
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
+- [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
@@ -408,16 +399,22 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
+- [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
 - [`recover` left out the other regions' rounds](recover-left-out-the-other-regions-rounds.md)
+- [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
+- [`recover` said that it was done while a visitor had her money twice](recover-said-done-with-a-debt-uncollected.md)
+- [`recover` said that it was done while no node had some of the history](recover-said-done-with-history-missing.md)
 - [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
 - [Repeats of a PIN's change locked the phone](repeats-of-a-pins-change-locked-the-phone.md)
+- [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
 - [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
 - [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
+- [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
 - [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
 - [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
@@ -436,6 +433,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
+- [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
@@ -463,33 +461,17 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
-- [Webhooks end when a purse is replaced](webhooks-end-when-a-purse-is-replaced.md)
-- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
-- [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
-- [A node that has missed more than the log holds can fill its own disk](a-stranded-node-fills-its-own-disk.md)
-- [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
+- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
-- [`recover` never agreed with homes that held a newer amendment](recover-never-agreed-with-homes-that-held-a-newer-amendment.md)
-- [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
-- [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
+- [Webhooks end when a purse is replaced](webhooks-end-when-a-purse-is-replaced.md)
 
 **Fixed**
 
-- [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
-- [`recover` never ended if a debtor's purse was closed](recover-never-ended-with-a-closed-purse.md)
-- [The source's load did not mend a relay's damaged control](the-sources-load-did-not-mend-a-relays-file.md)
-- [A relay's load deleted the source's sound exports from a drive](a-relay-deleted-the-sources-sound-exports.md)
-- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
-- [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
-- [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)
-- [A killed node filled its own disk with a copy, and never came back](a-killed-node-had-no-room-for-its-copy.md)
-- [A region stayed stopped though sound copies of all its last entries were in reach](rotten-logs-could-not-take-each-others-entries.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -507,6 +489,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
+- [A killed node filled its own disk with a copy, and never came back](a-killed-node-had-no-room-for-its-copy.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
@@ -520,6 +503,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node hung when its log was not read](a-node-hung-when-its-log-was-not-read.md)
 - [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
+- [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)
 - [A parcel longer than every window never arrived if either end was off between them](a-parcel-longer-than-every-window-never-arrived.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
@@ -527,6 +511,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
+- [A relay's load deleted the source's sound exports from a drive](a-relay-deleted-the-sources-sound-exports.md)
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay that was off between short windows starved a source](a-relay-that-was-off-between-windows-starved-a-source.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
@@ -534,12 +519,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
 - [A second key's copy pushed cargo that fitted its quota off a relay](a-second-copy-pushed-cargo-off-a-relay.md)
 - [A line that the peer skipped counted as told](a-skipped-line-is-not-sent-again.md)
+- [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
+- [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
 - [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never healed on a slow link](an-emptied-node-never-healed-on-a-slow-link.md)
@@ -583,8 +570,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`pending` held all of a firm's exports in memory](pending-held-every-export-in-memory.md)
 - [A charter could have a quorum that signs no order, or one that forks](quorum-that-could-not-work.md)
 - [Reads that failed now and then condemned five sound stores](reads-that-failed-now-and-then-condemned-five-sound-stores.md)
+- [`recover` never agreed with homes that held a newer amendment](recover-never-agreed-with-homes-that-held-a-newer-amendment.md)
+- [`recover` never ended if a debtor's purse was closed](recover-never-ended-with-a-closed-purse.md)
+- [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
 - [`recover` stopped at a fork that had been mended](recover-stopped-at-a-mended-fork.md)
+- [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
+- [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
 - [A retry waited for ever behind a suspended command](retry-waited-for-a-suspended-command.md)
 - [A fork in which both branches added a region under one id could not be mended](rival-regions-under-one-id-cannot-be-mended.md)
@@ -592,15 +584,19 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in a record without entries, in all five logs, stops a region](rot-in-an-empty-record-of-all-five-logs-stops-the-region.md)
 - [One flipped bit in the header of three logs stopped the region](rot-in-three-log-headers-stopped-the-region.md)
 - [Rot in the newest record of three logs stopped a region](rot-in-three-newest-records-stops-the-region.md)
+- [A region stayed stopped though sound copies of all its last entries were in reach](rotten-logs-could-not-take-each-others-entries.md)
+- [Ruined headers in three logs stop the region, even if their segments held nothing](ruined-headers-in-three-logs-stop-the-region.md)
 - [Short windows starved one of a relay's sources](short-windows-starved-a-relays-source.md)
 - [Shutdown returned while its address was in use](shutdown-returned-with-its-address-in-use.md)
 - [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
 - [The follower waited ever longer for dead nodes](the-follower-waited-ever-longer-for-dead-nodes.md)
+- [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
+- [The source's load did not mend a relay's damaged control](the-sources-load-did-not-mend-a-relays-file.md)
 - [The till asked for a code again, and its camera ignored it](the-tills-camera-ignored-a-code-shown-again.md)
 - [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
 - [The upgrade drill waited for a retired purse to be topped up](the-upgrade-drill-waited-at-a-retired-purse.md)
@@ -616,6 +612,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
+- [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 ## Security
 
@@ -721,35 +718,35 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
+- [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A load gave up on a busy region, whatever its timeout](a-load-gave-up-on-a-busy-region.md)
+- [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [A press gave up on a busy region before its order was sent](a-press-gave-up-before-its-order.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
-- [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
-- [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
-- [A traveller's revocation waited behind batches while the lost key spent](a-travellers-revocation-waited-behind-batches.md)
-- [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
-- [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
-- [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
+- [A traveller's revocation waited behind batches while the lost key spent](a-travellers-revocation-waited-behind-batches.md)
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
+- [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
 - [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
+- [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
+- [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
-- [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
-- [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
+- [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
 
 ## Checks that excused too much
 
