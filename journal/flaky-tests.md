@@ -60,6 +60,9 @@ One more failed once its follower was made 12 s late: the helper took "not confi
 
 For the node that stopped in `resealed`, we read the ways in which a new node ends itself: a port that is taken, a failed write, and the watch on its files. We found no race at founding, and it remains untraced.
 
+`recover_ends` failed once in a full run. It paid from a visitor's purse as soon as the fence was lifted, though a purse stays frozen until its home has restated its keys.
+It and `recover_debts` now wait until the purse is open. Each then passed 40 runs on two or four cores.
+
 ## What was tried and dropped
 
 - Lowering the priority of the repeated suites starved the tests under the race detector so badly that every region lost its leader. That says nothing about any one test.
