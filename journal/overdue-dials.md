@@ -79,3 +79,13 @@ These ran on eight cores of a machine with a load of about 100, so they mostly m
 | A stall of ten seconds, at 1,500 a second: unanswered | 2 (starved) | 0 (starved) |
 
 The stall was not run at full size.
+
+## With every fix
+
+The same full-size drill ran six times in a row on the program of 0b155ab1, on fresh seeds. The checker passed each, and no flood had drained.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Payments unanswered | 1 | 0 | 0 | 0 | 0 | 0 |
+| Worst window's p99, s | 10.2 | 1.5 | 5.6 | 8.0 | 4.1 | 6.5 |
+| Core-seconds withheld | 42 | 2 | 6 | 2 | 2 | 3 |

@@ -40,7 +40,9 @@ It missed one thing. A node that is being replaced is no member, but may be one 
 ## Older releases
 
 They answer without a second, and nothing here can change that. One of level 2 stops itself within a second. One of level 1 never does, and a sound one of level 1 that led would go on serving it.
-Shunning both had been rejected, since it leaves no spare. The sound one is now shunned only while the odd one and three newer ones have all been heard within a second.
+Shunning both had been rejected, since it leaves no spare. We then tried shunning the sound one only while the odd one and three newer ones had all been heard within a second.
+That was undone, and the bug is open. `TestAnOperatorCanOverruleThreeUpgradedNodesInFavourOfThePreviousRelease` failed now and then.
+It seems that a second odd node was shunned as sound before it had been compared, applied nothing more, and so was never named to the operator.
 
 ## The cost
 

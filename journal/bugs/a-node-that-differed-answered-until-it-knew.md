@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `node.TestANodeThatDiffersGivesNoWrongAnswer`, `api.TestNothingThatWasReadIsSentUnlessItIsSeconded`, `node.TestANodeThatNobodySecondsIsNotCurrentAndTakesNoPayments`, `agreement.TestTwoUpgradedReplicasThatHaveHeardOnlyEachOtherAreNotSeconded`, `agreement.TestASoundNodeOfTheFirstReleaseCannotServeOneThatDiffersWhileThreeOthersRun`
+- Test: `node.TestANodeThatDiffersGivesNoWrongAnswer`, `api.TestNothingThatWasReadIsSentUnlessItIsSeconded`, `node.TestANodeThatNobodySecondsIsNotCurrentAndTakesNoPayments`, `agreement.TestTwoUpgradedReplicasThatHaveHeardOnlyEachOtherAreNotSeconded`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Only refusals waited for a second node. A model acting as a tester found that ev
 
 ## How it was fixed
 
-Every receipt, read, error and line of a feed now [waits until it is seconded](../seconding.md), under a stricter rule. While a node of level 1 differs, three newer ones shun the sound one too.
+Every receipt, read, error and line of a feed now [waits until it is seconded](../seconding.md), under a stricter rule. The case of level 1 is still open.
 
 ## What it cost
 

@@ -17,31 +17,17 @@ func (t *Tally) Recent() []Digest {
 // Shunned returns those of them that differ and must get no quorum from this replica: because no
 // majority agrees, or because one does that will all shun them. Fewer could not depose a leader, and
 // would only cut themselves off. A node that no longer reports what differed may have been mended, and is heard again.
-//
-// A sound one of them would go on serving one that differs, if it led. So it is shunned too, for as long as a majority can do without it.
 func (t *Tally) Shunned() []NodeID {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	shunned := t.those(func(odd *peer) bool {
+	return t.those(func(odd *peer) bool {
 		if odd.Build != "" || !odd.differs() || !slices.ContainsFunc(odd.Digests, odd.dissentedWith) || t.isToBeCopied(odd) {
 			return false
 		}
 		allies := t.those(func(p *peer) bool { return p.Build != "" && !p.differs() && p.compared >= odd.differsSince })
 		return t.Verdict().State == Undecided || t.isMajority(allies)
 	})
-	if !slices.ContainsFunc(shunned, func(id NodeID) bool { return t.isRunning(t.peers[id]) }) {
-		return shunned
-	}
-	if !t.isMajority(t.those(func(p *peer) bool { return p.Build != "" && !p.differs() && p.compared > 0 && t.isRunning(p) })) {
-		return shunned
-	}
-	return append(shunned, t.those(func(p *peer) bool { return p.Build == "" && !p.differs() })...)
 }
-
-// runningMs is how long a peer may miss swaps, and still be taken to run.
-const runningMs = 5 * SwapMs
-
-func (t *Tally) isRunning(p *peer) bool { return t.nowMs-p.heardAtMs <= runningMs }
 
 // isToBeCopied reports whether some replica waits for a copy of a state that a peer is in.
 // Those who are in it must then follow the log again, or they would never have a copy that is new enough.

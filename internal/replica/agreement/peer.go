@@ -29,16 +29,13 @@ type peer struct {
 	differsSince uint64
 	// mixed is set if it has run another build since then.
 	mixed bool
-	// heardAtMs is the time of the first Judge after its last report, and is not yet set while that is news.
-	heardAtMs int64
-	isNews    bool
 }
 
 func (p *peer) differs() bool { return len(p.dissent) > 0 }
 
 // hear keeps the earliest digests that are ahead, so that a replica which stays behind still comes to some.
 func (p *peer) hear(report Report, own digests) {
-	p.Report, p.isNews = report, true
+	p.Report = report
 	p.catchUp(own)
 	if ahead := p.compare(inOrder(report.Digests), own); len(p.ahead) == 0 {
 		p.ahead = ahead

@@ -26,7 +26,6 @@ type Tally struct {
 
 	mu      sync.Mutex
 	build   string
-	nowMs   int64 // of the last Judge
 	own     digests
 	members []NodeID
 	voters  []NodeID
@@ -127,12 +126,9 @@ func (t *Tally) Hear(from NodeID, report Report) {
 func (t *Tally) Judge(nowMs int64, members []NodeID, mayCopy func() bool) *Verdict {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.members, t.nowMs = members, nowMs
+	t.members = members
 	maps.DeleteFunc(t.peers, func(id NodeID, _ *peer) bool { return !slices.Contains(members, id) && !slices.Contains(t.voters, id) })
 	for _, p := range t.peers {
-		if p.isNews {
-			p.heardAtMs, p.isNews = nowMs, false
-		}
 		p.catchUp(t.own)
 		p.mixed = p.differs() && (p.mixed || p.Build != t.build)
 	}

@@ -227,21 +227,3 @@ func TestANodeOfTheFirstReleaseIsShunnedUnlessItIsOneOfThree(t *testing.T) {
 		}
 	}
 }
-
-func TestASoundNodeOfTheFirstReleaseCannotServeOneThatDiffersWhileThreeOthersRun(t *testing.T) {
-	r := newRegion(t, "xxx--")
-	for _, step := range []struct {
-		letters string
-		shunned []NodeID
-	}{
-		{"aaaab", []NodeID{5, 4}},
-		{"aa-ab", []NodeID{5}}, // It is needed.
-		{"aaaab", []NodeID{5, 4}},
-		{"aaaa-", []NodeID{5}}, // It has nobody to serve.
-	} {
-		r.run(2*runningMs, step.letters)
-		if got := r.tallies[1].Shunned(); !slices.Equal(got, step.shunned) {
-			t.Errorf("%+v: node 1 shuns %v", step, got)
-		}
-	}
-}
