@@ -34,3 +34,36 @@ func TestACallThatIsGivenUpLeavesItsConnectionForTheNext(t *testing.T) {
 		t.Errorf("the second call got %q, %v", reply, err)
 	}
 }
+
+// A slowAddress runs whenever it is looked up, and is no address.
+type slowAddress func()
+
+func (a slowAddress) String() string { a(); return "" }
+
+func TestNoCallOutlivesItsRunner(t *testing.T) {
+	const stranger = 99
+	ctx, giveUp := context.WithCancel(t.Context())
+	closed, outlived := make(chan struct{}), make(chan bool, 2)
+	f := newFleet(t, 3, nil)
+	f.addresses.Store(NodeID(stranger), slowAddress(func() {
+		giveUp()
+		select {
+		case <-closed:
+			outlived <- true
+		case <-time.After(2 * time.Second):
+			outlived <- false
+		}
+	}))
+	caller := f.runners[1]
+	if _, err := caller.Call(ctx, stranger, nil); err == nil {
+		t.Fatal("a stranger answered")
+	}
+	crash(caller)
+	close(closed)
+	if <-outlived {
+		t.Error("the node stopped while a call still used its directory and keys")
+	}
+	if _, err := caller.Call(t.Context(), stranger, nil); !errors.Is(err, errClosed) {
+		t.Errorf("a later call ended with %v", err)
+	}
+}

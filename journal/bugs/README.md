@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 157 | 8 | 5 |
+| Money or keys lost, doubled or taken | 155 | 8 | 5 |
 | Wrong answers | 248 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 141 | 8 | 0 |
-| Security | 85 | 4 | 0 |
+| Crashes, hangs, and what stays stuck | 143 | 8 | 0 |
+| Security | 86 | 4 | 0 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -46,7 +46,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A daily limit was spent twice after clocks were put right](a-daily-limit-was-spent-twice-after-clocks-went-back.md)
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
-- [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
@@ -176,7 +175,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
 - [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
-- [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
 - [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
@@ -477,6 +475,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
+- [A call outlived its node](a-call-outlived-its-node.md)
 - [A closed courier still held its address](a-closed-courier-still-held-its-address.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
@@ -591,6 +590,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [In a large and busy network, only the first regions' statements spread](statements-of-later-regions-never-spread.md)
 - [The deep audit holds every till sale in memory](the-deep-audit-holds-every-sale-in-memory.md)
 - [The demo's wallet lost its purses at the second visit](the-demos-wallet-lost-its-purses-at-the-second-visit.md)
+- [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower waited ever longer for dead nodes](the-follower-waited-ever-longer-for-dead-nodes.md)
 - [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
@@ -633,6 +633,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A chosen id made an old cap, recovery or thaw good again](a-chosen-id-revived-an-old-draft.md)
 - [A contact could be changed without the PIN](a-contact-could-be-changed-without-the-pin.md)
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
+- [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
