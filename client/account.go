@@ -45,6 +45,7 @@ type Raise struct {
 type AccountKey struct {
 	Key      charter.Key `json:"key"`
 	ReadOnly bool        `json:"read_only,omitempty"`
+	Confined bool        `json:"confined,omitempty" doc:"It may only pay, and only while the account has a daily limit"`
 }
 
 // A Purse is a region where the account has loaded a travel purse. Only that

@@ -61,6 +61,7 @@
 //     a batch. From level 2. See "Proposals" in docs/api.md.
 //   - 14, pay_run: `run:text follows:u64 list(region:u16 account:u32 before:u64 amount memo:text)`.
 //     `before` is an amount or 0. A treasury's draft may list 8,192. From level 3. See "Payrolls" in docs/api.md.
+//   - 15, confine_key: `key:[32]`, signed by that key. From level 3. See "Daily limits" in docs/api.md.
 //
 // These open and look after accounts:
 //

@@ -14,6 +14,15 @@ func (SetLimit) Level() charter.Level      { return charter.Level2 }
 func (s SetLimit) append(to []byte) []byte { return appendNumber(to, s.Daily) }
 func readSetLimit(r *wire.Reader) Body     { return SetLimit{readAmountOrZero(r)} }
 
+// ConfineKey leaves a key, for good, only the right to read and to give [Pay] orders while the account has
+// a daily limit. The key itself signs.
+type ConfineKey struct{ Key charter.Key }
+
+func (ConfineKey) Kind() Kind                { return KindConfineKey }
+func (ConfineKey) Level() charter.Level      { return charter.Level3 }
+func (c ConfineKey) append(to []byte) []byte { return append(to, c.Key[:]...) }
+func readConfineKey(r *wire.Reader) Body     { return ConfineKey{readKey(r)} }
+
 // GrantLimit gives an account another daily limit at once. Zero is no limit. A registrar signs.
 type GrantLimit struct {
 	Account charter.AccountID

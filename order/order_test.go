@@ -48,6 +48,7 @@ var (
 		order.FileCards{Cards: []order.Card{{Account: 4, Number: "M-17", Phone: "+44 7700 900123"}}},
 		order.Note{Errand: order.Inheritance, Account: 4, Text: "Ona", Draft: []byte{1, 2}},
 		order.PayRun{Run: "may", Follows: 2, Rows: []order.RunRow{{To: payment.To, Before: 3, Amount: 4, Memo: "wages"}}},
+		order.ConfineKey{Key: alice.Key()},
 	}
 )
 

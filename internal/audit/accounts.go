@@ -20,6 +20,7 @@ type account struct {
 	balance        charter.Amount
 	lines          uint64
 	keys, readers  []charter.Key                  // those that may spend, and those that may only read
+	confined       []charter.Key                  // of those that may spend, or once might
 	revoked        map[charter.KeyHash]revokedKey // by an order, and so for good
 	frozen, closed bool
 	thawedAt       charter.Time // by the last order to that effect
@@ -186,6 +187,8 @@ func (a *account) matchesRow() bool {
 	for _, held := range a.row.Keys {
 		switch {
 		case held.Revoked:
+		case held.Confined != a.isConfined(held.Key):
+			return false
 		case held.ReadOnly:
 			readers = append(readers, held.Key)
 		default:

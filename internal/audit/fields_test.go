@@ -61,6 +61,7 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.skerry.AsRegistrars(order.Note{Errand: order.Statement, Account: d.ada.Account, Text: "asked", Draft: []byte{1}}))
 	do(d.skerry.Treasury().Order(order.Propose{Title: "wages", Orders: []byte{1}}))
 	do(d.ada.Order(order.AddKey{Key: phone.Key()}))
+	do(d.skerry.Order(d.ada.Account, order.ConfineKey{Key: phone.Key()}, phone))
 	do(d.skerry.Order(d.ada.Account, order.Pay{To: d.ben.Address(), Amount: 1}, phone))
 	do(d.ada.Order(order.RevokeKey{Key: phone.Key()}))
 	do(d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true}))
@@ -156,10 +157,10 @@ var unjudged = map[string][]string{
 	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
 		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",
 		"open receipt.Time", "invite receipt.Time", "withdraw receipt.Time", "enrol receipt.Time", "set_cap receipt.Time",
-		"set_budget receipt.Time", "propose receipt.Time",
+		"set_budget receipt.Time", "propose receipt.Time", "confine_key receipt.Time",
 	},
 	"Nor does anything repeat its id, so any that is unused will do.": {
-		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID",
+		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID", "confine_key.ID",
 	},
 	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
 		"end_standing receipt.Refusal", "send_home receipt.Refusal",

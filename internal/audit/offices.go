@@ -33,6 +33,8 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 			r.by.revoke(body.Key)
 		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
+	case order.ConfineKey:
+		d.confineKey(r, body, signers)
 	case order.Open:
 		r.number = r.receipt.Number
 		for i, member := range body.Members {

@@ -133,6 +133,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 	if home := known.Region(d.report.Region); home != nil {
 		d.forbid(r, r.Generation > home.Generation, "it names a generation that has not begun")
 	}
+	d.checkConfined(r, signers)
 	if cost, spends := costOf(r.Body); spends {
 		d.forbid(r, !r.by.spend(cost, d.today(r.receipt.Time)), "it was over the account's daily limit")
 	}

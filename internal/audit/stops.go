@@ -107,8 +107,8 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 		return
 	}
 	a.passBriefings()
-	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool { return !stop.Revokes(key) })
-	leavesNone := len(taken) == len(a.keys)
+	taken := slices.DeleteFunc(a.travellingKeys(), func(key charter.Key) bool { return !stop.Revokes(key) })
+	leavesNone := len(taken) == len(a.travellingKeys())
 	for _, key := range taken {
 		if !leavesNone {
 			a.revoke(key)

@@ -139,6 +139,8 @@ func (showKeysCommand) Run(s *session, member *actor) error {
 		may, remark := "pay", ""
 		if held.ReadOnly {
 			may = "read"
+		} else if held.Confined {
+			may = "pay within the limit"
 		}
 		if held.Key == member.key.Public() {
 			remark = "this one"

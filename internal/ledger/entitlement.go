@@ -30,7 +30,8 @@ func (l *Ledger) Entitled(signed *order.Signed) error {
 
 func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	if signed.Account != charter.Treasury {
-		return fromMember(signed.Body) && anySigner(signed, l.accounts.get(signed.Account).spends)
+		account := l.accounts.get(signed.Account)
+		return fromMember(signed.Body) && anySigner(signed, func(key charter.Key) bool { return account.mayOrder(key, signed.Body) })
 	}
 	switch {
 	case !signed.ID.OpenTo(signed.Body.Kind()):
@@ -61,7 +62,7 @@ func (l *Ledger) EntitledSigners(signed *order.Signed) []charter.Key {
 func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 	switch {
 	case signed.Account != charter.Treasury:
-		return l.accounts.get(signed.Account).spends(key)
+		return l.accounts.get(signed.Account).mayOrder(key, signed.Body)
 	case fromMember(signed.Body):
 		return slices.Contains(l.home().Treasurers, key)
 	case fromTrustees(signed.Body):

@@ -50,6 +50,7 @@ const (
 	SignatureReplaced
 	NeedsRun
 	AlreadyMember
+	NeedsLimit
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -96,6 +97,7 @@ var refusals = [...]struct{ code, text string }{
 	NeedsRun:           {"needs_run", "a payroll now names its run, and a proposal holds one order; use a program of this release"},
 	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
 	AlreadyMember:      {"already_member", "one of those keys has opened an account of that name already; run the command again for the others"},
+	NeedsLimit:         {"needs_limit", "that key may pay only while the account has a daily limit"},
 }
 
 // Refusals lists every refusal.

@@ -95,7 +95,7 @@ func (b *Budgets) waitOf(l *ledger.Ledger, now charter.Time, signed *order.Signe
 	}
 	accepted := b.accounts.Wait(signer, budget.Accepted)
 	refused := b.accounts.Wait(signer, budget.Refused)
-	if l.LacksApproval(now, signed) {
+	if l.LacksApproval(now, signed) || l.LacksLimit(now, signed) {
 		return max(accepted, refused) // It is not covered, whatever the balance.
 	}
 	if signed.Relayed {

@@ -53,7 +53,7 @@ func payerOf(l *ledger.Ledger, signed *order.Signed) payer {
 	switch signed.Body.(type) {
 	case order.RevokeKey:
 		who.revoking = true
-	case order.AddKey, order.SetLimit:
+	case order.AddKey, order.ConfineKey, order.SetLimit:
 		who.changing = signed.Account != charter.Treasury
 	}
 	if signed.Account != charter.Treasury && !who.revoking {

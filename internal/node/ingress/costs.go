@@ -35,7 +35,7 @@ func (o *Orders) workOf(signed *order.Signed) int {
 		work = len(body.Rows) * exportWork
 	case order.Cancel, order.Refund:
 		work = cancelWork
-	case order.AddKey, order.RevokeKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
+	case order.AddKey, order.RevokeKey, order.ConfineKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
 		work = exportWork
 	}
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
@@ -46,7 +46,7 @@ func (o *Orders) workOf(signed *order.Signed) int {
 func (o *Orders) workOnPurses(signed *order.Signed) (work int) {
 	account := signed.Account
 	switch body := signed.Body.(type) {
-	case order.AddKey, order.RevokeKey, order.SetLimit:
+	case order.AddKey, order.RevokeKey, order.ConfineKey, order.SetLimit:
 	case order.Recover:
 		account = body.Account
 	case order.Freeze:
