@@ -28,7 +28,7 @@ type gateway struct {
 
 func (t *trial) openGateway(number int) *gateway {
 	desk := t.NewDesk()
-	running := serve(desk, "ussd", "serve", "--listen", t.SpareAddress(number), "--within", "1s")
+	running := serve(desk, "ussd", "serve", "--no-passphrase", "--listen", t.SpareAddress(number), "--within", "1s")
 	return &gateway{running, fmt.Sprintf("http://%s/%s", t.SpareAddress(number), awaitFile(desk.Path("ussd/token")))}
 }
 

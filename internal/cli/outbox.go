@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/osfile"
@@ -156,22 +156,14 @@ func (s *session) openLocked(path string) (*os.File, []byte, error) {
 
 var errLockHeld = errors.New("another command holds the outbox, and may have been suspended")
 
-// lockRetry is how often a held lock is tried again. A call that blocked could not be interrupted.
-const lockRetry = 10 * time.Millisecond
-
 // awaitLock locks a file, within --timeout.
 func (s *session) awaitLock(file *os.File) error {
-	deadline := time.Now().Add(s.Timeout)
-	for {
-		err := osfile.TryLock(file, osfile.Exclusive)
-		if !errors.Is(err, osfile.ErrLocked) {
-			return err
-		}
-		if s.ctx.Err() != nil || time.Now().After(deadline) {
-			return errLockHeld
-		}
-		time.Sleep(lockRetry)
+	ctx, cancel := context.WithTimeout(s.ctx, s.Timeout)
+	defer cancel()
+	if err := osfile.AwaitLock(ctx, file); !errors.Is(err, osfile.ErrLocked) {
+		return err
 	}
+	return errLockHeld
 }
 
 // lockAndRead fails with fs.ErrNotExist if, once locked, the file is no longer under its name.

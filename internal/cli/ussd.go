@@ -5,25 +5,31 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/ussd"
 )
 
 type ussdCommand struct {
+	NoPassphrase bool `env:"ISLANDLINE_NO_PASSPHRASE" help:"If the gateway has no master key yet, keep that in the clear, so that its files open without a passphrase."`
+
 	Serve  serveUSSDCommand   `cmd:"" help:"Answer a mobile operator's callbacks."`
 	Key    phoneKeyCommand    `cmd:"" help:"Show a phone's key, and make it if the phone is new."`
 	Link   linkPhoneCommand   `cmd:"" help:"Let a phone use an account that has taken its key, or replace its PIN. Prints a starting code."`
 	Remove removePhoneCommand `cmd:"" help:"Destroy a phone's key."`
 }
 
-func (s *session) gateway() (*ussd.Gateway, error) {
+func (u *ussdCommand) gateway(s *session) (*ussd.Gateway, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
@@ -35,10 +41,33 @@ func (s *session) gateway() (*ussd.Gateway, error) {
 		}
 		regions[region.ID] = connected
 	}
-	return &ussd.Gateway{
+	gateway := &ussd.Gateway{
 		Dir: s.path("ussd"), Charter: s.charter, Log: s.serviceLog(slog.LevelInfo, false),
 		Connect: func(region charter.RegionID, secret *charter.Secret) ussd.Ledger { return regions[region].As(secret) },
-	}, nil
+	}
+	var err error
+	if gateway.Master, err = u.masterKey(s, gateway); err != nil {
+		return nil, err
+	}
+	return gateway, gateway.SealAll(s.patience())
+}
+
+// masterKey opens the key under which the phones' files are encrypted, or makes the first as "key new" would.
+func (u *ussdCommand) masterKey(s *session, gateway *ussd.Gateway) (*charter.Secret, error) {
+	file, err := gateway.ReadMaster(func(fresh home.KeyFile) (home.KeyFile, error) {
+		if s.PassphraseFile == "" && (u.NoPassphrase || localnet.IsLaidOut(s.path())) {
+			return fresh, nil
+		}
+		fmt.Fprintln(s.stderr, "The gateway has no master key yet. It makes one, with which to encrypt the phones' keys.")
+		return s.lock(fresh, s.PassphraseFile)
+	})
+	if err != nil {
+		return nil, err
+	} else if s.PassphraseFile != "" && file.Locked == nil {
+		return nil, usagef("%s has no passphrase", gateway.MasterFile()).hinting(`lock it first with "islandline key passphrase"`)
+	}
+	key, err := s.unlock(heldKey{file, gateway.MasterFile(), gateway.MasterFile()})
+	return key.Secret, err
 }
 
 type serveUSSDCommand struct {
@@ -48,8 +77,8 @@ type serveUSSDCommand struct {
 	Within  time.Duration `default:"6s" help:"Answer within so long, even if the region has not. Keep it below the operator's timeout."`
 }
 
-func (c serveUSSDCommand) Run(s *session) error {
-	gateway, err := s.gateway()
+func (c serveUSSDCommand) Run(s *session, u *ussdCommand) error {
+	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
 	}
@@ -57,11 +86,16 @@ func (c serveUSSDCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	listener, origin, err := c.listen()
+	listener, origin, err := c.listen(gateway)
 	if err != nil {
 		return err
 	}
 	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10}
+	ctx, stop := context.WithCancel(s.ctx)
+	var confining sync.WaitGroup
+	defer confining.Wait()
+	defer stop()
+	confining.Go(func() { gateway.KeepConfined(ctx, time.Minute) })
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	s.report(fields{"origin": origin, "token_file": gateway.TokenFile()}, "ready: the callback's URL is %s/ and then the token in %s", origin, gateway.TokenFile())
@@ -73,7 +107,7 @@ func (c serveUSSDCommand) Run(s *session) error {
 	}
 }
 
-func (c serveUSSDCommand) listen() (_ net.Listener, origin string, err error) {
+func (c serveUSSDCommand) listen(gateway *ussd.Gateway) (_ net.Listener, origin string, err error) {
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
 		return nil, "", usagef("--listen: %v", err)
@@ -81,9 +115,9 @@ func (c serveUSSDCommand) listen() (_ net.Listener, origin string, err error) {
 	if c.TLSCert == "" && !address.IP.IsLoopback() {
 		return nil, "", usagef("callbacks carry PINs, so %s needs TLS", c.Listen).hinting("give --tls-cert and --tls-key, or listen on 127.0.0.1 behind a proxy")
 	}
-	var pair tls.Certificate
+	var secure *tls.Config
 	if c.TLSCert != "" {
-		if pair, err = tls.LoadX509KeyPair(c.TLSCert, c.TLSKey); err != nil {
+		if secure, err = gateway.TLS(c.TLSCert, c.TLSKey); err != nil {
 			return nil, "", err
 		}
 	}
@@ -94,19 +128,19 @@ func (c serveUSSDCommand) listen() (_ net.Listener, origin string, err error) {
 	case c.TLSCert == "":
 		return listener, "http://" + listener.Addr().String(), nil
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}}), "https://" + listener.Addr().String(), nil
+	return tls.NewListener(listener, secure), "https://" + listener.Addr().String(), nil
 }
 
 type phoneKeyCommand struct {
 	Phone string `arg:"" help:"Such as +254711000222."`
 }
 
-func (c phoneKeyCommand) Run(s *session) error {
-	gateway, err := s.gateway()
+func (c phoneKeyCommand) Run(s *session, u *ussdCommand) error {
+	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
 	}
-	key, err := gateway.Key(c.Phone)
+	key, err := gateway.Key(s.patience(), c.Phone)
 	if err != nil {
 		return err
 	}
@@ -119,8 +153,8 @@ type linkPhoneCommand struct {
 	Address string `arg:""`
 }
 
-func (c linkPhoneCommand) Run(s *session) error {
-	gateway, err := s.gateway()
+func (c linkPhoneCommand) Run(s *session, u *ussdCommand) error {
+	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
 	}
@@ -148,12 +182,12 @@ type removePhoneCommand struct {
 	Phone string `arg:""`
 }
 
-func (c removePhoneCommand) Run(s *session) error {
-	gateway, err := s.gateway()
+func (c removePhoneCommand) Run(s *session, u *ussdCommand) error {
+	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
 	}
-	key, err := gateway.Remove(c.Phone)
+	key, err := gateway.Remove(s.patience(), c.Phone)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,7 @@
 // Package ussd lets a plain phone see its balance and pay, through a mobile operator's USSD callbacks.
 //
 // The gateway holds one key for each phone, and is to the ledger just another of the member's devices.
-// It spends only from an account with a daily limit, which therefore bounds what a thief of its disk can take in a day.
+// The keys are encrypted on its disk. Each confines itself to paying under the account's daily limit, which therefore bounds what their thief can take in a day.
 //
 // Each callback brings all that the caller has typed in the session, so a screen is worked out afresh from that.
 // Any callback may be lost, repeated or late. session.go and payment.go say why none of that pays twice.
@@ -24,16 +24,20 @@ import (
 // A Ledger is a region's [client.Client], with a phone's key.
 type Ledger interface {
 	Account(context.Context, charter.AccountID) (client.Account, error)
+	Export(context.Context, charter.AccountID, client.ExportID) (client.Export, error)
 	History(context.Context, charter.AccountID, client.HistoryQuery) (client.HistoryPage, error)
 	Payee(context.Context, charter.AccountID) (client.Payee, error)
 	Order(context.Context, charter.AccountID, order.ID) (client.Receipt, error)
+	Send(context.Context, charter.AccountID, order.ID, order.Body, ...*charter.Secret) (client.Receipt, error)
 	Submit(context.Context, *order.Signed) (client.Receipt, error)
 	Time(context.Context) (client.Readiness, error)
 }
 
 // A Gateway serves the phones in a directory. Several processes may use one directory at once.
 type Gateway struct {
-	Dir     string
+	Dir string
+	// Master encrypts the phones' files. It signs nothing.
+	Master  *charter.Secret
 	Charter *charter.Charter
 	// Connect returns one of the charter's regions, as seen with a key.
 	Connect func(charter.RegionID, *charter.Secret) Ledger
@@ -45,12 +49,6 @@ type Callback struct {
 	Session, Phone string
 	Text           string // every input so far, joined by *
 }
-
-// A Screen is the reply to a callback. It begins with "CON " if it wants an input, and otherwise with "END ".
-type Screen string
-
-func ask(lines ...string) Screen { return Screen("CON " + strings.Join(lines, "\n")) }
-func end(lines ...string) Screen { return Screen("END " + strings.Join(lines, "\n")) }
 
 // A call is a callback that holds its phone's lock.
 type call struct {
@@ -64,12 +62,12 @@ type call struct {
 	inputs  []string
 }
 
-// Answer returns the next screen. It stops waiting for the region when ctx ends.
+// Answer returns the next screen. It stops waiting for the region, and for the phone's lock, when ctx ends.
 func (g *Gateway) Answer(ctx context.Context, callback Callback) Screen {
 	screen, err := g.answer(ctx, callback)
 	switch code := client.CodeOf(err); {
 	case err == nil:
-		return screen
+		return screen.fitted()
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
 		return end("This phone is not registered. Ask at the cooperative's office.")
 	case code == client.CodeForbidden:
@@ -80,7 +78,7 @@ func (g *Gateway) Answer(ctx context.Context, callback Callback) Screen {
 }
 
 func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error) {
-	p, err := g.open(callback.Phone)
+	p, err := g.open(ctx, callback.Phone)
 	if err != nil {
 		return "", err
 	}

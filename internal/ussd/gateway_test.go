@@ -111,7 +111,7 @@ func unregistered(t *testing.T) *member {
 	network, secret := must(startNetwork())(t), charter.NewSecret()
 	m := &member{T: t, region: network.Regions[0], wallet: network.Regions[0].Client().As(secret)}
 	m.Gateway = &ussd.Gateway{
-		Dir: t.TempDir(), Charter: network.Charter, Log: slog.New(slog.DiscardHandler),
+		Dir: t.TempDir(), Master: charter.NewSecret(), Charter: network.Charter, Log: slog.New(slog.DiscardHandler),
 		Connect: func(_ charter.RegionID, secret *charter.Secret) ussd.Ledger {
 			return line{m.region.Client().As(secret), m}
 		},
@@ -125,7 +125,7 @@ func unregistered(t *testing.T) *member {
 
 func newMember(t *testing.T) *member {
 	m := unregistered(t)
-	m.order(order.NewID(), order.AddKey{Key: must(m.Key(number))(t)})
+	m.order(order.NewID(), order.AddKey{Key: must(m.Key(t.Context(), number))(t)})
 	m.order(order.NewID(), order.SetLimit{Daily: 50_00})
 	m.dial(m.link(), "2580", "2580").sees("END Your PIN is set")
 	return m
@@ -174,7 +174,7 @@ func (s *session) callback() ussd.Screen {
 }
 
 func (s *session) repeat() *session {
-	if s.screen = s.callback(); len(s.screen) > len("END ")+182 {
+	if s.screen = s.callback(); octets(string(s.screen[len("END "):])) > 160 {
 		s.Errorf("no handset can show %q", s.screen)
 	}
 	return s
@@ -366,7 +366,7 @@ func TestFiveWrongPINsLockThePhoneAndARepeatIsNoTry(t *testing.T) {
 func TestOnlyAnAccountThatGrantsTheKeyAndHasALimitIsServed(t *testing.T) {
 	m := unregistered(t)
 	m.dial().sees("not registered")
-	key := must(m.Key("+999 01-00"))(t)
+	key := must(m.Key(t.Context(), "+999 01-00"))(t)
 	for _, next := range []struct {
 		want error
 		then order.Body
@@ -382,7 +382,7 @@ func TestOnlyAnAccountThatGrantsTheKeyAndHasALimitIsServed(t *testing.T) {
 	m.offer("1").sees("needs a daily limit").types("1")
 	m.order(order.NewID(), order.RevokeKey{Key: key})
 	m.dial("2580", "1").sees("can no longer use")
-	must(m.Remove(number))(t)
+	must(m.Remove(t.Context(), number))(t)
 	m.dial().sees("not registered")
 	m.has(100_00)
 }

@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/client"
 )
-
-// screenful is the most characters that one USSD message holds.
-const screenful = 182
 
 func (c *call) menu(inputs []string) (Screen, error) {
 	if err := c.review(); err != nil {
@@ -79,20 +75,10 @@ func (c *call) lastPayments() (Screen, error) {
 			sum = "+" + sum
 		}
 		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", cmp.Or(shortName(line.Name), line.Counterparty, line.Kind))
-		if utf8.RuneCountInString(strings.Join(append(rows, row), "\n")) > screenful {
+		if utf8.RuneCountInString(plainly(strings.Join(append(rows, row), "\n"))) > screenful {
 			break
 		}
 		rows = append(rows, row)
 	}
 	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
-}
-
-// shortName keeps a stranger's name to part of one line, so that it cannot pass for the screen's own words or push them off.
-func shortName(name string) string {
-	const most = 20
-	letters := []rune(strings.Join(strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) || r == ' ' }), " "))
-	if len(letters) > most {
-		return string(letters[:most-2]) + ".."
-	}
-	return string(letters)
 }

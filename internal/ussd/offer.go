@@ -96,7 +96,7 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	return next.question(), c.save()
 }
 
-// checkLimit comes before each sending too, since the ledger lets any key spend all of an account that has no limit.
+// checkLimit comes before each sending too, since below level 3 the ledger lets any key spend all of an account that has no limit.
 func (c *call) checkLimit() error {
 	account, err := c.ledger.Account(c.ctx, c.own.Account)
 	if err == nil && account.Limit == nil {
@@ -178,7 +178,22 @@ func (c *call) saleID(code sale.Sale) (order.ID, error) {
 		case err != nil:
 			return id, err
 		case receipt.Refusal == "":
-			return id, mistake("You have already paid that code. It was not paid again.")
+			return id, c.usedCode(receipt)
 		}
 	}
+}
+
+// usedCode says what has become of a sale's payment. An account has only one, even if its money came back.
+func (c *call) usedCode(receipt client.Receipt) error {
+	if receipt.Export != nil {
+		switch sent, err := c.ledger.Export(c.ctx, c.own.Account, *receipt.Export); {
+		case err != nil:
+			return err
+		case sent.State == client.ExportRefunded && sent.Reason != alreadyPaid:
+			return mistake("Your payment of that code came back, so the shop does not have it. Ask for a new code. Nothing was paid now.")
+		case sent.State == client.ExportPending, sent.State == client.ExportCancelling:
+			return mistake("You have already sent the money for that code. It is not known to have arrived. It was not sent again.")
+		}
+	}
+	return mistake("You have already paid that code. It was not paid again.")
 }

@@ -22,41 +22,44 @@ var (
 )
 
 // Key returns a phone's public key, which it makes if the phone is new.
-func (g *Gateway) Key(number string) (key charter.Key, err error) {
-	fresh := &phone{Secret: charter.NewSecret()}
-	if fresh.path, err = g.pathOf(number); err != nil {
+func (g *Gateway) Key(ctx context.Context, number string) (key charter.Key, err error) {
+	fresh, err := g.phoneAt(number)
+	if err != nil {
 		return key, err
 	}
+	fresh.Secret = charter.NewSecret()
 	if err := durable.MakeDir(durable.Local, filepath.Dir(fresh.path), 0o700); err != nil {
 		return key, err
 	}
 	if err := fresh.write(durable.CreateFile); err != nil && !errors.Is(err, fs.ErrExist) {
 		return key, err
 	}
-	p, err := g.open(number)
+	p, err := g.peek(ctx, number)
 	if err != nil {
 		return key, err
 	}
-	defer p.unlock()
 	return p.Secret.Key(), nil
 }
 
 // Link lets a phone use an account that has taken its key, and returns the account's name and a starting code.
 // The code replaces any PIN, and is good only for choosing one. The address must be given, since anyone may add any key to their own account.
 func (g *Gateway) Link(ctx context.Context, number string, address charter.Address) (name, code string, err error) {
-	p, err := g.open(number)
+	seen, err := g.peek(ctx, number)
+	if err != nil {
+		return "", "", err
+	}
+	account, err := g.admit(ctx, seen.Secret, address)
+	if err != nil {
+		return "", "", err
+	}
+	p, err := g.open(ctx, number)
 	if err != nil {
 		return "", "", err
 	}
 	defer p.unlock()
-	account, err := g.Connect(address.Region, p.Secret).Account(ctx, address.Account)
 	switch {
-	case client.CodeOf(err) == client.CodeForbidden, err == nil && !slices.Contains(account.Keys, client.AccountKey{Key: p.Secret.Key()}):
-		return "", "", ErrNotGranted
-	case err != nil:
-		return "", "", err
-	case account.Limit == nil:
-		return "", "", ErrNoLimit
+	case p.Secret.Key() != seen.Secret.Key():
+		return "", "", ErrNotGranted // It has been given a new key meanwhile.
 	case p.Account != "" && p.Account != account.Address:
 		return "", "", fmt.Errorf("that phone uses %s; remove it first, so that each account has a key of its own", p.Account)
 	}
@@ -70,9 +73,29 @@ func (g *Gateway) Link(ctx context.Context, number string, address charter.Addre
 	return account.Name, code, p.save()
 }
 
+// admit confines a key to an account that a phone may use.
+func (g *Gateway) admit(ctx context.Context, secret *charter.Secret, address charter.Address) (client.Account, error) {
+	account, err := g.Connect(address.Region, secret).Account(ctx, address.Account)
+	spends := func(held client.AccountKey) bool { return held.Key == secret.Key() && !held.ReadOnly }
+	switch {
+	case client.CodeOf(err) == client.CodeForbidden, err == nil && !slices.ContainsFunc(account.Keys, spends):
+		return account, ErrNotGranted
+	case err != nil:
+		return account, err
+	case account.Home != "":
+		return account, fmt.Errorf("that is a travel purse; link the phone to its home account, %s", account.Home)
+	case account.Limit == nil:
+		return account, ErrNoLimit
+	}
+	if err := g.confine(ctx, secret, account); client.CodeOf(err) != client.CodeTooNew {
+		return account, err
+	}
+	return account, nil // KeepConfined waits for level 3.
+}
+
 // Remove destroys a phone's key, and returns its public half.
-func (g *Gateway) Remove(number string) (charter.Key, error) {
-	p, err := g.open(number)
+func (g *Gateway) Remove(ctx context.Context, number string) (charter.Key, error) {
+	p, err := g.open(ctx, number)
 	if err != nil {
 		return charter.Key{}, err
 	}

@@ -155,14 +155,34 @@ func (c *call) review() error {
 		return nil
 	}
 	signed, err := order.Parse(c.Last.Signed)
-	if err != nil || signed.Generation == c.Charter.Region(c.own.Region).Generation {
+	if err != nil {
 		return err
+	}
+	pay, _ := signed.Body.(order.Pay)
+	if pay.To.Region == c.own.Region && signed.Generation == c.Charter.Region(c.own.Region).Generation {
+		return nil
 	}
 	receipt, err := c.ledger.Order(c.ctx, c.own.Account, c.Last.ID)
 	if client.CodeOf(err) == client.CodeNotFound || receipt.Refusal != "" {
 		return c.forgotten()
+	} else if err != nil {
+		return err
 	}
-	return err
+	return c.followExport(receipt)
+}
+
+// followExport corrects the last payment if its money has come back from another region.
+func (c *call) followExport(receipt client.Receipt) error {
+	if receipt.Export == nil {
+		return nil
+	}
+	switch sent, err := c.ledger.Export(c.ctx, c.own.Account, *receipt.Export); {
+	case err != nil || sent.State != client.ExportRefunded:
+		return err
+	case sent.Reason == alreadyPaid:
+		return c.conclude(false, "Came back: "+c.Last.Words+". You had already paid it.")
+	}
+	return c.conclude(false, "Came back unpaid: "+c.Last.Words+".")
 }
 
 // forgotten ends a payment of which a restored ledger knows nothing. Another region may have it all the same.
@@ -195,15 +215,22 @@ func (c *call) readOutcome() error {
 	if err != nil {
 		return nil // It stays in doubt.
 	}
-	return c.record(receipt)
+	if err := c.record(receipt); err != nil {
+		return err
+	}
+	return c.followExport(receipt)
 }
+
+// alreadyPaid is why either region refuses a sale that the member has paid from her other account.
+const alreadyPaid = "already_paid"
 
 var refusals = map[client.Code]string{
 	client.CodeInsufficientFunds: "Balance too small",
 	client.CodeExpired:           "It came too late",
 	"over_daily_limit":           "Over your daily limit",
 	"account_frozen":             "Your account is frozen",
-	"already_paid":               "You had already paid it",
+	"needs_limit":                "Paying by phone needs a daily limit",
+	alreadyPaid:                  "You had already paid it",
 }
 
 func (c *call) record(receipt client.Receipt) error {

@@ -1,6 +1,9 @@
 package ussd
 
 import (
+	"bytes"
+	"context"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -8,14 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 
-	"github.com/rogpeppe/go-internal/lockedfile"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/osfile"
 )
 
 // A phone is all that is kept for one number, in a file of its own.
@@ -28,7 +31,8 @@ type phone struct {
 	Last     *payment        `json:"last,omitempty"`
 
 	path   string
-	unlock func()
+	sealer cipher.AEAD
+	lock   *os.File
 }
 
 var (
@@ -37,35 +41,67 @@ var (
 	punctuation   = strings.NewReplacer(" ", "", "-", "")
 )
 
-func (g *Gateway) pathOf(number string) (string, error) {
+const phonesDir = "phones"
+
+// phoneAt returns a phone that has yet to be read or written.
+func (g *Gateway) phoneAt(number string) (*phone, error) {
 	number = punctuation.Replace(number)
 	if !international.MatchString(number) {
-		return "", errNumber
+		return nil, errNumber
 	}
-	return filepath.Join(g.Dir, "phones", number), nil
+	sealer, err := g.cipherOf(number)
+	return &phone{path: filepath.Join(g.Dir, phonesDir, number), sealer: sealer}, err
 }
 
 // open locks and reads a phone's file. It leaves nothing on the disk for a number that has none.
-func (g *Gateway) open(number string) (p *phone, err error) {
-	p = &phone{}
-	if p.path, err = g.pathOf(number); err != nil {
+func (g *Gateway) open(ctx context.Context, number string) (*phone, error) {
+	p, err := g.phoneAt(number)
+	if err != nil {
 		return nil, err
 	}
 	if !durable.Exists(p.path) {
 		return nil, fmt.Errorf("the gateway has no key for %s: %w", number, fs.ErrNotExist)
 	}
-	if p.unlock, err = lockedfile.MutexAt(p.path + ".lock").Lock(); err != nil {
+	if p.lock, err = osfile.OpenToLock(p.path+".lock", os.O_RDWR|os.O_CREATE, 0o600); err != nil {
 		return nil, err
 	}
-	text, err := durable.ReadFile(p.path)
-	if err == nil && (json.Unmarshal(text, p) != nil || p.Secret == nil) {
-		err = fmt.Errorf("%s is damaged", p.path)
+	if err = osfile.AwaitLock(ctx, p.lock); err == nil {
+		err = p.read()
 	}
 	if err != nil {
 		p.unlock()
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", p.path, err)
 	}
 	return p, nil
+}
+
+// peek is for whoever goes on to wait for a region, and must hold up no callback meanwhile.
+func (g *Gateway) peek(ctx context.Context, number string) (*phone, error) {
+	p, err := g.open(ctx, number)
+	if err == nil {
+		p.unlock()
+	}
+	return p, err
+}
+
+func (p *phone) unlock() { p.lock.Close() }
+
+// read encrypts a file that it finds in the clear.
+func (p *phone) read() error {
+	stored, err := durable.ReadFile(p.path)
+	if err != nil {
+		return err
+	}
+	text, isSealed := bytes.CutPrefix(stored, []byte(sealedMark))
+	if isSealed {
+		text, err = p.sealer.Open(nil, nil, text, nil)
+	}
+	if err != nil || json.Unmarshal(text, p) != nil || p.Secret == nil {
+		return errors.New("it is damaged, or was encrypted under another master key")
+	} else if !isSealed {
+		return p.save()
+	}
+	return nil
 }
 
 func (p *phone) write(how func(string, []byte, fs.FileMode) error) error {
@@ -73,7 +109,7 @@ func (p *phone) write(how func(string, []byte, fs.FileMode) error) error {
 	if err != nil {
 		return err
 	}
-	return how(p.path, text, 0o600)
+	return how(p.path, p.sealer.Seal([]byte(sealedMark), nil, text, nil), 0o600)
 }
 
 func (p *phone) save() error { return p.write(durable.WriteFile) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"fmt"
 	"html/template"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/ussd"
 	"kestrelsound.coop/islandline/order"
 )
@@ -34,23 +36,32 @@ type handset struct {
 	Members               []Member
 }
 
-func (d *Demo) gateway() *ussd.Gateway {
-	return &ussd.Gateway{
+func (d *Demo) gateway() (*ussd.Gateway, error) {
+	gateway := &ussd.Gateway{
 		Dir: filepath.Join(d.Network.Dir, "ussd"), Charter: d.Network.Charter, Log: slog.New(slog.DiscardHandler),
 		Connect: func(_ charter.RegionID, secret *charter.Secret) ussd.Ledger {
 			return d.Network.Regions[0].Client().As(secret)
 		},
 	}
+	master, err := gateway.ReadMaster(func(fresh home.KeyFile) (home.KeyFile, error) { return fresh, nil })
+	if gateway.Master = master.Secret; err == nil && master.Secret == nil {
+		err = fmt.Errorf("%s has a passphrase, which the demo's handset cannot ask for", gateway.MasterFile())
+	}
+	return gateway, err
 }
 
 func (d *Demo) serveHandset(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 	defer cancel()
+	gateway, err := d.gateway()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
 	shown := handset{Code: r.PostFormValue("code"), Members: d.Members[:min(len(d.Members), 4)]}
 	switch r.PostFormValue("key") {
 	case "register":
-		var err error
-		if shown.Code, err = d.registerHandset(ctx); err != nil {
+		if shown.Code, err = d.registerHandset(ctx, gateway); err != nil {
 			http.Error(w, err.Error(), http.StatusConflict)
 			return
 		}
@@ -61,7 +72,7 @@ func (d *Demo) serveHandset(w http.ResponseWriter, r *http.Request) {
 		shown.Text = strings.TrimPrefix(r.PostFormValue("text")+"*"+r.PostFormValue("input"), "*")
 	}
 	if shown.Session != "" {
-		screen := d.gateway().Answer(ctx, ussd.Callback{Session: shown.Session, Phone: handsetNumber, Text: shown.Text})
+		screen := gateway.Answer(ctx, ussd.Callback{Session: shown.Session, Phone: handsetNumber, Text: shown.Text})
 		verb, words, _ := strings.Cut(string(screen), " ")
 		shown.Screen, shown.Asks = words, verb == "CON"
 	}
@@ -72,9 +83,9 @@ func (d *Demo) serveHandset(w http.ResponseWriter, r *http.Request) {
 }
 
 // registerHandset does the office's part. As in settle, the ids are fixed, so a second time only gives a new starting code.
-func (d *Demo) registerHandset(ctx context.Context) (code string, err error) {
+func (d *Demo) registerHandset(ctx context.Context, gateway *ussd.Gateway) (code string, err error) {
 	region := d.Network.Regions[0]
-	key, err := d.gateway().Key(handsetNumber)
+	key, err := gateway.Key(ctx, handsetNumber)
 	if err != nil {
 		return "", err
 	}
@@ -93,6 +104,6 @@ func (d *Demo) registerHandset(ctx context.Context) (code string, err error) {
 	if _, err := region.Client().As(region.Treasurer).Send(ctx, charter.Treasury, order.ID{6}, order.Pay{To: address, Amount: balanceEach, Memo: "welcome"}); err != nil {
 		return "", err
 	}
-	_, code, err = d.gateway().Link(ctx, handsetNumber, address)
+	_, code, err = gateway.Link(ctx, handsetNumber, address)
 	return code, err
 }

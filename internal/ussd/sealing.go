@@ -1,0 +1,88 @@
+package ussd
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
+)
+
+// sealedMark begins a phone's file, and the rest is its JSON under AES-256-GCM. Earlier releases wrote the JSON alone.
+const sealedMark = "islandline phone v1\n"
+
+// cipherOf derives a key for each number, so that no file opens under another's name.
+func (g *Gateway) cipherOf(number string) (cipher.AEAD, error) {
+	key, err := hkdf.Key(sha256.New, g.Master.Private().Seed(), nil, sealedMark+number, 32)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCMWithRandomNonce(block)
+}
+
+func (g *Gateway) numbers() (numbers []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(g.Dir, phonesDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if international.MatchString(entry.Name()) {
+			numbers = append(numbers, entry.Name())
+		}
+	}
+	return numbers, err
+}
+
+func (g *Gateway) isSealed(number string) bool {
+	text, _ := durable.ReadFile(filepath.Join(g.Dir, phonesDir, number))
+	return bytes.HasPrefix(text, []byte(sealedMark))
+}
+
+// MasterFile holds the gateway's master key.
+func (g *Gateway) MasterFile() string { return filepath.Join(g.Dir, "master.key") }
+
+// ReadMaster returns that file, which may be locked. If the gateway has never had one, it saves a new key as protect returns it.
+func (g *Gateway) ReadMaster(protect func(home.KeyFile) (home.KeyFile, error)) (key home.KeyFile, err error) {
+	numbers, err := g.numbers()
+	switch inUse := slices.ContainsFunc(numbers, g.isSealed); {
+	case err != nil:
+		return key, err
+	case durable.Exists(g.MasterFile()):
+	case inUse:
+		return key, fmt.Errorf("%s is missing, and the phones' files open only with it; put it back from a backup", g.MasterFile())
+	default:
+		if key, err = protect(home.KeyFile{Secret: charter.NewSecret()}); err != nil {
+			return key, err
+		}
+		if err := key.Create(g.MasterFile()); !errors.Is(err, fs.ErrExist) {
+			return key, err
+		}
+	}
+	return home.ReadKeyFile(g.MasterFile())
+}
+
+// SealAll encrypts the files that an earlier release left in the clear. One that fails is logged, and holds up no other.
+func (g *Gateway) SealAll(ctx context.Context) error {
+	numbers, err := g.numbers()
+	for _, number := range slices.DeleteFunc(numbers, g.isSealed) {
+		if _, err := g.peek(ctx, number); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			g.Log.Error("a phone's file was not encrypted", "error", err)
+		}
+	}
+	return err
+}
