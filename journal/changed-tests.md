@@ -1052,3 +1052,11 @@ Their author changed these, and **nobody else has checked them.** [A relay now n
 - `api.TestTheLoadOfARelayThatLacksADamagedCancelFreesNoExport` wanted the relay's own export paid while the cancel was lost, which is the bug. It now wants nothing paid until the source's load, and then only that export.
 - `api.TestAFerrysExportsGoOnOnceItsDamagedControlIsLoadedAgain` damages every file of control, since the first one now stays. No assertion changed.
 - `passOffAsRelayed` gives the name that a relay now gives. `api.TestAnExportWaitsForADamagedCancelThatIsNewerThanEveryStatement` uses it too. With the old name it is [a second test, which is expected to fail](bugs/an-old-relays-damaged-cancel-is-passed.md).
+
+## The gateway's keys
+
+Their author changed these, and **nobody else has checked them.**
+
+- `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` has a `confine_key` in its story. Its id and its receipt's time are excused, as for every order that writes no line.
+- The `ussd` tests bounded a screen at 182 bytes, which passed one that no message holds. They now bound it at 160 octets as it is sent.
+- The outside check starts its gateway with `--no-passphrase`.

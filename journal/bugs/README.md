@@ -258,6 +258,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll saved with American dates was paid again](a-payroll-saved-with-american-dates-was-paid-again.md)
 - [A payroll with every memo corrected is paid again](a-payroll-with-every-memo-corrected-is-paid-again.md)
 - [A plain phone paid after its limit was ended](a-phone-paid-after-its-limit-was-ended.md)
+- [A plain phone said "already paid" of money that came back](a-phone-said-paid-of-money-that-came-back.md)
 - [A plain phone said "Paid" of what a restore forgot](a-phone-said-paid-of-what-a-restore-forgot.md)
 - [A proposal was approved or declined in part, and approving one ended another](a-proposal-was-approved-or-declined-in-part.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
@@ -323,6 +324,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
+- [An accent overflowed a USSD screen](an-accent-overflowed-a-ussd-screen.md)
 - [An edited payroll was guessed to be new, and paid twice](an-edited-payroll-was-guessed-to-be-new.md)
 - [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
 - [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
@@ -476,6 +478,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
 - [A call outlived its node](a-call-outlived-its-node.md)
+- [A plain phone's reply waited for the office](a-callback-waited-for-the-office.md)
 - [A closed courier still held its address](a-closed-courier-still-held-its-address.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
@@ -593,6 +596,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower waited ever longer for dead nodes](the-follower-waited-ever-longer-for-dead-nodes.md)
 - [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
+- [The gateway kept its old certificate](the-gateway-kept-its-old-certificate.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
 - [The shipped unit and container could not do what the runbook said](the-shipped-unit-could-not-follow-the-runbook.md)
@@ -705,6 +709,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A small entry read every root that a statement had vouched for](small-entries-read-every-vouched-root.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [The gateway's thief could take over every linked account](the-gateways-thief-could-take-over-every-account.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)
 - [TLS gathered a quarter of a megabyte for a stranger after the handshake](tls-gathered-a-long-message-after-the-handshake.md)

@@ -18,4 +18,4 @@ It is read before each sending. With no limit, a repeated yes calls its order of
 
 ## What it cost
 
-One more read. An order that is already on its way as the limit ends can still be paid, since the ledger does not know a phone's key from another.
+One more read. Below [level 3](../gateway-keys.md), an order that is already on its way as the limit ends can still be paid.
