@@ -54,7 +54,10 @@ func (u *ussdCommand) gateway(s *session) (*ussd.Gateway, error) {
 
 // masterKey opens the key under which the phones' files are encrypted, or makes the first as "key new" would.
 func (u *ussdCommand) masterKey(s *session, gateway *ussd.Gateway) (*charter.Secret, error) {
-	file, err := gateway.ReadMaster(func(fresh home.KeyFile) (home.KeyFile, error) {
+	if err := gateway.CheckMasterFile(); err != nil {
+		return nil, err
+	}
+	file, err := home.ReadOrCreateKeyFile(gateway.MasterFile(), func(fresh home.KeyFile) (home.KeyFile, error) {
 		if s.PassphraseFile == "" && (u.NoPassphrase || localnet.IsLaidOut(s.path())) {
 			return fresh, nil
 		}

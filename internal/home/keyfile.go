@@ -80,6 +80,20 @@ func ReadKeyFile(path string) (key KeyFile, err error) {
 	return key, err
 }
 
+// ReadOrCreateKeyFile reads a key file. If there is none, it saves a new key as protect returns it.
+func ReadOrCreateKeyFile(path string, protect func(KeyFile) (KeyFile, error)) (KeyFile, error) {
+	if !durable.Exists(path) {
+		key, err := protect(KeyFile{Secret: charter.NewSecret()})
+		if err != nil {
+			return key, err
+		}
+		if err := key.Create(path); !errors.Is(err, fs.ErrExist) {
+			return key, err
+		}
+	}
+	return ReadKeyFile(path)
+}
+
 // ReadPublicKey reads a key file's public half.
 func ReadPublicKey(path string) (charter.Key, error) {
 	key, err := readHexKey(path)

@@ -14,9 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/home"
 )
 
 // sealedMark begins a phone's file, and the rest is its JSON under AES-256-GCM. Earlier releases wrote the JSON alone.
@@ -56,24 +54,13 @@ func (g *Gateway) isSealed(number string) bool {
 // MasterFile holds the gateway's master key.
 func (g *Gateway) MasterFile() string { return filepath.Join(g.Dir, "master.key") }
 
-// ReadMaster returns that file, which may be locked. If the gateway has never had one, it saves a new key as protect returns it.
-func (g *Gateway) ReadMaster(protect func(home.KeyFile) (home.KeyFile, error)) (key home.KeyFile, err error) {
+// CheckMasterFile fails if that is missing, and a new one would not do.
+func (g *Gateway) CheckMasterFile() error {
 	numbers, err := g.numbers()
-	switch inUse := slices.ContainsFunc(numbers, g.isSealed); {
-	case err != nil:
-		return key, err
-	case durable.Exists(g.MasterFile()):
-	case inUse:
-		return key, fmt.Errorf("%s is missing, and the phones' files open only with it; put it back from a backup", g.MasterFile())
-	default:
-		if key, err = protect(home.KeyFile{Secret: charter.NewSecret()}); err != nil {
-			return key, err
-		}
-		if err := key.Create(g.MasterFile()); !errors.Is(err, fs.ErrExist) {
-			return key, err
-		}
+	if slices.ContainsFunc(numbers, g.isSealed) && !durable.Exists(g.MasterFile()) {
+		return fmt.Errorf("%s is missing, and the phones' files open only with it; put it back from a backup", g.MasterFile())
 	}
-	return home.ReadKeyFile(g.MasterFile())
+	return err
 }
 
 // SealAll encrypts the files that an earlier release left in the clear. One that fails is logged, and holds up no other.

@@ -43,7 +43,7 @@ func (d *Demo) gateway() (*ussd.Gateway, error) {
 			return d.Network.Regions[0].Client().As(secret)
 		},
 	}
-	master, err := gateway.ReadMaster(func(fresh home.KeyFile) (home.KeyFile, error) { return fresh, nil })
+	master, err := home.ReadOrCreateKeyFile(gateway.MasterFile(), func(fresh home.KeyFile) (home.KeyFile, error) { return fresh, gateway.CheckMasterFile() })
 	if gateway.Master = master.Secret; err == nil && master.Secret == nil {
 		err = fmt.Errorf("%s has a passphrase, which the demo's handset cannot ask for", gateway.MasterFile())
 	}
