@@ -20,7 +20,7 @@ import (
 
 func savedPayment(t *testing.T) (*session, savedOrder) {
 	t.Helper()
-	s := &session{options: options{Dir: t.TempDir()}}
+	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir()}}
 	signed, _ := order.Order{Region: 1, Account: 1, ID: order.NewID(), Body: order.Pay{Amount: 1}}.Sign(charter.NewSecret())
 	saved, err := s.save(signed)
 	if err != nil {
