@@ -1059,4 +1059,5 @@ Their author changed these, and **nobody else has checked them.**
 
 - `audit.TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound` has a `confine_key` in its story. Its id and its receipt's time are excused, as for every order that writes no line.
 - The `ussd` tests bounded a screen at 182 bytes, which passed one that no message holds. They now bound it at 160 octets as it is sent.
+- The adversary has one more story, and the store's test of costs one more order, for `confine_key`. The fixed seeds tell the stories that they did.
 - The outside check starts its gateway with `--no-passphrase`.

@@ -178,6 +178,9 @@ func useEveryFeature(v *victim) {
 		v.asRegistrars(order.SetBudget{Account: mallory, Times: 2})
 		v.asRegistrars(order.Close{Account: mallory})
 		v.asRegistrars(order.Recover{Account: mallory, Key: keyOf(mallory, 201)})
+		if v.switched() {
+			v.submit(v.signed(mallory, order.ConfineKey{Key: keyOf(mallory, 201)}, keyOf(mallory, 201)))
+		}
 	})
 	invitation := keyOf(9, 9)
 	v.asRegistrars(order.Invite{Invitation: invitation})

@@ -53,6 +53,9 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 			if role == Member || role == Treasurer { // These have payrolls.
 				stories = append(stories, firstWithTills+1, firstWithTills+3)
 			}
+			if role == Member { // This has confined keys.
+				stories = append(stories, firstWithTills+5)
+			}
 			for _, seed := range stories {
 				t.Run(fmt.Sprint(role, "/", seed), func(t *testing.T) {
 					t.Parallel()

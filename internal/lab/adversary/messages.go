@@ -18,7 +18,7 @@ var records = []any{
 	certificate.KeyHistory{}, certificate.NothingLeft{}, certificate.Recall{},
 }
 
-// bodies has one of each kind of order, but for the one that only a treasurer can give, a run's, and deskBodies.
+// bodies has one of each kind of order, but for the one that only a treasurer can give, a run's, a gateway's, and deskBodies.
 var bodies = []order.Body{
 	order.Pay{}, order.Cancel{}, order.PayMany{}, order.Refund{}, order.AddKey{}, order.RevokeKey{},
 	order.LoadPurse{}, order.SendHome{}, order.Standing{}, order.EndStanding{}, order.SetLimit{},

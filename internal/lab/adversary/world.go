@@ -50,6 +50,8 @@ type world struct {
 	tills bool
 	// payrolls has an insider pay runs too.
 	payrolls bool
+	// gateways is set if a thief may confine the keys that he has.
+	gateways bool
 	crossings
 }
 
@@ -61,6 +63,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 	}
 	w.tills = seed >= firstWithTills && seed%2 == 0
 	w.payrolls = seed >= firstWithTills && !w.tills
+	w.gateways = w.payrolls && seed%10 == 5
 	w.wild = pick(w.dice, 0.03, 0.1, 0.3)
 	w.restarts = w.chance(0.5)
 	w.rotatesMeanwhile = w.chance(0.4)
