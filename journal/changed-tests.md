@@ -1061,3 +1061,10 @@ Their author changed these, and **nobody else has checked them.**
 - The `ussd` tests bounded a screen at 182 bytes, which passed one that no message holds. They now bound it at 160 octets as it is sent.
 - The adversary has one more story, and the store's test of costs one more order, for `confine_key`. The fixed seeds tell the stories that they did.
 - The outside check starts its gateway with `--no-passphrase`.
+
+## Tests that assumed a speed
+
+Each failed on cores shared with several other test processes. No assertion changed, and **nobody else has checked them.**
+
+- `web.TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade` left an order of two minutes' life pending through an upgrade, and a slower upgrade had the wallet call it off by itself. The order now lives an hour.
+- `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.

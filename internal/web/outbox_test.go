@@ -15,6 +15,12 @@ func (m member) payUnheard(to member, network string) *order.Signed {
 	m.Helper()
 	m.flakyNetwork()
 	m.review(to.address, "10", "")
+	return m.confirmUnheard(network)
+}
+
+// confirmUnheard is the rest of payUnheard, for a payment that is under review.
+func (m member) confirmUnheard(network string) *order.Signed {
+	m.Helper()
 	m.see("Check and pay")
 	m.setNetwork(network)
 	m.press("Pay 10.00")

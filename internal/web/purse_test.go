@@ -82,7 +82,10 @@ func TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced(t *testing.T) {
 	w := calm(t)
 	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
 	ada.loadPurse(w.holm, "40")
-	id := ada.payUnheard(cora, "down").ID
+	ada.flakyNetwork()
+	ada.review(cora.address, "10", "")
+	ada.see("From Your purse on Holm") // Home is offered until Holm answers.
+	id := ada.confirmUnheard("down").ID
 	ada.press("Close")
 	ada.see("is not confirmed yet")
 	for range 9 {

@@ -65,7 +65,12 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	ada.see("Paid 15.00")
 	ada.press("Close")
 	ada.see("60.00 KSD", "Holm Ready to spend there 25.00")
-	ada.payUnheard(bram, "down")
+	ada.flakyNetwork()
+	ada.review(bram.address, "10", "")
+	// The order must outlast the upgrade, or the wallet would call it off by itself.
+	ada.await(`const { prototype } = (await import("/lib/region.js")).Region, { time } = prototype;
+		return (prototype.time = async function () { return (await time.call(this)) + 36e5 })`)
+	ada.confirmUnheard("down")
 	if *record {
 		check(t, os.WriteFile(keptStorage, []byte(ada.await(dumpStorage)), 0o644))
 	}
