@@ -17,6 +17,7 @@ A purse must have a key, so an account with no other still lists the confined on
 
 The order does not wait for the backup follower, or a phone could not be linked while that is away. It passes the fence instead, and the gateway, which is restarted after a restore, gives it again.
 If the trustees' corrections come first, a purse's word that the key is gone revokes it at home. That errs on the safe side.
+A purse cannot tell confinement from revocation, so its word does not revoke a key that home knows to be confined. Only the backup follower keeps such a key's revocation, as for a member with no purse.
 
 ## Encryption
 

@@ -80,8 +80,6 @@ gave no answer for seconds, and the page or command truly said so. Those were no
 
 - A volume that has rotted alike on all five nodes, and is still there, does not count as lost. By the code it still stops `confirm`, and can still hold up trade.
 - Rot in Pebble's manifest may roll a store back silently. A store that was set aside for failed reads is never tried again.
-- A stop that is drafted from a partial confirmation may hide a revocation that the whole one shows.
-- Files of notices on a drive may collide by prefix, as `from-256` and `from-2560` do.
 - A key that a restore forgets, and that is added again to look only, on a device that keeps its old summary.
 - A Go program that is handed an id by another, within ten seconds of both a restore and its own start.
 - A relay that swallows cargo; a rolling upgrade; a frozen virtual machine; tears smaller than a page; currencies with no or three decimals.

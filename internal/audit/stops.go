@@ -24,8 +24,8 @@ func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs co
 			words.notePurse(d.Payer, d.openedBefore, d.proved)
 		}
 	}
-	// A peer keeps only the last word about a purse at hand, and a thief may have spoken last.
-	proofMayBeGone := ours.past.forgotBelow > 0 && ours.past.robbedBelow > 0
+	// A peer keeps only the last word about a purse at hand, and a thief may have spoken last. Or its volume may be lost.
+	proofMayBeGone := ours.past.forgotBelow > 0 && (ours.past.robbedBelow > 0 || theirs.isPartial())
 	for _, told := range words.addTo(pursesIn(theirs.imports)) {
 		now, listed := own[told.Home]
 		lost, spokenOf := words.purses[told.Home]

@@ -198,6 +198,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
+- [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 
 **Limits**
@@ -227,6 +228,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A disputed node answered again once it was put back on the previous release](a-disputed-node-answered-once-put-back.md)
 - [A drive that was unloaded at a relay parted an export from its cancel](a-drive-unloaded-at-a-relay-parted-an-export-from-its-cancel.md)
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
+- [A drive's files of notices collided by prefix](a-drives-notices-collided-by-prefix.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
@@ -645,6 +647,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A forgotten purse kept its keys, if its successor's first load was refused](a-forgotten-purse-outlived-a-successor-whose-load-was-refused.md)
 - [A freeze that a restore forgot is lost, if a thief then states it again](a-freeze-that-a-thief-restated-is-forgotten.md)
+- [A peer's lost volume hid a revocation](a-lost-volume-hid-a-revocation.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)

@@ -24,6 +24,9 @@ and a drive kept cargo that had arrived (`drive.TestOneDriveServesARoundOfCallsA
 commitments that add up, with blinding agreed by each pair, or salted hashes in the tree with the amounts sealed to every node, officer and trustee. The first hides the totals that the audit prints. The second
 ends `audit --drive` without a key. Neither was built.
 
+In a demo with one payment of 1.37, `audit --drive`, given only the drive and the charter, printed that sum as pending, as the pair's value and as the total in flight. It is also what was issued less the balances.
+Hiding the pairs therefore gains nothing, and totals that are rounded or blurred are no longer exact. Any fix must end the audit's figures for those who hold no key, which is a documented use.
+
 ## Known issue
 
 When few payments pass between two regions, a boat's crew or any region's officers can learn their amounts and roughly when they were made, though not who paid whom.

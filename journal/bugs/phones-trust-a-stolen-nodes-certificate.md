@@ -31,6 +31,17 @@ So no program alone can pass both tests: whatever lets a node serve for two year
 
 The wallet's service worker cannot stand in. A browser fetches a new worker from whoever has a good certificate, and the old one has no say.
 
+Revocation was tried in Chromium 156 and Firefox 153, with their default settings, an installed authority, and servers on loopback. The list of revoked certificates was served, and the OCSP responder answered 503, as it might in a split.
+
+| Certificate | Chromium | Firefox |
+|---|---|---|
+| Good | Loads | Loads |
+| Self-signed | Refuses | Refuses |
+| Revoked, and names the list and the responder | Loads, and asks neither | Loads, once the responder has failed. It never asks for the list |
+| The same, and demands a stapled answer, which the server lacks | Loads | Refuses |
+
+So only stapling works, and only in Firefox. A stapled answer must be renewed, so it would shut phones out after a blackout, as the short certificates did.
+
 ## Known issue
 
 Whoever steals a node's machine can pose as its region to phones for up to 825 days, even after the node is replaced. Only a new certificate authority, installed on every phone, ends that sooner.

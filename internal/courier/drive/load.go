@@ -89,7 +89,7 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 		relayed: map[ParcelName]bool{}, relayedEarlier: map[ParcelName]bool{},
 	}
 	// The region's file of notices is the only one that a load replaces unread.
-	if replaced, _ := d.files(noticesDir, nameFor(region)); d.anyOlder(replaced) {
+	if replaced, _ := d.files(noticesDir, nameFor(region)+suffix); d.anyOlder(replaced) {
 		return loaded, cargo.ErrOlderFormat
 	}
 	manifest, err := harbour.Manifest(ctx)

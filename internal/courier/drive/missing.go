@@ -156,7 +156,7 @@ func (m *missingControl) hasAllControl(source *certificate.Statement, destinatio
 
 // statementLeftBy returns a region's own statement from its own file of notices, or nil.
 func (d *Drive) statementLeftBy(region charter.RegionID) (left *certificate.Statement) {
-	files, _ := d.files(noticesDir, nameFor(region))
+	files, _ := d.files(noticesDir, nameFor(region)+suffix)
 	for _, f := range files {
 		d.read(f, func(piece cargo.Piece) {
 			if statement := statementBy(region, piece.Notice); statement != nil {
