@@ -467,7 +467,7 @@ func TestAnOpenTillStartsAfreshOnceItsNewestLineIsGone(t *testing.T) {
 		window.fetch = async (url, options) => {
 			const response = await real(url, options);
 			if (!url.includes("/live?quiet")) return response;
-			window.rolledBack ||= response.status === 404;
+			window.rolledBack ||= url.includes("after=");
 			if (window.rolledBack || !response.ok) return response;
 			let text = "", last;
 			for await (const piece of response.body.pipeThrough(new TextDecoderStream()))

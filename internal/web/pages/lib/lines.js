@@ -1,4 +1,11 @@
 /**
+ * What tells a line from one that takes its number after a restore or a rollback. Closings keep digests of it, so it must not change.
+ *
+ * @param {import("/lib/period.js").Line} line
+ */
+export const identityOf = (line) => [line.seq, line.time, line.amount, line.balance, line.order, line.memo].join();
+
+/**
  * The part of an account's history that a page holds. Lines mostly come in order. During a flood the node leaves imports
  * out of the feed, so that a sale need not wait behind them, and they are read apart.
  */
@@ -18,6 +25,11 @@ export class Lines {
 
   get hasOlder() {
     return this.run[0]?.seq > 1;
+  }
+
+  /** The seq after which a new feed should begin. It repeats the last line, by which the page sees that it still stands. */
+  get resumeAfter() {
+    return this.heard > 1 && this.newest?.seq === this.heard ? this.heard - 1 : this.heard;
   }
 
   /** Whether a line after that seq, other than an import, may lie in a gap. */

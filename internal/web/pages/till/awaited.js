@@ -14,7 +14,7 @@ import { memoOf, placeOf } from "/till/sale-link.js";
 const prefix = ({ day }) => `awaited/${day.account.address}/`;
 
 /** @param {any} till @returns {Promise<Sale[]>} */
-export const awaitedSales = (till) => till.network.shelf.under(prefix(till));
+const awaitedSales = (till) => till.network.shelf.under(prefix(till));
 
 /** @param {any} till @param {Sale} sale */
 export const awaitButton = (till, sale) =>
@@ -23,18 +23,43 @@ export const awaitButton = (till, sale) =>
     h("button.quiet", "The money is coming by boat"),
   );
 
+/** Returns the list, oldest first, and has the history read back to its beginning. @param {any} till @param {AbortSignal} signal */
+async function watchList(till, signal) {
+  const sales = (await awaitedSales(till)).sort((a, b) => Number(a.at) - Number(b.at));
+  signal.throwIfAborted();
+  const places = sales.map(placeOf);
+  if (sales.length) till.day.reachBackTo({ after: Math.min(...places.map(({ after }) => after)), at: places[0].at }, signal);
+  return sales;
+}
+
+/** @param {any} day @param {Sale} sale */
+const hasArrived = (day, sale) => day.paymentsOf(memoOf(sale), money.parse(sale.amount)).length > 0;
+
+/** Whether the till would have seen a sale's money. @param {any} day @param {Sale} sale */
+const canTell = (day, sale) => day.account.contact === "live" && day.whole && !day.lacksFrom(placeOf(sale)) && !day.account.isBehind;
+
+/** @param {any} till @param {AbortSignal} signal */
+export async function awaitedLink(till, signal) {
+  const { day } = till;
+  const sales = await watchList(till, signal);
+  function label() {
+    const due = sales.filter((sale) => !hasArrived(day, sale));
+    if (!due.every((sale) => canTell(day, sale))) return "Awaiting a boat: checking";
+    const arrived = sales.length - due.length;
+    return `Awaiting a boat: ${due.length}${arrived ? ` (${arrived} arrived)` : ""}`;
+  }
+  return sales.length > 0 && live(h("a.button.quiet", { href: "#awaited" }), day, signal, label);
+}
+
 /** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
 export async function awaited(till, _, signal) {
   const { day, network } = till;
-  const sales = (await awaitedSales(till)).sort((a, b) => Number(a.at) - Number(b.at));
+  const sales = await watchList(till, signal);
   if (!sales.length) return [heading("Awaiting a boat"), h("p", "None. On a sale's screen, choose “The money is coming by boat”.")];
-  const places = sales.map(placeOf);
-  day.reachBackTo({ after: Math.min(...places.map(({ after }) => after)), at: places[0].at }, signal);
   /** Only the sale's own screen says Paid, since that takes more to know. @param {Sale} sale */
   function stateOf(sale) {
-    if (day.paymentsOf(memoOf(sale), money.parse(sale.amount)).length) return badge("good", "Arrived");
-    const isSure = day.account.contact === "live" && day.whole && !day.lacksFrom(placeOf(sale)) && !day.account.isBehind;
-    return isSure ? badge("wait", "Not here yet") : badge("plain", "Checking");
+    if (hasArrived(day, sale)) return badge("good", "Arrived");
+    return canTell(day, sale) ? badge("wait", "Not here yet") : badge("plain", "Checking");
   }
   /** @param {Sale} sale */
   const row = (sale) =>

@@ -9,13 +9,15 @@ import { lastLine, mostLines, mostShown } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { count, moment } from "/lib/words.js";
 import { download } from "/till/csv.js";
+import { cutOf, digestOf, digestsUpTo } from "/till/cut.js";
 import { readReport, totalsList } from "/till/report.js";
 
 /**
  * @typedef {object} Closing
  * @property {import("/lib/period.js").Bounds & { before: number }} bounds
  * @property {number} since
- * @property {number} time later than its lines, and earlier than any that follow a restore
+ * @property {number} time
+ * @property {number[]} [digests] of the account's newest lines, which end with its own last
  * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
  */
 
@@ -25,13 +27,8 @@ const shelfName = ({ day }) => `closings/${day.account.address}`;
 /** @param {any} till @returns {Promise<Closing[]>} */
 const closingsOf = async (till) => (await till.network.shelf.get(shelfName(till))) ?? [];
 
-/**
- * Bounds the lines up to a closing that a restore has kept. They keep their numbers, and those of forgotten lines go to later ones.
- *
- * @param {Closing} closing
- * @param {string | undefined} history
- */
-const survivorsOf = ({ bounds, time }, history) => ({ before: bounds.before, until: Math.ceil(time), history });
+/** Only the newest closing needs more than its last line's digest. @param {Closing} closing */
+const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1) });
 
 /** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
 export async function closeDay(till, _, signal) {
@@ -40,14 +37,16 @@ export async function closeDay(till, _, signal) {
   const last = earlier.at(-1);
   const { seq, history } = await day.account.ask("");
   const now = day.account.region.clock.now();
-  const since = last?.time ?? day.midnight;
-  const continues = last && last.bounds.history === history;
-  const after = continues ? last.bounds.before - 1 : last && (await lastLine(day.account, survivorsOf(last, history)))?.seq;
-  const bounds = { ...(last ? { after } : { from: since }), before: seq + 1, history };
+  const after = last ? await cutOf(day.account, last, history) : 0;
+  const bounds = { after, before: seq + 1, history };
   const { totals, whole, lines } = await readReport(day, bounds, signal);
-  const time = Math.max(now, since, (lines.at(-1)?.time ?? 0) + 1);
+  const since = last?.time ?? (await lastLine(day.account, { before: 2, history }))?.time ?? now;
+  const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
-    const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all, { bounds, since, time, totals: whole ? totals : undefined }] : all);
+    const inherited = last && whole ? digestsUpTo(last, after) : [];
+    const digests = inherited.concat(await Promise.all(lines.map(digestOf))).slice(-mostLines);
+    const closed = { bounds, since, time, digests, totals: whole ? totals : undefined };
+    const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all.map(superseded), closed] : all);
     await network.shelf.update(shelfName(till), add); // If another tab was first, its closing is the one to show.
     replace("closing", { number: earlier.length + 1 });
   }
@@ -56,7 +55,8 @@ export async function closeDay(till, _, signal) {
     h("li", h("a.row", { href: link("closing", { number: i + 1 }) }, h("span.what", moment(time)), totals && h("b.sum", money.digits(totals.taken - totals.refunded))));
   return [
     heading("Close the day"),
-    last && !continues && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
+    last && after < last.bounds.before - 1 && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
+    !last && h("p.aside", "The first closing on a device has all the account's sales so far."),
     h(
       "section.card.stack",
       h("h2", `Since ${moment(since)}`),
@@ -74,8 +74,12 @@ export async function closing(till, { number }) {
   const { bounds, since, time, totals } = closed;
   async function save() {
     const { history } = await till.day.account.ask("");
-    const report = await readReport(till.day, history === bounds.history ? bounds : { ...bounds, ...survivorsOf(closed, history) });
-    if (history !== bounds.history && JSON.stringify(report.totals) !== JSON.stringify(totals)) throw new Error("A restore has forgotten some of this closing's lines. Download its days from Past sales instead.");
+    const report = await readReport(till.day, { ...bounds, history });
+    // A closing of an earlier release has no digests.
+    const stands = closed.digests
+      ? (await cutOf(till.day.account, closed, history)) === bounds.before - 1
+      : history === bounds.history || JSON.stringify(report.totals) === JSON.stringify(totals);
+    if (!stands) throw new Error("A restore has forgotten some of this closing's lines. Download its days from Past sales instead.");
     download(report, `closing-${number}`);
   }
   return [

@@ -8,7 +8,7 @@ import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 import { bareMemo, shortCode } from "/lib/short-code.js";
 import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
-import { awaitButton, awaitedSales } from "/till/awaited.js";
+import { awaitButton, awaitedLink } from "/till/awaited.js";
 import { canBeTyped, memoOf, placeOf, requestOf } from "/till/sale-link.js";
 import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
@@ -44,10 +44,9 @@ function layout(till, signal, ...front) {
   ];
 }
 
-async function otherScreens(till) {
-  const { length } = await awaitedSales(till);
+async function otherScreens(till, signal) {
   const button = (href, label) => h("a.button.quiet", { href }, label);
-  return h("nav.buttons", button("#past", "Past sales"), button("#close", "Close the day"), length > 0 && button("#awaited", `Awaiting a boat: ${length}`));
+  return h("nav.buttons", button("#past", "Past sales"), button("#close", "Close the day"), await awaitedLink(till, signal));
 }
 
 export async function counter(till, _, signal) {
@@ -66,7 +65,7 @@ export async function counter(till, _, signal) {
     signal,
     h("h2", "New sale"),
     form(charge, amount, field("For (optional)", { name: "item", maxlength: 60 }), h("button", "Show the code")),
-    await otherScreens(till),
+    await otherScreens(till, signal),
   );
 }
 
@@ -93,7 +92,7 @@ export function sale(till, query, signal) {
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
     const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
-    if (payments.length) return [settled(payments[0], kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
+    if (payments.length) return [settled(day.leastRefunded(payments), kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
     const back = h("a.button.quiet", { href: "#" }, "Back to the till");
     if (day.account.removed) return [verdict("bad", "Removed", h("p", "This device cannot see whether this sale is paid.")), back];
     return [
@@ -112,10 +111,18 @@ export function sale(till, query, signal) {
     ];
   }
   const { element, setWanted } = scanner(day.account, { amount, memos: [memo, bareMemo(query.sale)] }, signal);
-  const offerScanner = () => setWanted(!day.paymentsOf(memo, amount).length && !day.account.removed && !shut(day.account));
-  day.addEventListener("change", offerScanner, { signal });
-  offerScanner();
-  return layout(till, signal, live(h("div.stack.centred.sale", { role: "status" }), day, signal, state), element);
+  const status = live(h("div.stack.centred.sale", { role: "status" }), day, signal, state);
+  let hadPayment = false;
+  function keepUp() {
+    const hasPayment = day.paymentsOf(memo, amount).length > 0;
+    setWanted(!hasPayment && !day.account.removed && !shut(day.account));
+    // On a phone the scanner is a screen's height further down.
+    if (hasPayment && !hadPayment) status.scrollIntoView({ block: "nearest" });
+    hadPayment = hasPayment;
+  }
+  day.addEventListener("change", keepUp, { signal });
+  keepUp();
+  return layout(till, signal, status, element);
 }
 
 /** A sale is paid while the stall has kept its price. */

@@ -89,6 +89,12 @@ export class Day extends EventTarget {
     return (this.#bySale.get(saleOf(memo)) ?? []).filter((line) => line.amount === amount);
   }
 
+  /** The first of a sale's payments of which most has been kept. @param {import("/lib/period.js").Line[]} payments */
+  leastRefunded(payments) {
+    const { refunds } = this;
+    return payments.reduce((best, line) => ((refunds.get(line.seq) ?? 0) < (refunds.get(best.seq) ?? 0) ? line : best));
+  }
+
   /**
    * The lines that paid a sale which `began` at a place, and how much of them has been `kept`: undefined while an unread
    * line could change whether it is paid. The memo is the payer's to write, so it counts only together with the amount.

@@ -18,9 +18,11 @@ const reasons = {
 const worthless = ["bad_signature", "malformed", "wrong_network"];
 
 /** @param {any} problem */
-function explain({ receipt, code, message }) {
+function explain({ earlier, receipt = earlier, code, message }) {
   if (receipt?.refusal) return `Refused. ${reasons[receipt.refusal] ?? message} This code paid nothing. Begin a new sale to try again.`;
   if (worthless.includes(code)) return `Not taken. ${message}`;
+  if (code === "id_conflict")
+    return "This code can never pay. The buyer has called it off, or has paid this sale from another device. Ask which before you take any other payment.";
   return `Not confirmed. ${message} If the till does not say Paid, scan the same code again before you take any other payment.`;
 }
 
@@ -41,7 +43,10 @@ export function scanner(account, sale, signal) {
     input.value = ""; // Or the next scan would be typed after this one.
     show(status);
     const body = orderFor(code, { to: account, ...sale });
-    await account.region.ask("/v1/orders", { body }).catch((/** @type {any} */ problem) => Promise.reject(new Error(explain(problem))));
+    await account.region.ask("/v1/orders", { body }).catch((/** @type {any} */ problem) => {
+      const wasPaid = problem.earlier && !problem.earlier.refusal;
+      if (!wasPaid) throw new Error(explain(problem));
+    });
     show(status, "Sent. Wait for the till to say Paid.");
   }
   const reader = /** @type {HTMLFormElement} */ (form(send, view, box, status, h("button.quiet", "Take the code")));

@@ -1,0 +1,113 @@
+package web_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// snapshotSkerry copies the nodes' homes, and returns a function that puts the copies back.
+func (w *world) snapshotSkerry(t *testing.T) (rollBack func()) {
+	copies := t.TempDir()
+	check(t, w.skerry.KillAll())
+	for _, node := range w.skerry.Nodes {
+		must(exec.Command("cp", "-a", node.Home, copies).Output())(t)
+	}
+	check(t, w.Start(t.Context()))
+	return func() {
+		check(t, w.skerry.KillAll())
+		for _, node := range w.skerry.Nodes {
+			check(t, os.RemoveAll(node.Home))
+			check(t, os.RemoveAll(node.RunDir()))
+			check(t, os.Rename(filepath.Join(copies, filepath.Base(node.Home)), node.Home))
+		}
+		check(t, w.Start(t.Context()))
+	}
+}
+
+func (b tab) closeDay(origin, sales, title string) {
+	b.Helper()
+	b.open(origin + "/till#close")
+	b.see("Close it now", sales)
+	b.press("Close it now")
+	b.see(title)
+}
+
+// These share a world, since no other test could share one that forgets.
+func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
+	w := must(newWorld())(t)
+	t.Cleanup(func() { w.Close() })
+	t.Run("after a rollback", func(t *testing.T) {
+		ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+		till := bram.till()
+		w.pays(ada, bram, 1_00, "tar")
+		rollBack := w.snapshotSkerry(t)
+		w.pays(ada, bram, 5_00, "oars")
+		till.closeDay(bram.origin, "2 payments 6.00", "Closing 1")
+		till.press("Back to the till")
+		for _, page := range []tab{till, bram.tab} {
+			page.see("oars")
+			page.setHidden(true)
+		}
+		rollBack()
+		w.pays(ada, bram, 5_00, "rope")
+		for _, page := range []tab{till, bram.tab} {
+			page.setHidden(false)
+			page.see("rope")
+			page.lacks("oars")
+		}
+		till.closeDay(bram.origin, "1 payment 5.00", "Closing 2")
+		till.open(bram.origin + "/till#closing?number=1")
+		till.press("Download")
+		till.see("A restore has forgotten")
+	})
+	t.Run("after wrong clocks and a restore", func(t *testing.T) {
+		ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+		till := bram.till()
+		w.pays(ada, bram, 1_00, "tar")
+		w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
+		w.restartWithClocks(t, w.skerry, 400*24*time.Hour)
+		w.pays(ada, bram, 3_00, "oars")
+		till.closeDay(bram.origin, "Closing balance 104.00", "Closing 1")
+		ada.open("about:blank")
+		w.restartWithClocks(t, w.skerry, 0)
+		fence := w.restoreSkerry(t, "backup")
+		w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
+		w.decree(t, "reconcile", "skerry", "--fence", fence)
+		ada.review(bram.address, "5", "rope")
+		ada.press("Pay 5.00")
+		ada.see("Paid 5.00")
+		till.closeDay(bram.origin, "1 payment 5.00", "Closing 2")
+	})
+}
+
+// A feed that opens far behind repeats no line. Here the first feed is made to say what a lost history said.
+func TestATillThatIsFarBehindFindsThatItsNewestLineIsNowAnother(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.await(`const parse = JSON.parse;
+		return (JSON.parse = (text) => {
+			const data = parse(text);
+			return data?.memo === "oars" && !window.rolledBack ? { ...data, amount: 900 } : data;
+		})`)
+	w.pays(ada, bram, 5_00, "oars")
+	till.see("1 payment: 9.00")
+	till.setHidden(true)
+	till.await(`return (window.rolledBack = true)`)
+	w.handIn(t, w.flood(bram, 300))
+	till.setHidden(false)
+	till.see("301 payments: 8.00")
+}
+
+func TestAFirstClosingAfterMidnightHasTheEveningsSales(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	w.pays(ada, bram, 12_40, "herring")
+	till.daysPass()
+	till.closeDay(bram.origin, "1 payment 12.40", "Closing 1")
+	till.closeDay(bram.origin, "0 payments 0.00", "Closing 2")
+}
