@@ -141,7 +141,7 @@ func (w *world) shopThroughCrashes(t *testing.T) {
 		return kill
 	}
 	shop := func() func() {
-		command := exec.CommandContext(ctx, "node", w.dist+"/example/shop.js")
+		command := exec.CommandContext(ctx, "node", "--import", w.dist+"/test/power-cut.js", w.dist+"/example/shop.js")
 		command.Env = append(os.Environ(), "NODES="+strings.Join(w.Nodes, ","), "AUTHORITY="+w.Authority, "ADDRESS="+w.Bram,
 			"KEY="+keyFile, "SECRET="+dir+"/secret", "ORDERS="+dir+"/orders.json", "PORT="+w.port())
 		_, kill := start(t, command, "ready")
@@ -154,9 +154,16 @@ func (w *world) shopThroughCrashes(t *testing.T) {
 	w.pay(t, underpaid, 12_39)
 	w.pay(t, paid, 12_40)
 	forwarder("will be sent again")()
-	shop()
-	forwarder("forwarding")
+	killShop = shop()
+	killForwarder = forwarder("forwarding")
 	nodetest.Eventually(t, "the shop says Paid", func(context.Context) bool { return strings.Contains(paid.page(t), "<h2>Paid") })
+	killForwarder()
+	killShop()
+	shop()
+	http.DefaultClient.CloseIdleConnections()
+	if page := paid.page(t); !strings.Contains(page, "<h2>Paid") {
+		t.Errorf("after a power cut, an order that was paid says %s", page)
+	}
 	if page := underpaid.page(t); !strings.Contains(page, "Waiting for payment") {
 		t.Errorf("an order that was paid too little says %s", page)
 	}

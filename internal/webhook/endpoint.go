@@ -61,20 +61,20 @@ func NewEndpoint(address, secretFile string) (*Endpoint, error) {
 // Its timeout is the longest that the convention advises.
 var poster = &http.Client{Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// post makes one attempt.
-func (e *Endpoint) post(ctx context.Context, id string, event Event) error {
+// post makes one attempt. If that fails, it also returns how long the endpoint asks to be left alone.
+func (e *Endpoint) post(ctx context.Context, id string, event Event) (time.Duration, error) {
 	body, err := json.Marshal(event)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	now := time.Now()
 	signature, err := e.signer.Sign(id, now, body)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standard.HeaderWebhookID, id)
@@ -82,15 +82,35 @@ func (e *Endpoint) post(ctx context.Context, id string, event Event) error {
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := poster.Do(request)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer response.Body.Close()
 	io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
 	switch {
 	case response.StatusCode == http.StatusGone:
-		return ErrGone
+		return 0, ErrGone
 	case response.StatusCode/100 != 2:
-		return fmt.Errorf("the endpoint answered %s", response.Status)
+		return retryAfter(response.Header), fmt.Errorf("the endpoint answered %s", response.Status)
 	}
-	return nil
+	return 0, nil
+}
+
+// longestRetryAfter keeps one mistaken header from holding up a shop's payments for days.
+const longestRetryAfter = time.Hour
+
+// retryAfter reads seconds or a date. It takes a date by the endpoint's own clock, if that is given.
+func retryAfter(header http.Header) time.Duration {
+	asked := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(asked, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+		return min(time.Duration(seconds)*time.Second, longestRetryAfter)
+	}
+	until, err := http.ParseTime(asked)
+	if err != nil {
+		return 0
+	}
+	now, err := http.ParseTime(header.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return min(max(until.Sub(now), 0), longestRetryAfter)
 }

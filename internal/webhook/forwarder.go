@@ -178,13 +178,14 @@ func (f *Forwarder) finish(ctx context.Context, e entry) error {
 // deliver never gives an event up, since a shop that missed one would keep a paid order waiting for ever.
 func (f *Forwarder) deliver(ctx context.Context, e entry) error {
 	for wait := firstPause; ctx.Err() == nil; wait = min(2*wait, longestPause) {
-		err := f.Endpoint.post(ctx, e.id(), e.Event)
+		asked, err := f.Endpoint.post(ctx, e.id(), e.Event)
 		if err == nil || err == ErrGone {
 			return err
 		}
 		if ctx.Err() == nil {
-			f.Log.Warn("a webhook will be sent again, and later ones wait for it", "id", e.id(), "line", e.Event.Data.Seq, "error", err)
-			pause(ctx, wait/2+rand.N(wait/2))
+			rest := asked + wait/2 + rand.N(wait/2)
+			f.Log.Warn("a webhook will be sent again, and later ones wait for it", "id", e.id(), "line", e.Event.Data.Seq, "in", rest.Round(time.Millisecond), "error", err)
+			pause(ctx, rest)
 		}
 	}
 	return ctx.Err()

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
@@ -119,6 +120,9 @@ func newShop(t *testing.T) *shop {
 		w.Header().Set("Location", "/login")
 		select {
 		case status := <-s.statuses:
+			if status == http.StatusTooManyRequests {
+				w.Header().Set("Retry-After", "1")
+			}
 			w.WriteHeader(status)
 		default:
 			w.WriteHeader(http.StatusNoContent)
@@ -159,6 +163,17 @@ func TestAnEventIsRepeatedUnderOneIDUntilItIsTakenAndLaterOnesWait(t *testing.T)
 	ids := s.hears(errRevoked, "payment.received a", "payment.received a", "payment.received a", "payment.received fish #0badcafe 0badcafe")
 	if ids[0] != ids[2] || ids[2] == ids[3] {
 		t.Errorf("the ids are %q", ids)
+	}
+}
+
+func TestAShopIsLeftAloneForAsLongAsItAsks(t *testing.T) {
+	s := newShop(t)
+	s.receive("a")
+	s.statuses <- http.StatusTooManyRequests
+	began := time.Now()
+	s.hears(errRevoked, "payment.received a", "payment.received a")
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("asked to wait a second, it sent again within %v", took)
 	}
 }
 

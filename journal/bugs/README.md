@@ -174,6 +174,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
+- [The example shop lost a paid order in a power cut](the-example-shop-lost-a-paid-order-in-a-power-cut.md)
 - [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
 - [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
@@ -456,6 +457,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
+- [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
 - [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
 

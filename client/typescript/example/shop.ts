@@ -2,8 +2,9 @@
 // ../README.md says how to run it. A real one would keep its orders in its database, in the same order of steps.
 
 import { randomUUID } from "node:crypto";
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { dirname } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { Account, type Event, Key, pays, type Sale, verifyWebhook } from "../src/index.js";
 
@@ -32,6 +33,13 @@ const orders = existsSync(ordersFile) ? (JSON.parse(readFileSync(ordersFile, "ut
 function save(): void {
   writeFileSync(`${ordersFile}.new`, JSON.stringify(orders), { flush: true });
   renameSync(`${ordersFile}.new`, ordersFile);
+  // Until the directory is synced, a power cut undoes the rename. Windows syncs only what is open for writing.
+  const directory = openSync(dirname(ordersFile), process.platform === "win32" ? "r+" : "r");
+  try {
+    fsyncSync(directory);
+  } finally {
+    closeSync(directory);
+  }
 }
 
 function newOrder(): Order {

@@ -13,7 +13,8 @@ const toleranceSeconds = 5 * 60;
 
 /** Returns the event in a request's body, as it came, or throws unless it was signed with the secret in the last five minutes. */
 export function verifyWebhook(secret: string, headers: Headers | Record<string, string | string[] | undefined>, body: string | Buffer): Event {
-  const header = (name: string) => String((headers instanceof Headers ? headers.get(name) : headers[name]) ?? "");
+  const entries = headers instanceof Headers ? [...headers] : Object.entries(headers);
+  const header = (name: string) => entries.flatMap(([given, value]) => (given.toLowerCase() === name ? (value ?? []) : [])).join(" ");
   const key = Buffer.from(secret.trim().replace(/^whsec_/, ""), "base64");
   if (!key.length) throw new TypeError("the webhooks' secret is empty");
   const timestamp = header("webhook-timestamp");

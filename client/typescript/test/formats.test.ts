@@ -57,6 +57,8 @@ test("a webhook is believed only with its signature, and only while it is fresh"
   mock.method(Date, "now", () => 1614265330_000);
   t.after(() => mock.restoreAll());
   assert.deepEqual(verifyWebhook(secret, new Headers(headers), body), { test: 2432232314 });
+  const asSent = { "Webhook-Id": headers["webhook-id"], "WEBHOOK-TIMESTAMP": headers["webhook-timestamp"], "Webhook-Signature": headers["webhook-signature"].split(" ") };
+  assert.deepEqual(verifyWebhook(secret, asSent, body), { test: 2432232314 });
   assert.throws(() => verifyWebhook(secret, headers, `${body} `), /signature/);
   assert.throws(() => verifyWebhook(secret, { ...headers, "webhook-id": "another" }, body), /signature/);
   assert.throws(() => verifyWebhook(secret, {}, body), /signature/);
