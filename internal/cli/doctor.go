@@ -93,10 +93,13 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 	e.add(clockFinding(answers))
 	e.add(doctor.OwnPorts(h.Listen(), answering)...)
 	e.add(doctor.Links(courier.CheckBBR()))
+	var region *charter.Region
 	if err == nil {
+		region = s.charter.RegionNamed(h.Config.Region)
 		via := func(address string) string { return cmp.Or(h.Config.Via[address], address) }
-		c.examineRegion(s, e, s.charter.RegionNamed(h.Config.Region), answers, h.Config.Node, func(n charter.Node) []string { return []string{via(n.Peer), via(n.Link)} })
+		c.examineRegion(s, e, region, answers, h.Config.Node, func(n charter.Node) []string { return []string{via(n.Peer), via(n.Link)} })
 	}
+	e.add(doctor.Loopback(s.ctx, h.Listen(), h.Config.Public, region)...)
 	return nil
 }
 

@@ -31,6 +31,9 @@ const (
 
 // Disk checks the data's disk, and times its syncs.
 func Disk(s Storage) []Finding {
+	if err := unmounted(s.Dir, mountPoints("/etc/fstab"), mountPoints("/proc/self/mounts")); err != nil {
+		return []Finding{disk.is(Fault, "%v, so the data's disk was not checked", err).then("Mount it, or correct data_dir in config.json.")}
+	}
 	found := []Finding{room(s), syncs(disk, s.Dir)}
 	switch {
 	case s.InMemory:

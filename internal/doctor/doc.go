@@ -3,11 +3,11 @@
 //
 // On a node, it checks the following:
 //
-//   - The data disk has room, is encrypted, and syncs within 10 ms.
+//   - The data disk is mounted, has room, is encrypted, and syncs within 10 ms.
 //   - The second device is mounted, is a disk of its own, and syncs as quickly.
 //   - The secrets are private, the charter names this node, and its certificate is valid.
 //   - The clock is within five minutes of the region's time.
-//   - The node answers or can listen, the other four are in reach, and links can use BBR. It does
-//     not try other regions.
+//   - The node answers or can listen, and not only on loopback. The other four are in reach, and
+//     links can use BBR. It does not try other regions.
 //   - The region's name and each node's lead to the charter's addresses.
 package doctor

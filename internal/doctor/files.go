@@ -12,7 +12,9 @@ import (
 // Home checks a node's secrets, charter and certificate.
 func Home(h *home.Home, now time.Time) (found []Finding) {
 	for _, path := range h.SecretFiles() {
-		if file, err := os.Stat(path); err == nil && file.Mode().Perm()&0o077 != 0 {
+		if file, err := os.Stat(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			found = append(found, files.is(Fault, "a secret could not be checked: %v", err).then("Run this as the node's user."))
+		} else if err == nil && file.Mode().Perm()&0o077 != 0 {
 			found = append(found, files.is(Fault, "%s is a secret, and has the mode %v", path, file.Mode().Perm()).then("Run `chmod 600` on it. If others may have read it, rotate the node's keys."))
 		}
 	}

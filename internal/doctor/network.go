@@ -40,6 +40,38 @@ func OwnPorts(listen home.Addresses, answering bool) (found []Finding) {
 	return []Finding{ports.is(Warning, "its three ports are free, so this node is not running").then("Once it has joined, run `systemctl start islandline`.")}
 }
 
+// Loopback finds a node that listens where no other machine can reach it. The region is nil if the node has not joined.
+func Loopback(ctx context.Context, listen, public home.Addresses, region *charter.Region) (found []Finding) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, port := range [][2]string{{listen.API, public.API}, {listen.Peer, public.Peer}, {listen.Link, public.Link}} {
+		if !isLoopback(ctx, port[0]) {
+			continue
+		}
+		host, _, _ := net.SplitHostPort(port[0])
+		finding := ports.is(Warning, "the node listens at %s, which here is loopback, so no other machine can reach it but through a proxy", host).
+			then(`Correct that name in /etc/hosts, or set "listen" in config.json.`)
+		if region != nil && port[0] == port[1] {
+			finding.Verdict = Fault
+		}
+		found = append(found, finding)
+	}
+	if found == nil || region != nil && !slices.ContainsFunc(region.Nodes, func(node charter.Node) bool { return !isLoopback(ctx, node.Peer) }) {
+		return nil // A rehearsal has the whole region on one machine.
+	}
+	return slices.Compact(found)
+}
+
+// isLoopback resolves an address as a node on this machine would.
+func isLoopback(ctx context.Context, address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	found, _ := net.DefaultResolver.LookupIP(ctx, "ip", host)
+	if i := slices.IndexFunc(found, func(ip net.IP) bool { return ip.To4() != nil }); i >= 0 {
+		return found[i].IsLoopback() // A listener takes the first of IPv4.
+	}
+	return len(found) > 0 && found[0].IsLoopback()
+}
+
 // Reach dials some ports of each of a region's nodes, but for this machine's own.
 func Reach(ctx context.Context, region *charter.Region, own charter.NodeID, addressesOf func(charter.Node) []string) []Finding {
 	others := slices.DeleteFunc(slices.Clone(region.Nodes), func(node charter.Node) bool { return node.ID == own })
@@ -123,8 +155,14 @@ func checkName(ctx context.Context, dns *net.Resolver, name string, nodes []char
 	} else if !slices.Equal(slices.Compact(got), want) {
 		return names.is(Warning, "%s leads to %s, which is right only if a proxy or a router stands there", name, strings.Join(slices.Compact(got), " ")).then(next)
 	}
+	if _, err := hostsOnly.LookupHost(ctx, name+"."); err == nil {
+		return names.is(Warning, "%s is in this machine's hosts file, so the DNS was not asked for it", name).then("Run this on a machine whose hosts file lacks it.")
+	}
 	return Finding{}
 }
+
+// hostsOnly finds just the names for which any resolver here would ask no server.
+var hostsOnly = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.ErrUnsupported }}
 
 // eachAtOnce returns the findings that say anything, in order.
 func eachAtOnce[T any](things []T, check func(T) Finding) []Finding {
