@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/currency"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
@@ -28,11 +30,31 @@ type Statement struct {
 	Address, Name    string
 	From, To, Made   time.Time
 	Opening, Closing charter.Amount
-	Lines            iter.Seq[client.Line]
+	Lines            iter.Seq[client.Line] // as the region gives them
+	// Shown, if set, gives a line's counterparty and memo as people should read them.
+	Shown func(client.Line) client.Line
 }
 
-// Write writes the lines as they come. It leaves the document unfinished, so that no
-// program will import it, unless they lead from the opening balance to the closing one.
+// CheckCurrency says why a reader that goes by ISO 4217 would refuse a currency, or round its amounts.
+func CheckCurrency(c charter.Currency) error {
+	unit, err := currency.ParseISO(c.Code)
+	if err != nil {
+		return fmt.Errorf("%.9q is not a currency of ISO 4217", c.Code)
+	}
+	decimals := 0 // Metals, XXX and the like have no minor unit.
+	for tender := currency.Query(currency.Historical); tender.Next(); {
+		if tender.Unit() == unit {
+			decimals, _ = currency.Standard.Rounding(unit)
+		}
+	}
+	if decimals < c.Decimals {
+		return fmt.Errorf("a reader that goes by ISO 4217 may round %s to %d decimals, and the amounts have %d", c.Code, decimals, c.Decimals)
+	}
+	return nil
+}
+
+// Write writes the lines as they come. Unless they lead from the opening balance to the closing
+// one, it fails, and what it wrote must be thrown away: some readers mend an unfinished document.
 func (s Statement) Write(w io.Writer) error {
 	if len(s.Currency.Code) != 3 || s.Currency.Decimals > maxDecimals {
 		return fmt.Errorf("camt.053 needs a currency of three letters and at most %d decimals, and %s has %d", maxDecimals, s.Currency.Code, s.Currency.Decimals)
@@ -125,12 +147,13 @@ type entries struct{ of Statement }
 
 func (e entries) MarshalXML(out *xml.Encoder, start xml.StartElement) error {
 	s, reached := e.of, e.of.Opening
+	taken := map[string]bool{}
 	for line := range s.Lines {
 		if line.Amount == 0 {
 			continue
 		}
 		reached += line.Amount
-		if err := out.EncodeElement(s.entry(line), start); err != nil {
+		if err := out.EncodeElement(s.entry(line, taken), start); err != nil {
 			return err
 		}
 	}
@@ -140,10 +163,13 @@ func (e entries) MarshalXML(out *xml.Encoder, start xml.StartElement) error {
 	return nil
 }
 
-func (s Statement) entry(line client.Line) entry {
+func (s Statement) entry(line client.Line, taken map[string]bool) entry {
 	made := min(line.Time, charter.TimeOf(s.To)) // A line may bear the time of a false future.
 	date, reference := made.UTC().In(s.From.Location()).Format(time.DateOnly), line.Digest(s.Address)
-	details := transaction{Reference: reference, EndToEnd: endToEnd(line)}
+	details := transaction{Reference: reference, EndToEnd: endToEnd(line, reference, taken)}
+	if s.Shown != nil {
+		line = s.Shown(line)
+	}
 	if line.Counterparty != "" {
 		other, name := &account{ID: accountID(line.Counterparty)}, line.Name
 		if name == "" {
@@ -164,15 +190,23 @@ func (s Statement) entry(line client.Line) entry {
 	return entry{line.Seq, s.sum(line.Amount), "BOOK", date, date, reference, line.Kind, details, line.Memo}
 }
 
-// endToEnd is what both parties' statements have for a payment.
-func endToEnd(line client.Line) string {
+// endToEnd is what both parties' statements have for a payment. Some readers skip an entry that repeats one,
+// so a payroll's later rows have their own references, as has what undoes an export of perhaps an earlier statement.
+func endToEnd(line client.Line, reference string, taken map[string]bool) string {
+	var id string
 	switch {
 	case line.Export != nil:
-		return line.Export.String()
+		id = line.Export.String()
 	case line.Order != order.ID{}:
-		return line.Order.String()
+		id = line.Order.String()
+	default:
+		return "NOTPROVIDED"
 	}
-	return "NOTPROVIDED"
+	if taken[id] || line.Kind == client.KindReturned || line.Kind == client.KindCorrected && line.Export != nil {
+		return reference
+	}
+	taken[id] = true
+	return id
 }
 
 func (s Statement) sum(signed charter.Amount) sum {

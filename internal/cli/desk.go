@@ -103,7 +103,7 @@ func (c memberStatementCommand) Run(s *session) error {
 		return usagef("the reason is blank")
 	}
 	address, by, err := accountChange{Address: c.Address}.parties(s)
-	if err := cmp.Or(err, checkText("reason", c.Reason), c.Statement.checkDates()); err != nil {
+	if err := cmp.Or(err, checkText("reason", c.Reason), c.Statement.check(s)); err != nil {
 		return err
 	}
 	if _, err := s.note(by, order.Note{Errand: order.Statement, Account: address.Account, Text: c.Reason}); err != nil {

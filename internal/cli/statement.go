@@ -1,12 +1,15 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
+	"compress/flate"
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,39 +30,76 @@ type statementCommand struct {
 	// NoOpening has no gain to measure. It is off since a journal that is read by itself needs its opening balance.
 	// Use it for every import but the first. See journal/files-that-people-save.md.
 	NoOpening bool `help:"Leave out the opening balance, for \"hledger import\" into books that have the period before."`
+	// Currency has no gain to measure. It is off since only the bookkeeper knows which code her books can spare.
+	// Use it for a reader that refuses the charter's. See journal/bugs/camt-statements-misled-their-readers.md.
+	Currency string `placeholder:"CODE" help:"For camt.053: an ISO 4217 code to write in place of the network's own. Amounts are not converted."`
 }
 
 func (c statementCommand) Run(s *session) error {
 	member, err := s.member()
-	if err := cmp.Or(err, c.checkDates()); err != nil {
+	if err := cmp.Or(err, c.check(s)); err != nil {
 		return err
 	}
 	return c.write(s, member)
 }
 
-func (c statementCommand) checkDates() error {
+func (c statementCommand) check(s *session) error {
 	if until := c.To.after(); until != 0 && until <= c.From.first() {
 		return usagef("--to is before --from")
+	}
+	switch {
+	case s.JSON && c.Format != "csv":
+		return usagef("give --json or --format, and not both")
+	case c.NoOpening && c.Format != "hledger":
+		return usagef("--no-opening is for --format hledger")
+	case c.Currency != "" && c.Format != "camt.053":
+		return usagef("--currency is for --format camt.053")
 	}
 	return nil
 }
 
-func (c statementCommand) write(s *session, member *actor) (err error) {
-	query := client.HistoryQuery{From: c.From.first(), Until: c.To.after(), Limit: client.MaxPage}
+// write prints nothing until the statement is whole, since programs import as much of one as there is.
+// It waits in memory, packed, so that no copy is left on a disk.
+func (c statementCommand) write(s *session, member *actor) error {
+	var packed bytes.Buffer
+	packer, _ := flate.NewWriter(&packed, flate.BestSpeed) // Only the level can be wrong.
+	if err := cmp.Or(c.compose(s, member, packer), packer.Close()); err != nil {
+		return err
+	}
+	written, err := io.Copy(s.stdout, flate.NewReader(&packed))
+	if err != nil {
+		unwrite(s.stdout, written)
+	}
+	return err
+}
+
+// unwrite takes back the last bytes that were written, if they went to a file, as when its disk has filled.
+func unwrite(w io.Writer, count int64) {
+	switch to := w.(type) {
+	case *checkedWriter:
+		unwrite(to.to, count)
+	case *os.File:
+		if start, err := to.Seek(-count, io.SeekCurrent); err == nil && count > 0 {
+			to.Truncate(start)
+		}
+	}
+}
+
+func (c statementCommand) compose(s *session, member *actor, out io.Writer) (err error) {
+	query := client.HistoryQuery{From: c.From.first(), Until: c.To.after()}
 	lines := s.allLines(member, query, &err)
-	out := bufio.NewWriter(s.stdout)
 	switch {
 	case s.JSON:
 		for line := range lines {
-			s.report(line, "")
+			json.NewEncoder(out).Encode(line)
 		}
 	case c.Format == "csv":
-		writeCSV(out, s.charter.Currency, lines)
+		writeCSV(out, s.charter.Currency, s.asShown(lines))
 	case c.Format == "camt.053":
-		err = s.writeCamt(out, member, query)
+		err = s.writeCamt(out, member, query, c.Currency)
 	default:
 		var unasked error
-		written := writeJournal(out, s.charter.Currency, s.addressOf(member), lines, s.ownExports(member, &unasked), !c.NoOpening)
+		written := writeJournal(out, s.charter.Currency, s.addressOf(member), s.asShown(lines), s.ownExports(member, &unasked), !c.NoOpening)
 		err = cmp.Or(err, unasked)
 		if err == nil && query.From != 0 && !c.NoOpening {
 			fmt.Fprintln(s.stderr, "hint:", importHint)
@@ -68,7 +108,7 @@ func (c statementCommand) write(s *session, member *actor) (err error) {
 			}
 		}
 	}
-	return cmp.Or(err, out.Flush())
+	return err
 }
 
 // importHint is needed because hledger works out a file's opening balance before it looks at the books.
@@ -105,14 +145,13 @@ func (s *session) writeQuietPeriod(w io.Writer, member *actor, from charter.Time
 func (s *session) allLines(member *actor, query client.HistoryQuery, failed *error) iter.Seq[client.Line] {
 	return func(yield func(client.Line) bool) {
 		query := query
+		query.Limit = leastPage
 		for more := *failed == nil; more; {
 			var history client.HistoryPage
+			began := time.Now()
 			history, *failed = member.History(s.patience(), member.account, query)
+			query.Limit = nextPage(query.Limit, time.Since(began), s.Timeout)
 			for _, line := range history.Lines {
-				if !s.JSON {
-					line.Counterparty = s.otherParty(line)
-					line.Memo = oneLine(line.Memo)
-				}
 				query.After = line.Seq
 				query.History = line.History
 				if !yield(line) {
@@ -121,6 +160,26 @@ func (s *session) allLines(member *actor, query client.HistoryQuery, failed *err
 			}
 			more = history.More && *failed == nil
 		}
+	}
+}
+
+// leastPage is a few kilobytes.
+const leastPage = 20
+
+// nextPage returns how many lines should take a quarter of the timeout, going by the last page.
+func nextPage(lines int, took, timeout time.Duration) int {
+	return int(min(max(float64(lines)*float64(timeout/4)/float64(max(took, 1)), leastPage), client.MaxPage))
+}
+
+// shown returns a line with its text as people should read it. Its Digest is then another.
+func (s *session) shown(line client.Line) client.Line {
+	line.Counterparty, line.Memo = s.otherParty(line), oneLine(line.Memo)
+	return line
+}
+
+func (s *session) asShown(lines iter.Seq[client.Line]) iter.Seq[client.Line] {
+	return func(yield func(client.Line) bool) {
+		lines(func(line client.Line) bool { return yield(s.shown(line)) })
 	}
 }
 

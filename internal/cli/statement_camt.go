@@ -2,15 +2,22 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"io"
+	"strings"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/camt"
 )
 
 // writeCamt first finds the period's last line, since the closing balance comes before the entries. It takes no later one.
-func (s *session) writeCamt(w io.Writer, member *actor, query client.HistoryQuery) (err error) {
+func (s *session) writeCamt(w io.Writer, member *actor, query client.HistoryQuery, code string) (err error) {
+	currency, err := s.camtCurrency(code)
+	if err != nil {
+		return err
+	}
 	now, err := member.Time(s.patience())
 	if err != nil {
 		return err
@@ -38,15 +45,27 @@ func (s *session) writeCamt(w io.Writer, member *actor, query client.HistoryQuer
 		end = min(end, query.Until-1)
 	}
 	statement := camt.Statement{
-		Currency: s.charter.Currency, Address: account.Address, Name: account.Name, Made: time.Now(),
+		Currency: currency, Address: account.Address, Name: account.Name, Made: time.Now(),
 		From: min(cmp.Or(query.From, first.Time, end), end).UTC().Local(), To: end.UTC().Local(),
-		Opening: last.Balance, Closing: last.Balance, Lines: s.allLines(member, query, &err),
+		Opening: last.Balance, Closing: last.Balance, Lines: s.allLines(member, query, &err), Shown: s.shown,
 	}
 	if first.Seq != 0 {
 		statement.Opening = first.Balance - first.Amount
 	}
 	unwritten := statement.Write(w)
 	return cmp.Or(err, unwritten)
+}
+
+// camtCurrency returns the network's currency, under another code if one is given.
+func (s *session) camtCurrency(code string) (charter.Currency, error) {
+	currency := s.charter.Currency
+	currency.Code = cmp.Or(strings.ToUpper(code), currency.Code)
+	if err := camt.CheckCurrency(currency); err != nil && code != "" {
+		return currency, usagef("--currency: %v", err)
+	} else if err != nil {
+		fmt.Fprintf(s.stderr, "hint: %v. For a reader such as Firefly III, name another with --currency\n", err)
+	}
+	return currency, nil
 }
 
 // firstLine returns the zero Line if the query has none.
