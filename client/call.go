@@ -131,8 +131,8 @@ func (c *call) advance(ctx context.Context) time.Duration {
 		return time.Hour
 	}
 	if c.running > 0 {
-		overdue := time.Since(c.launched) > c.patience()<<(c.running-1)
-		if c.once || c.running == maxRunning || !overdue && !c.nodes.allQuiet(c.waiting) {
+		overdue := c.silence() > c.patience()<<(c.running-1)
+		if c.once || c.running == maxRunning || !overdue && (c.request.long || !c.nodes.allQuiet(c.waiting)) {
 			return c.review()
 		}
 		want.among, want.repeat = c.allowed&^c.waiting, !overdue
@@ -151,6 +151,14 @@ func (c *call) advance(ctx context.Context) time.Duration {
 		return backOff(c.failures)
 	}
 	return c.review()
+}
+
+// silence is how long the call has waited with no sign of its answer.
+func (c *call) silence() time.Duration {
+	if c.request.long {
+		return min(time.Since(c.launched), time.Since(c.nodes.lastTraffic(c.waiting, c.running)))
+	}
+	return time.Since(c.launched)
 }
 
 func (c *call) patience() time.Duration {
@@ -175,8 +183,11 @@ var errHeldBack = &Problem{Answer: Busy, Code: CodeBusy, Detail: "every node alr
 
 func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	start := time.Now()
-	status, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
+	status, header, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
+	if c.restored != nil && c.request.concernsMoney() && header[GenerationHeader] == nil && (problem == nil || Declined(problem)) {
+		problem = cmp.Or(c.checkLevel1(ctx, n, header, c.request.changes && problem == nil), problem)
+	}
 	if c.mayBeLeftBehind(problem) {
 		c.handAmendments(ctx, n)
 	}

@@ -24,6 +24,7 @@ type request struct {
 	body         []byte
 	changes      bool // an unanswered attempt may have had an effect
 	orders       int  // how many it carries
+	long         bool // the answer may fill a slow line for seconds, so that a second copy would only delay it
 	// saysLittle, if set, picks out an answer that may only mean that a slower attempt did the work.
 	saysLittle func(body []byte) bool
 }

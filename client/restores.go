@@ -3,7 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/bits"
+	"net/http"
+	"slices"
 	"strconv"
 
 	"kestrelsound.coop/islandline/charter"
@@ -31,19 +34,54 @@ func (c *Client) mayBeLeftBehind(problem *Problem) bool {
 // handAmendments gives a node those that it lacks. The one that restored its region elsewhere
 // stops it for everyone. If this fails, the next attempt that meets the node does it again.
 func (c *Client) handAmendments(ctx context.Context, n *node) {
-	exchange := func(r *request) ([]byte, bool) {
-		status, body, _, err := n.wires.exchange(c.prepare(ctx, n, r, bytes.NewReader(r.body)))
-		return body, err == nil && status/100 == 2
-	}
 	if !n.handing.TryLock() {
 		return
 	}
 	defer n.handing.Unlock()
-	body, ok := exchange(get("/v1/charter"))
-	theirs, err := decode[struct{ Amendments uint64 }](body, false)
-	for number := theirs.Amendments + 1; ok && err == nil && number <= c.charter.Number; number++ {
-		_, ok = exchange(post("/v1/notices", c.charter.At(number).Document()))
+	theirs, ok := askJSON[BriefCharter](ctx, c, n, "/v1/charter")
+	for number := theirs.Amendments + 1; ok && number <= c.charter.Number; number++ {
+		_, ok = c.ask(ctx, n, post("/v1/notices", c.charter.At(number).Document()))
 	}
+}
+
+// checkLevel1 returns a problem unless an answer that names no generation may be believed. Such a node runs
+// the program of level 1, which ignores the GenerationHeader. If it has the restore's amendment, it is either
+// the region or says that it is fenced.
+func (c *Client) checkLevel1(ctx context.Context, n *node, answer http.Header, applied bool) *Problem {
+	if n.checked.Load() == answer.Get(NodeHeader) {
+		return nil
+	}
+	// In this order, since a restored node is fenced until after it has the amendment.
+	status, hasStatus := askJSON[Status](ctx, c, n, "/v1/status")
+	theirs, hasCharter := askJSON[BriefCharter](ctx, c, n, "/v1/charter")
+	if !hasStatus || !hasCharter {
+		return unanswered(applied, errors.New("the node has not shown that it knows of the region's restore"))
+	}
+	knows := slices.ContainsFunc(theirs.Regions, func(region BriefRegion) bool {
+		return region.ID == c.region && region.Generation >= c.charter.RestoredGeneration(c.region)
+	})
+	if !knows && status.Ready && status.Fenced == "" {
+		c.nodes.lostLineages.Store(status.Lineage, true)
+	}
+	if _, lost := c.nodes.lostLineages.Load(status.Lineage); knows && !lost && c.charter.Level < charter.Level2 {
+		n.checked.Store(answer.Get(NodeHeader))
+		return nil
+	}
+	problem := unanswered(applied, errors.New("the region has been restored, and this node's books are from before that"))
+	problem.LeftBehind = true
+	return problem
+}
+
+// ask makes one exchange outside any call, and reports whether it succeeded.
+func (c *Client) ask(ctx context.Context, n *node, r *request) ([]byte, bool) {
+	status, _, body, _, err := n.wires.exchange(c.prepare(ctx, n, r, bytes.NewReader(r.body)))
+	return body, err == nil && status/100 == 2
+}
+
+func askJSON[Content any](ctx context.Context, c *Client, n *node, path string) (Content, bool) {
+	body, ok := c.ask(ctx, n, get(path))
+	content, err := decode[Content](body, false)
+	return content, ok && err == nil
 }
 
 // isMostOfARegion reports whether the rest are too few to be the region.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -38,6 +39,8 @@ func (s nodeSet) several() bool { return s&(s-1) != 0 }
 // A roster chooses among a region's nodes by how they have been answering.
 type roster struct {
 	all []*node
+	// lostLineages has those in which a node of level 1 was found to be an old machine.
+	lostLineages sync.Map
 
 	mu       sync.Mutex // guards these and every node's fields
 	turn     int
@@ -48,7 +51,8 @@ type roster struct {
 type node struct {
 	position int
 	wires    *wires
-	handing  sync.Mutex // held while it is given amendments
+	handing  sync.Mutex   // held while it is given amendments
+	checked  atomic.Value // the NodeHeader with which it last passed checkLevel1
 
 	owed, window int
 	reads        int       // among the owed
@@ -223,6 +227,19 @@ func (r *roster) allQuiet(set nodeSet) bool {
 	return true
 }
 
+// lastTraffic returns when the nodes of a set last sent part of something long. It leaves
+// out any that owes more than so many answers, since the bytes may be another caller's.
+func (r *roster) lastTraffic(set nodeSet, owed int) (last time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, n := range r.all {
+		if at := n.wires.traffic.last(); set&n.alone() != 0 && n.owed <= owed && at.After(last) {
+			last = at
+		}
+	}
+	return last
+}
+
 func (r *roster) shun(n *node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -239,7 +256,7 @@ func (r *roster) roundTrip() time.Duration {
 func (r *roster) probe(n *node) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeFor+2*r.roundTrip())
 	defer cancel()
-	status, _, _, err := n.wires.exchange(n.wires.request(ctx, http.MethodGet, "/readyz", nil))
+	status, _, _, _, err := n.wires.exchange(n.wires.request(ctx, http.MethodGet, "/readyz", nil))
 
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -73,7 +73,7 @@ type watchdog struct {
 func (w *watchdog) takePulse(ctx context.Context, n *node) {
 	defer w.timer.Stop()
 	for sleep(ctx, pulseEvery) {
-		if _, _, _, err := n.wires.exchange(n.wires.request(ctx, http.MethodGet, "/healthz", nil)); err == nil {
+		if _, _, _, _, err := n.wires.exchange(n.wires.request(ctx, http.MethodGet, "/healthz", nil)); err == nil {
 			w.timer.Reset(w.limit)
 		}
 	}
