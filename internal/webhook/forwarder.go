@@ -6,10 +6,9 @@ package webhook
 
 import (
 	"context"
-	"fmt"
 	"iter"
 	"log/slog"
-	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -23,177 +22,100 @@ type Ledger interface {
 	FeedFrom(context.Context, charter.AccountID, client.Cursor) iter.Seq2[client.Line, error]
 }
 
+// An Account is one whose history is forwarded.
+type Account struct {
+	ID      charter.AccountID
+	Address string
+}
+
 // A Forwarder serves one account and one endpoint.
 type Forwarder struct {
-	Ledger   Ledger
-	Account  charter.AccountID
-	Address  string
+	Ledger  Ledger
+	Account charter.AccountID
+	Address string
+	// Replaced has the travel purses whose place the account has taken. They are still paid, but have no feed.
+	Replaced []Account
 	Endpoint *Endpoint
-	// Dir keeps what has been sent. With an empty one the whole history is sent, under the same ids as ever.
+	// Dir keeps what has been sent, with a sibling for each further purse. With an empty one the whole history is sent, under the same ids as ever.
 	Dir string
 	Log *slog.Logger
-
-	sent      sentLog
-	announced bool
 }
 
 // A shop that restarts is back within a second. One that was down for long waits at most a minute more.
 const firstPause, longestPause = 250 * time.Millisecond, time.Minute
 
+// RegionSilent is what a forwarder logs while it cannot read the history.
+const RegionSilent = "the region is not answering; if it has been restored, fetch the new charter and start again"
+
+// pollEvery is how often replaced purses are read.
+const pollEvery = 5 * time.Second
+
 // Run forwards until ctx ends, the region declines the key, the endpoint is gone, or the disk fails.
-func (f *Forwarder) Run(ctx context.Context) (err error) {
-	if f.sent, err = openSentLog(f.Dir); err != nil {
+func (f *Forwarder) Run(ctx context.Context) error {
+	accounts := append(slices.Clip(f.Replaced), Account{f.Account, f.Address})
+	first, err := openSentLog(f.Dir)
+	if err != nil {
 		return err
 	}
-	defer f.sent.db.Close()
+	defer first.db.Close()
+	owner, err := first.ownerAmong(accounts)
+	if err != nil {
+		return err
+	}
+	var followers []*follower
+	for _, account := range accounts {
+		sent := first
+		if account.Address != owner {
+			if sent, err = openSentLog(first.siblingFor(account)); err != nil {
+				return err
+			}
+			defer sent.db.Close()
+		}
+		followers = append(followers, &follower{Forwarder: f, Account: account.ID, Address: account.Address, sent: sent})
+	}
+	return f.forward(ctx, followers)
+}
+
+func (f *Forwarder) forward(ctx context.Context, followers []*follower) error {
 	for ctx.Err() == nil {
-		err := f.follow(ctx)
+		err := f.round(ctx, followers)
 		if code := client.CodeOf(err); err == nil || ctx.Err() != nil || code == client.CodeStaleCursor {
 			continue
 		} else if code == "" || client.Declined(err) {
 			return err
 		}
-		f.Log.Warn("the region is not answering; if it has been restored, fetch the new charter and start again", "error", err)
-		f.announced = false
+		f.Log.Warn(RegionSilent, "error", err)
+		followers[len(followers)-1].announced = false
 		pause(ctx, time.Second)
 	}
 	return nil
 }
 
-// follow returns within about a minute, since a feed keeps to itself that it cannot reach the region.
+// round returns within about a minute, since a feed keeps to itself that it cannot reach the region.
 // The feed only says when to read: it goes on by number through a rollback, which does not rename the history.
-func (f *Forwarder) follow(ctx context.Context) error {
-	if err := f.recheck(ctx); err != nil {
-		return err
+func (f *Forwarder) round(ctx context.Context, followers []*follower) (err error) {
+	var after client.Cursor
+	for _, each := range followers {
+		if err := each.recheck(ctx); err != nil {
+			return err
+		}
+		if after, err = each.catchUp(ctx); err != nil {
+			return err
+		}
 	}
-	after, err := f.catchUp(ctx)
-	if err != nil {
-		return err
+	present, span := followers[len(followers)-1], longestPause
+	if len(f.Replaced) > 0 {
+		span = pollEvery
 	}
-	feeding, cancel := context.WithTimeout(ctx, longestPause)
+	feeding, cancel := context.WithTimeout(ctx, span)
 	defer cancel()
 	for line, err := range f.Ledger.FeedFrom(feeding, f.Account, after) {
 		if err == nil && line.Seq > after.Seq {
-			after, err = f.catchUp(ctx)
+			after, err = present.catchUp(ctx)
 		}
 		if err != nil || line.Seq > after.Seq {
 			return err
 		}
 	}
 	return ctx.Err()
-}
-
-// catchUp makes what the shop has heard agree with the history, and returns the place of its last line.
-func (f *Forwarder) catchUp(ctx context.Context) (place client.Cursor, err error) {
-	for more := true; more; {
-		var page client.HistoryPage
-		if place, page, err = f.resume(ctx); err != nil {
-			return place, err
-		}
-		if !f.announced {
-			f.Log.Info("forwarding", "account", f.Address, "after", place.Seq)
-			f.announced = true
-		}
-		for _, line := range page.Lines {
-			next, err := f.sent.add(eventOf(f.Address, line))
-			if err != nil {
-				return place, err
-			}
-			if err := f.finish(ctx, next); err != nil {
-				return place, err
-			}
-			place = line.Cursor()
-		}
-		more = page.More
-	}
-	return place, nil
-}
-
-// resume takes back each line that the history no longer has. It returns the place of the newest
-// that it has, and the lines that followed that in the same read, which are thus of the same history.
-func (f *Forwarder) resume(ctx context.Context) (place client.Cursor, page client.HistoryPage, _ error) {
-	for {
-		last, found, err := f.sent.last()
-		if err != nil {
-			return place, page, err
-		}
-		if found && last.Event.Data.Account != f.Address {
-			return place, page, fmt.Errorf("%s belongs to the account %s", f.Dir, last.Event.Data.Account)
-		}
-		if page, err = f.pageAt(ctx, last); err != nil || !found {
-			return place, page, err
-		}
-		if last.Event.Type != LineForgotten && f.beginsWith(page, last) {
-			place, page.Lines = page.Lines[0].Cursor(), page.Lines[1:]
-			return place, page, f.finish(ctx, last)
-		}
-		if err := f.takeBack(ctx, last); err != nil {
-			return place, page, err
-		}
-	}
-}
-
-func (f *Forwarder) beginsWith(page client.HistoryPage, e entry) bool {
-	return len(page.Lines) > 0 && page.Lines[0].Digest(f.Address) == e.Event.Data.ID
-}
-
-// takeBack is carried through once it has begun, even if the line returns meanwhile, since the shop may have heard.
-func (f *Forwarder) takeBack(ctx context.Context, e entry) error {
-	e.Event.Type, e.Delivered = LineForgotten, false
-	if err := f.sent.put(e); err != nil {
-		return err
-	}
-	if err := f.deliver(ctx, e); err != nil {
-		return err
-	}
-	return f.sent.remove(e)
-}
-
-// pageLines cross a slow link in a second or two.
-const pageLines = 100
-
-// pageFrom reads the present history from the line that has a number, and returns its name too.
-func (f *Forwarder) pageFrom(ctx context.Context, seq uint64) (client.HistoryPage, string, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestPause)
-	defer cancel()
-	account, err := f.Ledger.Account(ctx, f.Account)
-	if err != nil {
-		return client.HistoryPage{}, "", err
-	}
-	page, err := f.Ledger.History(ctx, f.Account, client.HistoryQuery{After: seq - 1, History: account.History, Limit: pageLines})
-	return page, account.History, err
-}
-
-func (f *Forwarder) finish(ctx context.Context, e entry) error {
-	if e.Delivered {
-		return nil
-	}
-	if err := f.deliver(ctx, e); err != nil {
-		return err
-	}
-	e.Delivered = true
-	return f.sent.put(e)
-}
-
-// deliver never gives an event up, since a shop that missed one would keep a paid order waiting for ever.
-func (f *Forwarder) deliver(ctx context.Context, e entry) error {
-	for wait := firstPause; ctx.Err() == nil; wait = min(2*wait, longestPause) {
-		asked, err := f.Endpoint.post(ctx, e.id(), e.Event)
-		if err == nil || err == ErrGone {
-			return err
-		}
-		if ctx.Err() == nil {
-			rest := asked + wait/2 + rand.N(wait/2)
-			f.Log.Warn("a webhook will be sent again, and later ones wait for it", "id", e.id(), "line", e.Event.Data.Seq, "in", rest.Round(time.Millisecond), "error", err)
-			pause(ctx, rest)
-		}
-	}
-	return ctx.Err()
-}
-
-func pause(ctx context.Context, span time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(span):
-	}
 }

@@ -98,6 +98,8 @@ type shop struct {
 	*testing.T
 	ledger
 	dir, address string
+	replaced     []webhook.Account
+	log          strings.Builder
 	endpoint     *webhook.Endpoint
 	statuses     chan int // its next answers, before it goes back to 204
 	heard        chan string
@@ -137,7 +139,7 @@ func newShop(t *testing.T) *shop {
 }
 
 func (s *shop) forward() error {
-	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.DiscardHandler)}
+	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Replaced: s.replaced, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.NewTextHandler(&s.log, nil))}
 	return f.Run(s.Context())
 }
 
@@ -301,4 +303,28 @@ func TestALineThatCouldNotBeCheckedIsTakenBackIfItsVolumeShowsAnother(t *testing
 	s.hears(errRevoked, "payment.received new")
 	s.lost = 0
 	s.hears(errRevoked, "line.forgotten new", "line.forgotten forgotten", "payment.received in its place", "payment.received new")
+}
+
+func TestASuccessorKeepsItsPlaceBesideThatOfThePurseThatItReplaced(t *testing.T) {
+	s := newShop(t)
+	s.receive("a")
+	first := s.hears(errRevoked, "payment.received a")
+	s.replaced, s.address = []webhook.Account{{Address: s.address}}, "successor" // The ledger gives both the same lines.
+	if second := s.hears(errRevoked, "payment.received a"); second[0] == first[0] {
+		t.Error("the replaced purse's line was sent again, and not the successor's")
+	}
+	s.receive("b")
+	s.hears(errRevoked, "payment.received b", "payment.received b")
+	s.replaced = nil
+	s.hears(errRevoked)
+}
+
+func TestAForwarderThatIsStuckSaysWhy(t *testing.T) {
+	s := newShop(t)
+	s.receive("out of reach")
+	s.lost = 1
+	s.forward()
+	if said := s.log.String(); !strings.Contains(said, "level=WARN") || !strings.Contains(said, "volume 1") {
+		t.Errorf("it said %q", said)
+	}
 }

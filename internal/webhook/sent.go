@@ -5,12 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // A sentLog has each line that the endpoint may have been told of, by its seq. After a restore, nothing else knows them.
-type sentLog struct{ db *pebble.DB }
+type sentLog struct {
+	db  *pebble.DB
+	dir string
+}
 
 // An entry is on the disk before its event is sent.
 type entry struct {
@@ -30,7 +34,30 @@ func openSentLog(dir string) (sentLog, error) {
 	if err != nil {
 		return sentLog{}, fmt.Errorf("%s cannot be opened, and may be in use by another forwarder: %w", dir, err)
 	}
-	return sentLog{db}, nil
+	return sentLog{db, dir}, nil
+}
+
+// siblingFor returns the directory of another purse's log.
+func (l sentLog) siblingFor(account Account) string { return l.dir + "-" + account.Address }
+
+// ownerAmong returns the address that a forwarder's first log is for. That may be a purse which the key can no longer read.
+func (l sentLog) ownerAmong(accounts []Account) (string, error) {
+	last, found, err := l.last()
+	if err != nil {
+		return "", err
+	}
+	owner, related := last.Event.Data.Account, false
+	for _, account := range accounts {
+		if _, err := os.Stat(l.siblingFor(account)); err == nil {
+			related = true
+		} else if !found || account.Address == owner {
+			return account.Address, nil
+		}
+	}
+	if !related {
+		return "", fmt.Errorf("%s belongs to the account %s", l.dir, owner)
+	}
+	return owner, nil
 }
 
 func seqKey(seq uint64) []byte { return binary.BigEndian.AppendUint64(nil, seq) }

@@ -23,10 +23,10 @@ func lacksVolume(err error) bool {
 }
 
 // pageAt reads the history from the last line that was sent. If that must stay unchecked, it stands in for itself.
-func (f *Forwarder) pageAt(ctx context.Context, last entry) (client.HistoryPage, error) {
+func (f *follower) pageAt(ctx context.Context, last entry) (client.HistoryPage, error) {
 	line := last.Event.Data.Line
 	if !f.sent.isUnchecked(last) {
-		page, _, err := f.pageFrom(ctx, max(line.Seq, 1))
+		page, _, err := f.pageFrom(ctx, max(line.Seq, 1), pageLines)
 		if !lacksVolume(err) || !last.Delivered {
 			return page, err
 		}
@@ -35,14 +35,14 @@ func (f *Forwarder) pageAt(ctx context.Context, last entry) (client.HistoryPage,
 			return page, err
 		}
 	}
-	page, history, err := f.pageFrom(ctx, line.Seq+1)
+	page, history, err := f.pageFrom(ctx, line.Seq+1, pageLines)
 	line.History = history
 	page.Lines = append([]client.Line{line}, page.Lines...)
 	return page, err
 }
 
 // recheck tries one of the unchecked lines. If it was replaced, all that was sent from there on is taken back, to be sent again in order.
-func (f *Forwarder) recheck(ctx context.Context) error {
+func (f *follower) recheck(ctx context.Context) error {
 	unchecked, err := f.sent.unchecked()
 	if err != nil || len(unchecked) == 0 {
 		return err
@@ -50,8 +50,8 @@ func (f *Forwarder) recheck(ctx context.Context) error {
 	doubted := unchecked[rand.N(len(unchecked))]
 	reading, cancel := context.WithTimeout(ctx, recheckTime)
 	defer cancel()
-	page, _, err := f.pageFrom(reading, doubted.Event.Data.Seq)
-	if err != nil || doubted.Event.Data.Account != f.Address {
+	page, _, err := f.pageFrom(reading, doubted.Event.Data.Seq, 1)
+	if err != nil {
 		return nil // What follows meets any trouble but the missing volume.
 	}
 	for !f.beginsWith(page, doubted) {
