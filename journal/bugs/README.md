@@ -359,6 +359,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A balance did not say that its region had been restored](balance-hid-a-fence.md)
 - [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
 - [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
+- [camt.053 statements misled their readers in four ways](camt-statements-misled-their-readers.md)
 - [A closed account was reported as opened](closed-account-reported-as-opened.md)
 - [The command line picked the wrong account](command-line-guessed-the-account.md)
 - [Confirming the right time set it back, and expired orders](confirming-the-time-set-it-back.md)
@@ -366,6 +367,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
 - [Corrections said that all was done before a spent load was back](corrections-said-all-was-done-before-a-spent-load-was-back.md)
 - [The desk hid a forgotten freeze if the region was busy](desk-hid-a-forgotten-freeze-when-busy.md)
+- [`doctor` passed what it had not checked](doctor-passed-what-it-had-not-checked.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
@@ -434,6 +436,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit called a member's own payment forged](the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
+- [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
@@ -472,7 +475,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [Webhooks end when a purse is replaced](webhooks-end-when-a-purse-is-replaced.md)
 
 **Fixed**
 
@@ -620,6 +622,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
+- [Webhooks ended when a purse was replaced](webhooks-end-when-a-purse-is-replaced.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 
 ## Security

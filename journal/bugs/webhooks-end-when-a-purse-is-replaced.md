@@ -1,21 +1,21 @@
-# Webhooks end when a purse is replaced
+# Webhooks ended when a purse was replaced
 
 - Kind: crash or hang
-- State: open
-- Test: `cli.TestAForwarderTellsOfWhatAReplacedPurseIsPaid`
+- State: fixed
+- Test: `cli.TestScripts`, `webhook.TestASuccessorKeepsItsPlaceBesideThatOfThePurseThatItReplaced`
 
 ## How it showed
 
-A model acting as a tester found it. A purse's forwarder exited when the purse was replaced. Started again, it never told of the payment of a request that was already out.
+A model acting as a tester found it. A purse's forwarder exited when the purse was replaced. Started again, it never told of the payment of a request that was already out. `webhooks_replaced_purse.txtar` plays both.
 
 ## What caused it
 
-A retired purse still takes payments, but has no feed, and a forwarder follows one account.
+A retired purse still takes payments, but has no feed, and a forwarder followed one account.
 
-## What was tried
+## How it was fixed
 
-Only on paper. The command would have to find the successor, poll each former purse, and keep one secret for them all.
+When its feed is declined, the command looks for the successor, and checks it with home as any command does. The forwarder follows that, and reads each replaced purse every five seconds. It keeps the directory and secret that it had, with one more log for each purse.
 
-## Known issue
+## What it cost
 
-The money goes home. Start the forwarder again, give the shop its new secret, and read the old purse with `history --account`.
+The command reads the account before it creates its secret. A replaced purse's payment is told up to five seconds late. If a restore forgets the successor altogether, the forwarder exits as for a revoked key, and takes back none of that purse's lines.
