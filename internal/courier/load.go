@@ -13,6 +13,9 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
+// signingRounds bounds how often a load starts again, so that one member's cancels cannot hold a boat for long.
+const signingRounds = 3
+
 // Manifest says what this region has to send.
 func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err error) {
 	if err := c.node.CatchUp(ctx); err != nil {
@@ -36,17 +39,36 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 	if err != nil {
 		return err
 	}
-	spans := wanted.Of(manifest.Unsettled)
-	checkpoints, err := c.certify(ctx, spans)
-	if err != nil {
-		return err
+	var spans []cargo.Span
+	var checkpoints map[certificate.Stream]certificate.SignedCheckpoint
+	var network *charter.Charter
+	// Signing may wait long for the backup follower, and a cancel that comes meanwhile must go with its export.
+	for round := 1; ; round++ {
+		spans = wanted.Of(manifest.Unsettled)
+		if checkpoints, err = c.certify(ctx, spans); err != nil {
+			return err
+		}
+		network = c.node.Charter()
+		if _, err := c.node.Statement(ctx); err != nil {
+			return fmt.Errorf("making a statement: %w", err)
+		}
+		later, err := c.Manifest(ctx)
+		if err != nil {
+			return err
+		}
+		control := slices.DeleteFunc(later.Unsettled, isOfExports)
+		cancelled, err := c.cancelsAny(cargo.Wanted{Except: manifest.Unsettled}.Of(control), spans)
+		if err != nil {
+			return err
+		}
+		if !cancelled || round == signingRounds {
+			break
+		}
+		exports := slices.DeleteFunc(manifest.Unsettled, func(span cargo.Span) bool { return !isOfExports(span) })
+		manifest.Unsettled = append(control, exports...)
 	}
 	// The notices are read last, so that they hold every amendment that the
 	// checkpoints and the seals depend on.
-	network := c.node.Charter()
-	if _, err := c.node.Statement(ctx); err != nil {
-		return fmt.Errorf("making a statement: %w", err)
-	}
 	notices, err := c.readNotices()
 	if err != nil {
 		return err
@@ -62,6 +84,22 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 		}
 	}
 	return c.loadRelayed(to, wanted, manifest.Relayed)
+}
+
+func isOfExports(span cargo.Span) bool { return span.Stream.Kind == certificate.Exports }
+
+// cancelsAny reports whether some of the control asks to cancel an export among the spans.
+func (c *Courier) cancelsAny(control, spans []cargo.Span) (found bool, err error) {
+	err = c.node.ViewStale(func(view ledger.View) error {
+		for _, newer := range control {
+			found = found || slices.ContainsFunc(spans, func(span cargo.Span) bool {
+				return isOfExports(span) && controlOf(span.Stream) == newer.Stream &&
+					view.AsksToCancel(span.Stream.Destination, newer.Records, span.Records)
+			})
+		}
+		return nil
+	})
+	return found, err
 }
 
 // loadRelayed writes each held parcel that has a wanted record. A relay cannot

@@ -1,12 +1,14 @@
 package courier
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -83,4 +85,38 @@ func TestCargoLeavesUnderEarlierCheckpointsButNotAheadOfItsCancels(t *testing.T)
 	if paid := abroad.balance() - purse; paid != 1 {
 		t.Errorf("of two exports one was cancelled before it left, and the payee was paid %d", paid)
 	}
+}
+
+// A delayedNode lets something happen while its first statement waits for the backup follower.
+type delayedNode struct {
+	Node
+	meanwhile *atomic.Pointer[func()]
+}
+
+type ofTheLoad struct{}
+
+func (n delayedNode) Statement(ctx context.Context) ([]byte, error) {
+	statement, err := n.Node.Statement(ctx)
+	if ctx.Value(ofTheLoad{}) != nil {
+		if happen := n.meanwhile.Swap(nil); happen != nil {
+			(*happen)()
+		}
+	}
+	return statement, err
+}
+
+func TestALoadTakesACancelThatCameWhileItWaited(t *testing.T) {
+	home, abroad := pair(t)
+	var meanwhile atomic.Pointer[func()]
+	home.reopenCouriers(func(n Node) Node { return delayedNode{n, &meanwhile} })
+	abroad.reopenCouriers(patient)
+	home.export(abroad.ID, 2, noMemo)
+	cancel := func() { home.Do(1, order.Cancel{Destination: abroad.ID, Index: 0}, home.Member(1)) }
+	meanwhile.Store(&cancel)
+	var loaded bytes.Buffer
+	nodetest.Eventually(t, "a load", func(ctx context.Context) bool {
+		loaded.Reset()
+		return home.couriers[1].Load(context.WithValue(ctx, ofTheLoad{}, true), &loaded, cargo.Wanted{}) == nil
+	})
+	mustTakeAll(t, abroad.couriers[1], loaded.Bytes(), 1)
 }
