@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 155 | 8 | 5 |
-| Wrong answers | 248 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 143 | 8 | 0 |
-| Security | 86 | 4 | 0 |
+| Money or keys lost, doubled or taken | 156 | 8 | 5 |
+| Wrong answers | 256 | 3 | 1 |
+| Crashes, hangs, and what stays stuck | 146 | 7 | 0 |
+| Security | 88 | 4 | 0 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -322,6 +322,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
+- [A load that waited for the follower left a cancel behind](a-waiting-load-left-a-cancel-behind.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
 - [A webhook left a standing payment forgotten](a-webhook-left-a-standing-payment-forgotten.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
