@@ -26,8 +26,9 @@ type Line struct {
 	Name         string         `json:"name,omitempty" doc:"The counterparty's, if it is in this region and the money came from it"`
 	Order        order.ID       `json:"order,omitzero" required:"false" doc:"On both sides of a local payment, the payer's id"`
 	Export       *ExportID      `json:"export,omitempty" doc:"The same at both ends of a payment between regions"`
-	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund sent within the region, the line that it refunds"`
+	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund that was sent, or has come back, the line that it refunds"`
 	Memo         string         `json:"memo,omitempty"`
+	Meaning
 }
 
 // The kinds of line that move money. The others are events, of amount zero.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -47,7 +48,7 @@ func (p *piece) addEvent(name string, content any) {
 
 // addLine adds the event for a posting. Its data is just what json.Marshal makes of a
 // client.Line, with no allocation: a flood brings a region's tills millions.
-func (p *piece) addLine(network *charter.Charter, names *ledger.Names, here charter.RegionID, history string, line *ledger.Posting) {
+func (p *piece) addLine(network *charter.Charter, names *ledger.Names, here charter.RegionID, history string, line *ledger.Posting, g gloss) {
 	p.lines++
 	p.addUint("id: ", line.Seq)
 	if history != "" {
@@ -81,14 +82,30 @@ func (p *piece) addLine(network *charter.Charter, names *ledger.Names, here char
 		p.addUint("-", export.Index)
 		p.add(`"`)
 	}
-	if line.Kind == ledger.RefundSent && line.Index != 0 {
-		p.addUint(`,"refunds":`, line.Index)
+	if g.refunds != 0 {
+		p.addUint(`,"refunds":`, g.refunds)
 	}
 	if line.Memo != "" {
 		p.add(`,"memo":`)
 		p.addQuoted(line.Memo)
 	}
+	p.addMeaning(g.Meaning)
 	p.add("}\n\n")
+}
+
+// addMeaning leaves all but a plain payment's to encoding/json.
+func (p *piece) addMeaning(m client.Meaning) {
+	if m != (client.Meaning{Purpose: m.Purpose, Sale: m.Sale}) {
+		object, _ := json.Marshal(m)
+		p.add(",", string(object[1:len(object)-1]))
+		return
+	}
+	if m.Purpose != "" {
+		p.add(`,"purpose":"`, m.Purpose, `"`)
+	}
+	if m.Sale != "" {
+		p.add(`,"sale":"`, m.Sale, `"`)
+	}
 }
 
 func (p *piece) add(texts ...string) {

@@ -16,7 +16,7 @@ func FuzzAFeedWritesALineJustAsTheHistoryDoes(f *testing.F) {
 	payer := skerry.Member(`Zoë "<the baker>"`, 0).Account
 	network := skerry.Charter()
 	names := new(skerry.Names())
-	memos := []string{"", "eggs #1a2b", `"<a\b>" & c`, "две рыбы\u2028", "\n\ndata: \x7f\xff"}
+	memos := []string{"", "Paid by mistake. Please return " + network.Currency.Format(500) + ". Ref 1-2-3", "eggs #1a2b", "eggs #00c0ffee", `"<a\b>" & c`, "две рыбы\u2028", "\n\ndata: \x7f\xff"}
 	for kind := range uint8(ledger.Inspected + 1) {
 		for i, memo := range memos {
 			f.Add(kind, uint16(i%4), uint64(i), int64(2-i), memo, i%2 == 0)
@@ -31,10 +31,11 @@ func FuzzAFeedWritesALineJustAsTheHistoryDoes(f *testing.F) {
 		if restored {
 			history = "g2"
 		}
-		line := lineOf(network, names, 1, history, &posting)
+		meant := plainGloss(network.Currency, &posting)
+		line := lineOf(network, names, 1, history, &posting, meant)
 		data, _ := json.Marshal(line)
 		var got piece
-		got.addLine(network, names, 1, history, &posting)
+		got.addLine(network, names, 1, history, &posting, meant)
 		if want := fmt.Sprintf("id: %s\ndata: %s\n\n", line.Cursor(), data); string(got.text) != want {
 			t.Errorf("got\n%swant\n%s", got.text, want)
 		}

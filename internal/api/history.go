@@ -38,7 +38,7 @@ func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.H
 		if q.NewestFirst {
 			after = last - count
 		}
-		page.Lines = s.lines(view, view.After(account.ID, after, int(count)))
+		page.Lines = s.lines(view, account.ID, view.After(account.ID, after, int(count)))
 		if q.NewestFirst {
 			slices.Reverse(page.Lines)
 		}
@@ -75,28 +75,25 @@ func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (afte
 	return min(after, last), last
 }
 
-func (s *Server) lines(view *store.View, postings []ledger.Posting) []client.Line {
-	history := view.HistoryName()
+func (s *Server) lines(view *store.View, account charter.AccountID, postings []ledger.Posting) []client.Line {
+	history, books := view.HistoryName(), s.glosser(view, account)
 	lines := make([]client.Line, len(postings))
 	for i := range postings {
-		lines[i] = lineOf(s.node.Charter(), s.node.Names(), s.node.Region(), history, &postings[i])
+		lines[i] = lineOf(s.node.Charter(), s.node.Names(), s.node.Region(), history, &postings[i], books.gloss(&postings[i]))
 	}
 	return lines
 }
 
-func lineOf(network *charter.Charter, names *ledger.Names, here charter.RegionID, history string, p *ledger.Posting) client.Line {
+func lineOf(network *charter.Charter, names *ledger.Names, here charter.RegionID, history string, p *ledger.Posting, g gloss) client.Line {
 	line := client.Line{
 		Seq: p.Seq, History: history, Time: p.Time, Kind: p.Kind.String(), Amount: p.Amount, Balance: p.Balance,
-		Name: payerName(names, here, p), Order: p.Order, Memo: p.Memo,
+		Name: payerName(names, here, p), Order: p.Order, Memo: p.Memo, Refunds: g.refunds, Meaning: g.Meaning,
 	}
 	if p.Counterparty.Region != 0 {
 		line.Counterparty = network.FormatAddress(p.Counterparty)
 	}
 	if export, crossed := exportOf(p, here); crossed {
 		line.Export = new(export)
-	}
-	if p.Kind == ledger.RefundSent {
-		line.Refunds = p.Index
 	}
 	return line
 }

@@ -32,7 +32,12 @@ export interface Line {
   name?: string;
   order?: string;
   export?: string;
+  refunds?: number;
   memo?: string;
+  purpose?: string;
+  sale?: string;
+  about?: { payment: string; amount?: number };
+  corrects?: { export: string; counterparty: string };
 }
 
 export interface Summary {

@@ -1,0 +1,56 @@
+// Package mistake writes and reads the memos by which a mistaken payment is asked back and returned.
+//
+// A payer asks by paying her payee the least amount, with a memo that names the payment. So a request travels as any
+// payment does, and needs no rule in the ledger. Only the API reads these memos. The pages' lib/mistakes.js writes them too.
+package mistake
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+// LeastAmount is what a request pays.
+const LeastAmount = 1
+
+// Words begin a memo.
+type Words string
+
+// The two memos.
+const (
+	Request Words = "Paid by mistake. Please return "
+	Return  Words = "Returned as asked: "
+)
+
+// Memo returns the memo about a payment.
+func (w Words) Memo(currency charter.Currency, about client.About) string {
+	return fmt.Sprintf("%s%s. Ref %s", w, currency.Format(about.Amount), about.Payment)
+}
+
+var naming = regexp.MustCompile(`^([\d.]+) \S+\. Ref ([\da-f-]+(?:/\d+)?)$`)
+
+// Read returns the payment that a memo names, if it is just what Memo writes. Anyone can write one.
+func (w Words) Read(currency charter.Currency, memo string) (client.About, bool) {
+	rest, begins := strings.CutPrefix(memo, string(w))
+	if !begins {
+		return client.About{}, false
+	}
+	parts := naming.FindStringSubmatch(rest)
+	if parts == nil {
+		return client.About{}, false
+	}
+	amount, err := currency.Parse(parts[1])
+	about := client.About{Payment: parts[2], Amount: amount}
+	return about, err == nil && w.Memo(currency, about) == memo
+}
+
+// Name returns what both sides call a payment. Later is how many later rows of its order paid the same payee the same sum.
+func Name(exportOrOrder fmt.Stringer, later int) string {
+	if later == 0 {
+		return exportOrOrder.String()
+	}
+	return fmt.Sprintf("%s/%d", exportOrOrder, later)
+}
