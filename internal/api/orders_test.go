@@ -29,7 +29,7 @@ func TestAPaymentIsAppliedOnceAndSeenThroughEveryNode(t *testing.T) {
 	}
 	line := r.history(bob, client.HistoryQuery{After: 1})[0]
 	want := client.Line{Seq: 2, Time: line.Time, Kind: client.KindReceived, Amount: 240, Balance: 1240,
-		Counterparty: r.address(alice), Order: payment.ID, Memo: payment.Body.(order.Pay).Memo}
+		Counterparty: r.address(alice), Order: payment.ID, Memo: payment.Body.(order.Pay).Memo, Meaning: client.Meaning{Purpose: client.PurposePayment}}
 	if line != want {
 		t.Errorf("got %+v, want %+v", line, want)
 	}
