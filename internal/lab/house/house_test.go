@@ -34,6 +34,7 @@ var floors = [][]string{
 	{"internal/opening"},
 	{"internal/alarm"},
 	{"internal/webhook", "internal/camt", "internal/ussd"},
+	{"internal/mistake"},
 	{"client", "internal/sale"},
 	{"cargo"},
 	{"certificate"},

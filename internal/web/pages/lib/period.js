@@ -20,6 +20,10 @@ import { field, form } from "/lib/parts.js";
  * @property {string} [order]
  * @property {string} [export]
  * @property {number} [refunds]
+ * @property {string} [purpose] absent from a line that an earlier release saved on the device
+ * @property {string} [sale]
+ * @property {{ payment: string, amount?: number }} [about]
+ * @property {{ export: string, counterparty: string }} [corrects]
  */
 
 /** @typedef {{ from?: number, until?: number, after?: number, before?: number, history?: string }} Bounds */
