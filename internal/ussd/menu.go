@@ -74,11 +74,29 @@ func (c *call) lastPayments() (Screen, error) {
 		if line.Amount > 0 {
 			sum = "+" + sum
 		}
-		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", cmp.Or(shortName(line.Name), line.Counterparty, line.Kind))
+		row := fmt.Sprint(line.Time.UTC().Local().Format("2 Jan 15:04"), " ", sum, " ", describe(line))
 		if utf8.RuneCountInString(plainly(strings.Join(append(rows, row), "\n"))) > screenful {
 			break
 		}
 		rows = append(rows, row)
 	}
 	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
+}
+
+// describe names a line's other party, and says what it is unless it is a plain payment.
+func describe(line client.Line) string {
+	who := cmp.Or(shortName(line.Name), line.Counterparty, line.Kind)
+	switch {
+	case line.Kind == client.KindReturned:
+		return "came back"
+	case line.Kind == client.KindCorrected, line.Purpose == client.PurposeAdjustment:
+		return "correction"
+	case line.Purpose == client.PurposeLoad, line.Purpose == client.PurposeHomecoming, line.Purpose == client.PurposeOwn:
+		return "your travel purse"
+	case line.Purpose == client.PurposeRequest:
+		return who + " asks money back"
+	case line.IsRefund():
+		return "refund: " + who
+	}
+	return who
 }

@@ -178,14 +178,16 @@ func (c *call) saleID(code sale.Sale) (order.ID, error) {
 		case err != nil:
 			return id, err
 		case receipt.Refusal == "":
-			return id, c.usedCode(receipt)
+			return id, c.usedCode(receipt, code.Amount)
 		}
 	}
 }
 
 // usedCode says what has become of a sale's payment. An account has only one, even if its money came back.
-func (c *call) usedCode(receipt client.Receipt) error {
+func (c *call) usedCode(receipt client.Receipt, price charter.Amount) error {
+	payment := receipt.ID.String()
 	if receipt.Export != nil {
+		payment = receipt.Export.String()
 		switch sent, err := c.ledger.Export(c.ctx, c.own.Account, *receipt.Export); {
 		case err != nil:
 			return err
@@ -195,5 +197,26 @@ func (c *call) usedCode(receipt client.Receipt) error {
 			return mistake("You have already sent the money for that code. It is not known to have arrived. It was not sent again.")
 		}
 	}
+	if refunded, err := c.refundsOf(payment, receipt.Time); err != nil {
+		return err
+	} else if refunded >= price {
+		return mistake("The shop has refunded your payment of that code. Ask for a new code. Nothing was paid now.")
+	}
 	return mistake("You have already paid that code. It was not paid again.")
+}
+
+func (c *call) refundsOf(payment string, made charter.Time) (sum charter.Amount, err error) {
+	query := client.HistoryQuery{From: made, Limit: client.MaxPage}
+	for {
+		page, err := c.ledger.History(c.ctx, c.own.Account, query)
+		for _, line := range page.Lines {
+			if line.IsRefund() && line.About.Payment == payment {
+				sum += line.Amount
+			}
+			query.After, query.History = line.Seq, line.History
+		}
+		if err != nil || !page.More {
+			return sum, err
+		}
+	}
 }

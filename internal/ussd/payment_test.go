@@ -62,3 +62,17 @@ func TestAnOrderOnItsWayAsTheLimitEndsIsNotPaid(t *testing.T) {
 	m.offer("90").types("1").sees("^END Not paid.*needs a daily limit")
 	m.has(100_00)
 }
+
+func TestARefundedSaleIsNotCalledPaidAndEachLineSaysWhatItIs(t *testing.T) {
+	m := newMember(t)
+	oars := sale.Sale{To: m.shop, Amount: 5_00, Reference: sale.NewReference()}
+	m.dial("2580", "2", oars.Code(m.Charter), "5", "1").sees("^END Paid")
+	for _, want := range []string{"already paid", "^END The shop has refunded"} {
+		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), order.Refund{Posting: 1, Amount: 2_50}))(t)
+		m.dial("2580", "2", oars.Code(m.Charter), "5").sees(want)
+	}
+	m.order(order.NewID(), order.LoadPurse{Region: 2, Amount: 7_00})
+	m.dial("2580", "3").sees(`-7.00 your travel purse
+[^
+]* \+2.50 refund: `)
+}

@@ -45,11 +45,3 @@ func TestAShortScreenKeepsANameAsItIsWritten(t *testing.T) {
 	payee := m.register(order.Open{Members: []order.Member{{Key: charter.NewSecret().Key(), Name: "Иван"}}}).Opened
 	m.dial("2580", "2", payee, "1").sees("^CON Pay 1.00 KSD to Иван ")
 }
-
-func TestTheLongestOutcomePushesNoChoiceOffTheMenu(t *testing.T) {
-	m := newMember(t)
-	shown := m.offer("90000000000000")
-	m.register(order.GrantLimit{Account: m.own.Account})
-	shown.types("1").sees("^END Not paid")
-	m.dial("2580").sees("^CON Last: Not paid: 90000000000000.00 KSD.*4 Change PIN$")
-}

@@ -14,7 +14,7 @@ The gateway read only the order's receipt, which does not change when an export 
 
 ## How it was fixed
 
-All three now ask what became of the export. As in the wallet, the account does not pay that code again: the screen says to ask for a new one.
+All three now ask what became of the export. A code that the shop has refunded in full says so, by the meaning that the region gives each line. As in the wallet, the account does not pay that code again: the screen says to ask for a new one.
 
 ## What it cost
 
