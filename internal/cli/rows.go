@@ -47,10 +47,12 @@ func (s *session) tellTitles(path string, titles []sheet.Row) {
 }
 
 func (s *session) amountsTable() sheet.Table {
-	return sheet.Amounts(func(cell string) bool {
+	table := sheet.Amounts(func(cell string) bool {
 		_, err := s.parseAddress(cell)
 		return err == nil
 	})
+	table.Currency = s.charter.Currency.Code
+	return table
 }
 
 func (s *session) membersTable() sheet.Table {

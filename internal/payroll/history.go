@@ -48,6 +48,8 @@ type past struct {
 	lacksAPurse bool
 
 	runOf map[order.ID]string
+	// batches are the orders that paid several rows.
+	batches map[order.ID]bool
 }
 
 // An earlierPayment was made, or waits to be.
@@ -55,12 +57,17 @@ type earlierPayment struct {
 	payment
 	SimilarPayment
 	refunded charter.Amount
-	// oldPayroll is what the ids of one payroll of level 2 have in common. It is set only if that had no period.
-	oldPayroll string
+	// order is set if the payment is in none of the ledger's runs.
+	order order.ID
 }
 
 // began is when the run did, or now.
 func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
+
+// isOfNamelessPayroll reports whether nothing says which payroll a payment was for, as when level 2 gave it no period.
+func (found *past) isOfNamelessPayroll(paid *earlierPayment) bool {
+	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() || found.batches[paid.order])
+}
 
 func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {
 	if strings.HasPrefix(run, singleMark) {
@@ -107,7 +114,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, here charter.Region
 
 func (p *Payroll) readRun(ctx context.Context, books Books) (*past, error) {
 	page, err := books.Run(ctx, p.run, "")
-	found := &past{RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{}, runOf: map[order.ID]string{}}
+	found := &past{RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{}, runOf: map[order.ID]string{}, batches: map[order.ID]bool{}}
 	for _, made := range page.Orders {
 		found.runOf[made.ID] = made.Run
 	}
@@ -158,9 +165,7 @@ func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
 			paid.Run = fold(label)
 		}
 	}
-	if paid.Run == "" && (id.IsPayroll() || id.IsDraft()) {
-		paid.oldPayroll = string(id[order.DraftBytes:][:5])
-	}
+	paid.order = id
 	found.outside = append(found.outside, paid)
 }
 
@@ -181,6 +186,7 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 		query.From = max(found.Now-restoredHistory, 0)
 	}
 	cameBack := map[client.ExportID]bool{}
+	var lastPaid order.ID
 	for {
 		history, err := books.History(ctx, query)
 		for _, line := range history.Lines {
@@ -190,6 +196,12 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 			}
 			if line.Kind == client.KindReturned {
 				cameBack[*line.Export] = true
+			}
+			if line.Kind == client.KindPaid {
+				if line.Order == lastPaid {
+					found.batches[line.Order] = true
+				}
+				lastPaid = line.Order
 			}
 			to, isInFile := payees[line.Counterparty]
 			stands := line.Kind == client.KindPaid || line.Kind == client.KindExported && !cameBack[*line.Export]

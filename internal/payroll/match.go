@@ -94,46 +94,28 @@ func (p *Payroll) matchRun(found *past, like likenesses) {
 
 // matchOutside looks for a row that was paid by hand, by a program of level 2, or under another spelling of the run's name.
 func (p *Payroll) matchOutside(found *past, like likenesses) {
-	began, suspects := found.began(), p.oldPayrollsLike(found)
+	began := found.began()
 	for i := range found.outside {
 		paid := &found.outside[i]
 		_, isRow := p.rowOf[paid.payment]
-		isRecent := paid.Time > began-Lately || paid.State == Waiting || suspects[paid.oldPayroll]
+		mayBeThisOne := found.isOfNamelessPayroll(paid)
+		isRecent := paid.Time > began-Lately || paid.State == Waiting
 		isAnotherRuns := p.run != "" && paid.Run != "" && paid.Run != p.run
 		switch {
 		case isRow && (isRecent || !isAnotherRuns):
 			like.add(paid, paid.exactly())
 		case !isRow && p.run != "" && paid.Run == p.run:
 			like.add(paid, paid.byPayee())
-		case !isRow && isRecent:
+		case !isRow && (isRecent || mayBeThisOne):
 			like.add(paid, paid.byAmount())
-			if paid.memo != "" {
-				like.add(paid, paid.byMemo())
+			for _, memo := range []string{paid.memo, fold(paid.Memo)} { // They differ if it ends in what may be a period.
+				if memo != "" {
+					like.add(paid, payment{to: paid.to, memo: memo}.byMemo())
+				}
+			}
+			if mayBeThisOne {
+				like.add(paid, paid.byPayee())
 			}
 		}
 	}
-}
-
-// oldPayrollsLike returns the nameless payrolls of level 2 of which the file may be a correction: the last payroll
-// that its payees had, and any that has half of its memos. Were last month's among them, it would hold a half-paid file whole.
-func (p *Payroll) oldPayrollsLike(found *past) map[string]bool {
-	memos := map[likeness]bool{}
-	for _, row := range p.Rows {
-		memos[row.byMemo()] = true
-	}
-	var last earlierPayment
-	payments, alike := map[string]int{}, map[string]int{}
-	for _, paid := range found.outside {
-		if (paid.oldPayroll != "" || paid.Run != "") && paid.Time > last.Time && paid.Time <= found.began() {
-			last = paid
-		}
-		if payments[paid.oldPayroll]++; memos[paid.byMemo()] {
-			alike[paid.oldPayroll]++
-		}
-	}
-	suspects := map[string]bool{}
-	for old, count := range payments {
-		suspects[old] = old != "" && (old == last.oldPayroll || 2*alike[old] >= count)
-	}
-	return suspects
 }

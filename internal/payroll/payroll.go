@@ -104,6 +104,7 @@ func Read(ctx context.Context, content []byte, run string, network *charter.Char
 		_, err := parseAddress(cell)
 		return err == nil
 	})
+	table.Currency = network.Currency.Code
 	table.Columns = append(table.Columns, sheet.Column{Name: "name", Words: []string{"employee", "worker", "member"}, Headed: true})
 	titles, records, err := table.Parse(content)
 	if err != nil {

@@ -308,9 +308,6 @@ func TestAnOldSavedPayrollIsNotPaidAfterItsRun(t *testing.T) {
 }
 
 func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
-	if knownbug.StillFails(t, "a-corrected-payroll-of-the-last-release-is-paid-again", "ann has 2000, want 1000") {
-		return
-	}
 	o := newOffice(t, ledgertest.NewAtLevel2(2))
 	skerry := o.payer.Region
 	for i, share := range []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wagse"}, {To: o.members["bo"].Account, Amount: 7_00, Memo: "Bonus"}} {
@@ -321,6 +318,32 @@ func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
 		o.network.Now += 4 * day
 	}
 	skerry.Activate()
-	o.pay("May", wages, payroll.SkipSimilar)
+	o.pay("May", wages, "", similar, similar, due)
+	o.hasPaid(10, 7, 0)
+	o.pay("May", "bo,20,Wages cai,30,Wages", payroll.PaySimilar)
 	o.hasPaid(10, 27, 30)
+}
+
+func TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays(t *testing.T) {
+	for _, id := range []order.ID{order.NewID().AsPayroll(), order.NewID()} {
+		o := newOffice(t, ledgertest.NewAtLevel2(2))
+		skerry, ann := o.payer.Region, o.members["ann"].Account
+		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: ann, Amount: 9_00, Memo: "Pay"}, {To: ann, Amount: 1_00}}}).Order
+		old.ID = id
+		signed, _ := old.Sign(o.payer.Secret)
+		skerry.Submit(signed)
+		skerry.Activate()
+		o.network.Now += 10 * day
+		o.pay("Bonus", "ann,3,Bonus", payroll.PaySimilar)
+		o.network.Now += 79 * day
+		o.plan("May", wages, "", similar, due, due)
+		o.network.Now += 2 * day
+		o.plan("August", wages, "", due, due, due)
+	}
+}
+
+func TestAMemoThatEndsInBracketsHoldsItsRow(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.payer.Order(order.Pay{To: o.members["ann"].Address(), Amount: 10_00, Memo: "Wages[May]"})
+	o.plan("May", "ann,11,Wages[May] ann,12,Wages ann,13,Nets[May]", "", similar, similar, due)
 }

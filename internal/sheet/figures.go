@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -26,6 +27,12 @@ func (t Table) checkAmountIsClear(titles, records []Row, places []int) error {
 	if amount < 0 || places[amount] < 0 {
 		return nil
 	}
+	if len(titles) > 0 && titles[len(titles)-1].cell(places[0]) != "" {
+		header, at := titles[len(titles)-1], places[amount]
+		if err := cmp.Or(t.checkHeadsMoney(header, at, t.Columns[amount]), checkAmountsBeginInPlace(header, records, at)); err != nil {
+			return err
+		}
+	}
 	for other := amount + 1; other < len(t.Columns); other++ {
 		paid, rival := places[amount], places[other]
 		var header Row
@@ -38,7 +45,7 @@ func (t Table) checkAmountIsClear(titles, records []Row, places []int) error {
 		if len(words) == 1 && t.Columns[other].isCalled(words[0]) {
 			continue
 		}
-		isUnclear := header.Cells != nil && (t.headed(header.cell(rival)) != other || slices.ContainsFunc(words, t.Columns[amount].isCalled))
+		isUnclear := header.Cells != nil && (t.headed(header.cell(rival)) != other || t.Columns[other].strangeWord(words, numberingWords, labelWords) != "")
 		isOfFigures := header.cell(rival) == "" && isMostlyFigures(records, rival)
 		for _, record := range records {
 			cell := record.cell(rival)
@@ -94,6 +101,24 @@ func (r Row) checkAmountIsWhole(at int) error {
 	if restOfAmount.MatchString(note) && r.afterComma[at+1] && !endOfAmount.MatchString(amount) {
 		return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is a note, put it in quotes or give the amount its decimals",
 			amount+","+note, note)
+	}
+	return nil
+}
+
+// splitAmount matches two cells that are also one amount: 1,250.00 or 1250,50.
+var splitAmount = regexp.MustCompile(`^` + currency + `?\pZ?(\p{Nd}{1,3},\p{Nd}{3}(\.\p{Nd}*)?|\p{Nd}[\p{Nd}.\pZ]*,\p{Nd}{2})\pZ?` + currency + `?$`)
+
+// checkAmountsBeginInPlace fails if a row may have left out the cell before its amount, and a comma in that has filled it.
+func checkAmountsBeginInPlace(header Row, records []Row, at int) error {
+	if slices.ContainsFunc(wordsOf(header.cell(at-1)), func(word string) bool { return slices.Contains(numberingWords, word) }) {
+		return nil
+	}
+	for _, record := range records {
+		before := record.cell(at - 1)
+		if both := before + "," + record.cell(at); isFigure(before) && splitAmount.MatchString(both) && record.afterComma[at-1] && record.afterComma[at] {
+			return fmt.Errorf("line %d: %q may be one amount with a comma in it. Leave the comma out, or if %q is no part of it, add \"number\" to the heading %q",
+				record.Line, both, before, header.cell(at-1))
+		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // A Table describes a kind of file that people save from a spreadsheet or type.
@@ -19,6 +20,8 @@ type Table struct {
 	Required int
 	// Names reports whether a cell is a sound value for the first column.
 	Names func(cell string) bool
+	// Currency is the only unit that the heading of the amounts may name.
+	Currency string
 }
 
 // A Row is one record of such a file.
@@ -27,6 +30,8 @@ type Row struct {
 	Cells []string
 	// afterComma is set for each cell that is unquoted and follows a comma, and so may be the rest of a number.
 	afterComma []bool
+	// runsOn is set if a cell in quotes takes in some of the next line.
+	runsOn bool
 }
 
 func (r Row) cell(at int) string {
@@ -144,6 +149,7 @@ func splitRecords(text string, separator rune, limit int) (records []Row, err er
 		record := Row{Cells: cells}
 		record.Line, _ = reader.FieldPos(0)
 		for i := range cells {
+			record.runsOn = record.runsOn || strings.Contains(strings.TrimRightFunc(cells[i], unicode.IsSpace), "\n")
 			cells[i] = strings.TrimSpace(cells[i])
 			line, column := reader.FieldPos(i)
 			record.afterComma = append(record.afterComma, separator == ',' && !strings.HasPrefix(lines[line-1][min(column-1, len(lines[line-1])):], `"`))
@@ -157,6 +163,9 @@ func splitRecords(text string, separator rune, limit int) (records []Row, err er
 
 // pick returns a record's cells in the table's order, given the place of each column.
 func (t Table) pick(record Row, places []int) (cells []string, err error) {
+	if record.runsOn {
+		return nil, errors.New("a quotation mark opens a cell that takes in the next line. If it is a ditto mark, write the words out; otherwise put the cell on one line")
+	}
 	for i, column := range t.Columns {
 		cell := record.cell(places[i])
 		if cell == "" && i < t.Required {
