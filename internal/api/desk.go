@@ -163,15 +163,21 @@ func (s *Server) handover(view *store.View, account charter.AccountID, lastRecov
 	return &client.Handover{Note: s.note(note), Key: recovery.Key, Order: note.Draft}
 }
 
-// handedTo returns the key of the last hand-over that was noted, if that is the account's last recovery.
+// handedTo returns the key of the last hand-over that was noted, if that is the account's last recovery, and to make it again would change no key.
 func handedTo(view *store.View, account charter.AccountID, lastRecovery order.ID) *charter.Key {
 	note, _ := view.LastHandover(account)
 	draft, _, err := order.Next(note.Draft)
 	if err != nil {
 		return nil
 	}
-	if recovery, is := draft.Body.(order.Recover); is && draft.Digest() == lastRecovery {
-		return &recovery.Key
+	recovery, is := draft.Body.(order.Recover)
+	if !is || draft.Digest() != lastRecovery {
+		return nil
 	}
-	return nil
+	held, _ := view.Account(account)
+	live := slices.DeleteFunc(slices.Clone(held.Keys), func(key ledger.AccountKey) bool { return key.Revoked })
+	if len(live) != 1 || live[0].Key != recovery.Key {
+		return nil
+	}
+	return &recovery.Key
 }

@@ -109,6 +109,9 @@ func (s *Server) obstacleToApproval(view *store.View, waiting charter.Amount, fi
 			return "an earlier proposal of the same payroll must be approved first"
 		}
 	}
+	if pay, is := first.(order.Pay); is && pay.DeliverBy != 0 && pay.DeliverBy < s.node.Now() && pay.To.Region != s.node.Region() {
+		return "its time for delivery has passed, so it could only come back, and should be declined"
+	}
 	if waiting > view.Balance(charter.Treasury) && first.Kind() != order.KindStanding {
 		return "the treasury's balance is too small" // A registrar may not be told it.
 	}

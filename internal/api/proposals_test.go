@@ -77,3 +77,18 @@ func TestATreasurerCannotForgeTheSecondSignature(t *testing.T) {
 	refused(r.client.Submit(r.ctx, r.Sign(charter.Treasury, tooMuch, r.officers.Treasurer, charter.NewSecret())))(t, client.CodeNeedsApproval)
 	r.decree(tooMuch, r.officers.Treasurer, r.officers.Registrars[0])
 }
+
+func TestAProposalThatCouldOnlyComeBackHasAnObstacle(t *testing.T) {
+	r := startLimited(t)
+	draft := order.Order{
+		Network: r.Network.Charter.Network, Region: r.ID,
+		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+	}
+	for deliverBy, isLate := range map[charter.Time]bool{1: true, draft.NotAfter: false, 0: false} {
+		draft.ID, draft.Body = order.NewDraftID(order.KindPay), order.Pay{To: charter.Address{Region: r.ID + 1, Account: 2}, Amount: 10, DeliverBy: deliverBy}
+		r.decree(order.Propose{Orders: must(draft.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+		if obstacle := r.newestProposal(t).Obstacle; (obstacle != "") != isLate {
+			t.Errorf("to be delivered by %d, its obstacle is %q", deliverBy, obstacle)
+		}
+	}
+}

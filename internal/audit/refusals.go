@@ -37,7 +37,7 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 	case ledger.AlreadyRun:
 		return d.isStale(r), true
 	case ledger.NeedsRun:
-		return d.past3 && needsRun(r.Order), true
+		return d.past3 && d.needsRun(r), true
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:

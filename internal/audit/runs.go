@@ -121,10 +121,32 @@ func (d *deep) runsStand() bool {
 }
 
 // needsRun picks out the payrolls and the proposals that level 3 refuses.
-func needsRun(o *order.Order) bool {
+func (d *deep) needsRun(r *ruling) bool {
+	o := r.Order
+	if batch, is := o.Body.(order.PayMany); is && d.repeatsARun(r, batch) {
+		return true
+	}
 	if proposal, is := o.Body.(order.Propose); is {
 		drafts, _ := proposal.Drafts(o.Network, o.Region)
 		return len(drafts) > 1 || len(drafts) == 1 && drafts[0].Body.Kind() == order.KindPayMany
 	}
 	return o.ID.IsPayroll() && (o.Body.Kind() == order.KindPay || o.Body.Kind() == order.KindPayMany)
+}
+
+func (d *deep) repeatsARun(r *ruling, batch order.PayMany) bool {
+	sums := map[charter.Address]charter.Amount{}
+	for _, row := range order.PaymentsOf(batch, r.Region) {
+		sums[row.To] += row.Amount
+	}
+	payer := d.firstPurse(r.Account)
+	last := d.runs.orders[payer]
+	for place := last; place > 0 && last-place < ledger.RecentRunOrders; place-- {
+		made := d.view.RunOrder(payer, place)
+		for to, sum := range sums {
+			if r.receipt.Time < made.Time+ledger.RecentRunTime && d.runs.sums[runPayee{run{payer, made.Name}, to}] == sum {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -211,7 +211,9 @@ func (c accountChange) parties(s *session) (address charter.Address, by *actor, 
 	if err != nil {
 		return address, nil, err
 	}
-	s.Region = s.regionName(address.Region)
+	if err := s.actIn(s.regionName(address.Region)); err != nil {
+		return address, nil, err
+	}
 	by, err = s.officer(registrar)
 	return address, by, err
 }
@@ -257,11 +259,7 @@ func (c thawCommand) Run(s *session) error {
 			return err
 		}
 	}
-	unanswered := s.readOutbox().abandoned
-	if err := s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address)); err != nil || c.Order.ID != nil {
-		return err // A thaw that is retried may be older than a saved freeze.
-	}
-	return s.forgetFreezes(address, unanswered)
+	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address))
 }
 
 func (c closeCommand) Run(s *session) error {
@@ -288,8 +286,8 @@ func (c budgetCommand) Run(s *session) error {
 }
 
 func (c budgetCommand) draft(s *session) error {
-	if c.Out == "" || c.Order.ID != nil {
-		return usagef("a larger budget takes two registrars, so it needs --out, and no --id. Nothing was changed.")
+	if c.Out == "" || c.Order != (orderFlags{}) {
+		return usagef("a larger budget takes two registrars, so it needs --out, and no --id, --generation or --not-after. Nothing was changed.")
 	}
 	if err := s.readCharter(); err != nil {
 		return err

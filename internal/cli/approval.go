@@ -106,6 +106,10 @@ func (s *session) describeProposal(region *charter.Region, proposal client.Propo
 			row(s.charter.FormatAddress(payment.To), payment.Amount, fmt.Sprintf("%q", payment.Memo))
 		}
 		switch body := draft.Body.(type) {
+		case order.Pay:
+			if body.DeliverBy != 0 {
+				p.line("It comes back unless it arrives by %s.", when(body.DeliverBy))
+			}
 		case order.Refund:
 			for to := range names {
 				row(to, body.Amount, fmt.Sprintf("a refund of line %d, %q", body.Posting, body.Memo))

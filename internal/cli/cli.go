@@ -37,6 +37,8 @@ type options struct {
 	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
 
 	PassphraseFile string `env:"ISLANDLINE_PASSPHRASE_FILE" placeholder:"FILE" help:"Take the key's passphrase from this file, and do not ask."`
+
+	given givenOptions
 }
 
 type commands struct {
@@ -131,12 +133,16 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return s.fail(usagef("%v", err).hinting("add --help to see what the command takes"))
 	}
 	s.options = root.Options
+	s.given.read(command)
 	defer s.close()
 	// A command whose Run takes an actor is given the member.
 	if err := command.BindToProvider(s.member); err != nil {
 		return s.fail(err)
 	}
 	err = s.withEarlierDoubt(command, command.Run(s))
+	if err == nil {
+		s.tellOfIgnored()
+	}
 	exit := s.fail(s.conclude(err, out.err()))
 	s.forgetRefused()
 	return exit

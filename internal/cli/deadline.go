@@ -82,6 +82,7 @@ const draftPatience = 2 * time.Second
 // draftingTime returns the time by which to date this command's drafts. That is the
 // region's if it answers promptly. A draft may also be made far from any network, and then has only the era of --era.
 func (s *session) draftingTime(region charter.RegionID) client.Readiness {
+	s.given.heed("era")
 	if s.draftedAt.Time != 0 {
 		return s.draftedAt
 	}

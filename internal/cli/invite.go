@@ -74,7 +74,10 @@ func (c withdrawCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		s.Region, withdraw.Invitation = region.Name, secret.Key()
+		if err := s.actIn(region.Name); err != nil {
+			return err
+		}
+		withdraw.Invitation = secret.Key()
 	}
 	by, err := s.officer(registrar)
 	if err != nil {

@@ -34,7 +34,7 @@ type newKeyCommand struct {
 	Name string `arg:"" help:"A name, or a path that ends in .key."`
 	// NoPassphrase saves a prompt and about a second in each command. It is off since whoever copies the file could
 	// then sign. Use it for a timer's or a server's key. See journal/files-that-people-save.md.
-	NoPassphrase bool `env:"ISLANDLINE_NO_PASSPHRASE" help:"Keep the secret in the clear, as for a timer or a server. Otherwise a passphrase is asked for, or taken from --passphrase-file."`
+	NoPassphrase bool `env:"ISLANDLINE_NO_PASSPHRASE" help:"Keep the secret in the clear, as for a timer or a server, unless --passphrase-file is given too. Otherwise a passphrase is asked for, or taken from --passphrase-file."`
 }
 
 func (c newKeyCommand) Run(s *session) (err error) {
@@ -44,7 +44,7 @@ func (c newKeyCommand) Run(s *session) (err error) {
 	}
 	taken := durable.Exists(path) || durable.Exists(home.PublicKeyFile(path))
 	inDemo := localnet.IsLaidOut(s.path()) && path != c.Name && s.PassphraseFile == ""
-	if !c.NoPassphrase && !inDemo && !taken {
+	if (!c.NoPassphrase || s.given.has("passphrase-file")) && !inDemo && !taken {
 		if key, err = s.lock(key, s.PassphraseFile); err != nil {
 			return err
 		}

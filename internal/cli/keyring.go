@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,6 +57,7 @@ func (s *session) keyFiles() (paths []string) {
 
 // candidates returns the key named by --as, or else all in the directory.
 func (s *session) candidates() (keys []heldKey, err error) {
+	s.given.heed("as")
 	names := []string{s.As}
 	if s.As == "" {
 		names = s.keyFiles()
@@ -143,7 +145,7 @@ type actor struct {
 
 func (s *session) actor(key heldKey, address charter.Address) (*actor, error) {
 	key, err := s.unlock(key)
-	if err != nil {
+	if err := cmp.Or(err, s.given.checkHeeded()); err != nil {
 		return nil, err
 	}
 	connected, err := s.connect(address.Region)
@@ -164,6 +166,7 @@ func (s *session) member() (*actor, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
+	s.given.heed("account", "region")
 	if s.Account == "treasury" {
 		return s.officer(treasurer)
 	}
@@ -213,6 +216,7 @@ func (s *session) namedAccount(key heldKey) (*actor, error) {
 	if err != nil {
 		return nil, badAddress(err)
 	}
+	s.given.heed("region")
 	if s.Region != "" && s.Region != s.regionName(address.Region) {
 		return nil, usagef("%s is not in %s", s.Account, s.Region)
 	}

@@ -268,7 +268,7 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 			return usagef("the same order was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend", or this command with --id %s, to learn its answer`, earlier.ID)
 		}
-		if filePrefix(earlier) == filePrefix(signed) && payroll.ShareARow(earlier.Body, signed.Body, signed.Region) {
+		if mayShareARow(earlier, signed) {
 			return usagef("a payment or a payroll with some of these rows was sent before and its answer was not seen, so it may have been applied. Nothing new was sent.").
 				hinting(`run "islandline resend" to learn its answer`)
 		}
@@ -281,6 +281,15 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 		}
 	}
 	return nil
+}
+
+// mayShareARow compares a run's orders across regions too, since one may be a travel purse's and the other its home's.
+func mayShareARow(earlier, later *order.Signed) bool {
+	if filePrefix(earlier) == filePrefix(later) {
+		return payroll.ShareARow(earlier.Body, later.Body, later.Region) || payroll.WouldHold(earlier.Body, later.Body, later.Region)
+	}
+	areRuns := earlier.Body.Kind() == order.KindPayRun && later.Body.Kind() == order.KindPayRun
+	return areRuns && earlier.Region != later.Region && payroll.ShareARow(earlier.Body, later.Body, later.Region)
 }
 
 // intention returns what two runs of one command have in common, even if one of them proposes it.

@@ -22,6 +22,7 @@ var errNoTerminal = errors.New("there is no terminal to ask at")
 
 // unlock returns a key with its secret. It asks once in a command for each key's passphrase.
 func (s *session) unlock(key heldKey) (_ heldKey, err error) {
+	s.given.heed("passphrase-file") // A script need not know which of its keys have one.
 	if key.Secret == nil {
 		key.Secret = s.unlocked[key.Key]
 	}
@@ -72,6 +73,7 @@ func (s *session) passphraseFrom(file, prompt string) (string, error) {
 	if file == "" {
 		return s.askUnseen(prompt)
 	}
+	s.given.heed("passphrase-file")
 	text, err := home.ReadText(file)
 	if err != nil {
 		return "", usagef("the passphrase could not be read: %v", err)

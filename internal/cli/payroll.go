@@ -19,7 +19,7 @@ type payrollCommand struct {
 	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
 	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" help:"Say whether the rows that are similar to earlier payments, or were refunded, are owed (pay) or not (skip)."`
-	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. From a new purse: that none was paid from one that this key cannot read."`
+	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. With a travel purse: that none was paid from an account of yours that cannot be read."`
 	Spend   spendFlags      `embed:""`
 }
 
@@ -130,7 +130,11 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 	if r.Similar != nil {
 		from.Similar = *r.Similar
 	}
-	plan, err := r.Plan(s.ctx, r.books, from)
+	var plan payroll.Plan
+	var err error
+	if from.Others, err = r.books.others(); err == nil {
+		plan, err = r.Plan(s.ctx, r.books, from)
+	}
 	if _, is := errors.AsType[payroll.RunError](err); is {
 		return plan, usagef("%v. This command paid nothing.", err)
 	} else if err != nil {

@@ -42,6 +42,63 @@ func (b payersBooks) Replaced(context.Context) (books []payroll.Books, more bool
 	return books, more, err
 }
 
+// others returns the payer's accounts in other regions: its home if it is a purse, and its home's purses.
+func (b payersBooks) others() (others []payroll.OtherAccount, err error) {
+	if b.payer.account == charter.Treasury {
+		return nil, nil
+	}
+	home, err := b.Account(b.s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if home.Home != "" {
+		address, err := b.s.charter.ParseAddress(home.Home)
+		if err != nil {
+			return nil, err
+		}
+		atHome, err := b.at(address)
+		if err != nil {
+			return nil, err
+		}
+		if home, err = atHome.Account(b.s.ctx); err != nil {
+			return []payroll.OtherAccount{{Region: address.Region}}, nil
+		}
+		others = append(others, payroll.OtherAccount{Region: address.Region, Books: atHome})
+	}
+	for _, purse := range home.Purses {
+		region, err := b.s.parseRegion(purse.Region)
+		if err != nil {
+			return nil, err
+		}
+		if region.ID != b.payer.region.ID {
+			others = append(others, payroll.OtherAccount{Region: region.ID, Books: b.purseIn(region.ID, home.Address)})
+		}
+	}
+	return others, nil
+}
+
+func (b payersBooks) at(address charter.Address) (_ payersBooks, err error) {
+	b.payer, err = b.s.actor(b.payer.key, address)
+	return b, err
+}
+
+// purseIn returns nil if the region does not answer, or knows no purse that this key may read.
+func (b payersBooks) purseIn(region charter.RegionID, home string) payroll.Books {
+	there, err := b.at(charter.Address{Region: region})
+	if err != nil {
+		return nil
+	}
+	addresses, err := there.payer.FindAccounts(b.s.patience())
+	if err != nil {
+		return nil
+	}
+	there.payer.key.Account = home
+	if there.payer, err = b.s.findPurse(there.payer, addresses); err != nil {
+		return nil
+	}
+	return there
+}
+
 func (b payersBooks) History(_ context.Context, query client.HistoryQuery) (client.HistoryPage, error) {
 	return b.payer.History(b.s.patience(), b.payer.account, query)
 }

@@ -43,7 +43,9 @@ func (r *payrollRun) isRetry(plan payroll.Plan) bool {
 }
 
 func (r *payrollRun) reportFirstReceipt() error {
-	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDone() && row.State != payroll.Skipped }); len(left) > 0 {
+	if left := r.rowsThat(func(row payroll.Row) bool {
+		return row.State == payroll.Waiting || !row.State.IsDone() && row.State != payroll.Skipped
+	}); len(left) > 0 {
 		return usagef("the order with that id was carried out, but these rows are not paid:\n%sThis command paid nothing.", r.list(left, mostRowsShown)).
 			hinting("to go on, leave out --id, and add --resume")
 	}

@@ -34,7 +34,7 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	} else if plan.NeedsApproval {
 		p.line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew},
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle},
 		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
 }
 

@@ -113,7 +113,7 @@ func (s *session) checkNotProposed(by *actor, o order.Order) error {
 	default:
 		return nil
 	}
-	if _, err := by.Order(s.patience(), by.account, o.ID); client.CodeOf(err) != client.CodeNotFound {
+	if isRetry, err := s.isDecided(by, o.ID); isRetry || err != nil {
 		return err
 	}
 	return repeat
@@ -175,13 +175,29 @@ func (s *session) checkNotApprovedLately(by *actor, draft *order.Signed) error {
 			return err
 		}
 		for _, proposed := range proposal.Orders {
-			if paid, err := order.Parse(proposed.Order); err == nil && repeats(draft.Order, paid) {
+			paid, err := order.Parse(proposed.Order)
+			if err != nil || !repeats(draft.Order, paid) {
+				continue
+			}
+			if isBack, err := s.hasComeBack(by, paid.ID); err != nil {
+				return err
+			} else if !isBack {
 				return usagef("the same has been approved and paid, as proposal %d. Nothing new was sent.", listed.Number).
 					hinting("if both are meant, give this one another memo")
 			}
 		}
 	}
 	return err
+}
+
+// hasComeBack reports whether an order was a payment that another region has returned.
+func (s *session) hasComeBack(by *actor, id order.ID) (bool, error) {
+	receipt, err := by.Order(s.patience(), by.account, id)
+	if err != nil || receipt.Export == nil {
+		return false, err
+	}
+	export, err := by.Export(s.patience(), by.account, *receipt.Export)
+	return export.State == client.ExportRefunded, err
 }
 
 func repeats(o order.Order, draft *order.Signed) bool {

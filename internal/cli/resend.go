@@ -3,6 +3,7 @@ package cli
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
@@ -12,6 +13,14 @@ type resendCommand struct{}
 func (resendCommand) Run(s *session) error {
 	if err := s.readCharter(); err != nil {
 		return err
+	}
+	var only *charter.Key
+	if s.given.has("as") {
+		key, err := s.chosenKey("meant", nil)
+		if err != nil {
+			return err
+		}
+		only = new(key.Public())
 	}
 	box := s.readOutbox()
 	repeated, failures := s.repeatUncopied()
@@ -26,7 +35,9 @@ func (resendCommand) Run(s *session) error {
 		failures = append(failures, unknownf("another command is still sending %s", count(len(box.sending), "order")))
 	}
 	for _, signed := range box.abandoned {
-		if err := s.resend(signed); err != nil {
+		if only != nil && !slices.ContainsFunc(signed.Signers, func(signer order.Signer) bool { return signer.Key == *only }) {
+			failures = append(failures, unknownf("an order of another key has had no answer, and was not sent: %s", s.describe(signed.Order)).hinting("leave out --as to send it"))
+		} else if err := s.resend(signed); err != nil {
 			f := failureOf(err)
 			f.Message = s.describe(signed.Order) + "\n" + f.Message
 			failures = append(failures, f)

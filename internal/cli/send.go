@@ -70,18 +70,69 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 	}
 	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() error {
-		if flags.ID == nil {
-			return nil // spend has asked.
+		if flags.ID != nil { // Otherwise spend has asked.
+			if err := cmp.Or(s.checkNotMistyped(by, signed, box), s.checkNotProposed(by, signed.Order)); err != nil {
+				return err
+			}
 		}
-		return s.checkNotProposed(by, signed.Order)
+		return s.forgetSuperseded(by, signed, box, flags.ID != nil)
 	})
+	if err == nil && flags.ID != nil && !receipt.Replayed {
+		return receipt, s.forgetSuperseded(by, signed, s.readOutbox(), false)
+	}
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
 		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))
 	}
 	if err != nil && flags.ID != nil && !flags.derived {
-		err = doubtIfForgotten(failureOf(err), by, signed.Generation)
+		err = doubtIfForgotten(doubtIfTurnedAway(failureOf(err)), by, signed.Generation)
 	}
 	return receipt, err
+}
+
+// isDecided reports whether an id has its answer, so that to give it is only a retry.
+func (s *session) isDecided(by *actor, id order.ID) (bool, error) {
+	_, err := by.Order(s.patience(), by.account, id)
+	if client.CodeOf(err) == client.CodeNotFound {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// checkNotMistyped lets a new id make a second order like one that has no answer, unless it is a slip for that one's.
+func (s *session) checkNotMistyped(by *actor, signed *order.Signed, box outbox) error {
+	for _, saved := range box.abandoned {
+		if !isSlipFor(signed.ID, saved.ID) || !repeats(signed.Order, saved) {
+			continue
+		}
+		if isRetry, err := s.isDecided(by, signed.ID); isRetry || err != nil {
+			return err
+		}
+		return usagef("the id may be mistyped: the same order has had no answer under %s. Nothing new was sent.", saved.ID).
+			hinting(`run "islandline resend" to learn its answer`)
+	}
+	return nil
+}
+
+// isSlipFor reports whether an id is nearer to a random one than chance would bring it. Ids that a program counts up are not random.
+func isSlipFor(typed, saved order.ID) bool {
+	const mostWrongBytes = 4
+	var wrong int
+	for i := range saved {
+		if typed[i] != saved[i] {
+			wrong++
+		}
+	}
+	return saved.Date() != 0 && wrong > 0 && wrong <= mostWrongBytes
+}
+
+// doubtIfTurnedAway is for an id whose key may have been revoked since it was first used.
+func doubtIfTurnedAway(f *failure) *failure {
+	if f.Code != client.CodeNotEntitled || f.exit == exitUnknown {
+		return f
+	}
+	f.Message += " If the id was used before, an earlier one may have been applied."
+	f.Answer, f.exit = client.Unknown, exitUnknown
+	return f.hinting(`"islandline receipt %s", with a key in good standing, tells`, f.ID)
 }
 
 // doubtIfForgotten is for an id that may be older than the region's last loss of history.

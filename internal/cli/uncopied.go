@@ -44,26 +44,6 @@ func (kept uncopiedOrder) write() error {
 	return durable.WriteFile(kept.path, encodeOrder(kept.Signed), 0o600)
 }
 
-// supersedes reports whether an order undoes an earlier one, or takes its place.
-func supersedes(later, earlier *order.Signed) bool {
-	if later.Region != earlier.Region || later.Account != earlier.Account {
-		return false
-	}
-	switch was := earlier.Body.(type) {
-	case order.Freeze:
-		now, same := later.Body.(order.Freeze)
-		return same && now.Account == was.Account
-	case order.Recover:
-		now, same := later.Body.(order.Recover)
-		return same && now.Account == was.Account
-	case order.RevokeKey:
-		added, adds := later.Body.(order.AddKey)
-		revoked, revokes := later.Body.(order.RevokeKey)
-		return adds && added.Key == was.Key || revokes && revoked == was
-	}
-	return false
-}
-
 // keepUntilCopied is for an order that has just been applied.
 func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
 	latest := s.uncopied(signed, receipt.Time)
@@ -193,22 +173,6 @@ func (s *session) repeatUnanswered(region *client.Client, signed *order.Signed) 
 		return err
 	}
 	return s.signAfresh(region, kept)
-}
-
-// forgetFreezes takes a thawed account's freezes out of the outbox, or a resend after a restore would give them again.
-func (s *session) forgetFreezes(thawed charter.Address, unanswered []*order.Signed) error {
-	for _, signed := range unanswered {
-		if freeze, is := signed.Body.(order.Freeze); is && freeze.Frozen && signed.Region == thawed.Region && freeze.Account == thawed.Account {
-			saved, err := s.save(signed)
-			if err == nil {
-				err = saved.discard()
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // signAfresh is for an order that its region has forgotten, and will not take as it was signed.

@@ -25,6 +25,9 @@ func (s *session) parseRegion(name string) (*charter.Region, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
+	if name == s.Region {
+		s.given.heed("region")
+	}
 	region := s.charter.RegionNamed(name)
 	if region == nil {
 		return nil, usagef("the charter has no region %q", name).hinting(newRegions)

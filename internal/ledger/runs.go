@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -164,13 +165,45 @@ func (l *Ledger) needsRun(o *order.Order) bool {
 		return false
 	}
 	switch body := o.Body.(type) {
-	case order.Pay, order.PayMany:
+	case order.Pay:
 		return o.ID.IsPayroll()
+	case order.PayMany:
+		return o.ID.IsPayroll() || l.repeatsARun(l.accounts.get(o.Account).FirstPurse(), body)
 	case order.Propose: // Nor can several orders be approved as one.
 		drafts, _ := body.Drafts(o.Network, o.Region)
 		return len(drafts) > 1 || len(drafts) == 1 && drafts[0].Body.Kind() == order.KindPayMany
 	}
 	return false
+}
+
+// A batch is held to the runs of its payer's last few orders, for less than a week, so that weekly wages pass.
+const (
+	RecentRunOrders              = 16
+	RecentRunTime   charter.Time = 6 * 24 * 60 * 60 * 1000
+)
+
+// repeatsARun picks out a payroll of level 2 whose id has no mark: it gives some payee just what a run has lately sent her.
+func (l *Ledger) repeatsARun(payer charter.AccountID, body order.PayMany) bool {
+	var runs []uint64
+	last := l.view.RunOrders(payer)
+	for back := range min(last, RecentRunOrders) {
+		if made := l.view.RunOrder(payer, last-back); l.now-made.Time < RecentRunTime {
+			if run := l.view.Run(payer, made.Name); run != 0 && !slices.Contains(runs, run) {
+				runs = append(runs, run)
+			}
+		}
+	}
+	if len(runs) == 0 {
+		return false
+	}
+	sums := map[charter.AccountID]charter.Amount{}
+	for _, share := range body.Shares {
+		sums[share.To] += share.Amount
+	}
+	return slices.ContainsFunc(body.Shares, func(share order.Share) bool {
+		to := charter.Address{Region: l.summary.Region, Account: share.To}
+		return slices.ContainsFunc(runs, func(run uint64) bool { return l.view.RunSum(payer, run, to) == sums[share.To] })
+	})
 }
 
 // Run returns the number of a payer's run, or zero if it has not begun.

@@ -25,6 +25,7 @@ type office struct {
 	payer   ledgertest.Member
 	members map[string]ledgertest.Member
 	waiting []*order.Signed
+	others  []payroll.OtherAccount
 	// beforeRead is called as each read begins.
 	beforeRead func()
 }
@@ -81,6 +82,16 @@ func (o *office) Payees(_ context.Context, accounts []charter.AccountID) ([]clie
 	return slices.Repeat([]client.Payee{{State: "open"}}, len(accounts)), nil
 }
 
+// travel returns the office of the payer's new purse in Cai's region.
+func (o *office) travel() *office {
+	o.payer.Order(order.LoadPurse{Region: 2, Amount: 100_00})
+	o.network.Settle()
+	purse := *o
+	purse.payer = o.payer.In(o.network.Ledgers[1])
+	purse.others, o.others = []payroll.OtherAccount{{Region: 1, Books: o}}, []payroll.OtherAccount{{Region: 2, Books: &purse}}
+	return &purse
+}
+
 // try plans a file whose rows, such as "ann,10,Wages", have spaces between them.
 func (o *office) try(run, rows string, from payroll.Payer) (*payroll.Payroll, payroll.Plan, error) {
 	o.Helper()
@@ -94,7 +105,7 @@ func (o *office) try(run, rows string, from payroll.Payer) (*payroll.Payroll, pa
 	if err != nil {
 		o.Fatal(err)
 	}
-	from.Address = o.payer.Address()
+	from.Address, from.Others = o.payer.Address(), o.others
 	plan, err := wages.Plan(o.Context(), o, from)
 	return wages, plan, err
 }

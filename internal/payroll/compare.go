@@ -39,3 +39,15 @@ func ShareARow(a, b order.Body, here charter.RegionID) bool {
 	}
 	return slices.ContainsFunc(order.PaymentsOf(b, here), func(row order.RunRow) bool { return rows[paymentOf(row)] })
 }
+
+// WouldHold reports whether a payment outside any run, were it made, would hold a row of a run's order as similar.
+func WouldHold(outside, run order.Body, here charter.RegionID) bool {
+	if run.Kind() != order.KindPayRun || outside.Kind() == order.KindPayRun {
+		return false
+	}
+	like := likenesses{}
+	for _, row := range order.PaymentsOf(outside, here) {
+		like.addRecent(new(earlier(row, 0, Sent, "")), outside.Kind() == order.KindPayMany)
+	}
+	return slices.ContainsFunc(order.PaymentsOf(run, here), func(row order.RunRow) bool { return like.of(paymentOf(row)) != nil })
+}

@@ -52,6 +52,13 @@ type past struct {
 	batches map[order.ID]bool
 }
 
+func newPast(page client.RunPage) *past {
+	return &past{
+		RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{},
+		runOf: map[order.ID]string{}, batches: map[order.ID]bool{},
+	}
+}
+
 // An earlierPayment was made, or waits to be.
 type earlierPayment struct {
 	payment
@@ -114,7 +121,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, here charter.Region
 
 func (p *Payroll) readRun(ctx context.Context, books Books) (*past, error) {
 	page, err := books.Run(ctx, p.run, "")
-	found := &past{RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{}, runOf: map[order.ID]string{}, batches: map[order.ID]bool{}}
+	found := newPast(page)
 	for _, made := range page.Orders {
 		found.runOf[made.ID] = made.Run
 	}

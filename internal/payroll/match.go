@@ -33,6 +33,19 @@ func (all likenesses) add(paid *earlierPayment, shared likeness) {
 	}
 }
 
+// addRecent takes a payment outside the run. One of a payroll may have had both its amount and its memo corrected.
+func (all likenesses) addRecent(paid *earlierPayment, isOfPayroll bool) {
+	all.add(paid, paid.byAmount())
+	for _, memo := range []string{paid.memo, fold(paid.Memo)} { // They differ if it ends in what may be a period.
+		if memo != "" {
+			all.add(paid, payment{to: paid.to, memo: memo}.byMemo())
+		}
+	}
+	if isOfPayroll {
+		all.add(paid, paid.byPayee())
+	}
+}
+
 func (all likenesses) of(row payment) *earlierPayment {
 	for _, shared := range []likeness{row.exactly(), row.byAmount(), row.byMemo(), row.byPayee(), row.toAnyone()} {
 		if paid := all[shared]; paid != nil {
@@ -107,15 +120,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 		case !isRow && p.run != "" && paid.Run == p.run:
 			like.add(paid, paid.byPayee())
 		case !isRow && (isRecent || mayBeThisOne):
-			like.add(paid, paid.byAmount())
-			for _, memo := range []string{paid.memo, fold(paid.Memo)} { // They differ if it ends in what may be a period.
-				if memo != "" {
-					like.add(paid, payment{to: paid.to, memo: memo}.byMemo())
-				}
-			}
-			if mayBeThisOne {
-				like.add(paid, paid.byPayee())
-			}
+			like.addRecent(paid, mayBeThisOne)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Payer struct {
 	Similar Answer
 	// Proposes is set if the orders are left for a second officer, even if they need none.
 	Proposes bool
+	// Others may have paid the same file.
+	Others []OtherAccount
 }
 
 // A Plan says how to pay the rows that are due.
@@ -62,6 +64,7 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	if found.Began != 0 && found.Now-found.Began > runLife {
 		return plan, RunError(fmt.Sprintf("the name %q belongs to a run that began %d days ago, and is closed. Give this one another", p.run, (found.Now-found.Began)/day))
 	}
+	unread := p.readElsewhere(ctx, from.Others, found)
 	p.match(found, from.Similar)
 	if err := p.LookUp(ctx, books, here); err != nil {
 		return plan, err
@@ -75,8 +78,11 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	}
 	plan.Payments, plan.IsNew, plan.Orders = len(due), len(found.inRun) == 0, found.Orders
 	plan.Doubt = p.doubt(here, found)
-	if found.lacksAPurse && plan.Payments > 0 {
-		plan.Doubt = strings.TrimSpace(hiddenPurseDoubt + plan.Doubt)
+	if found.lacksAPurse {
+		unread += hiddenPurseDoubt
+	}
+	if plan.Payments > 0 {
+		plan.Doubt = strings.TrimSpace(unread + plan.Doubt)
 	}
 	overLimit := plan.Account.Limit != nil && plan.Total > plan.Account.Limit.Left
 	plan.NeedsApproval = overLimit && from.Address.Account == charter.Treasury
@@ -175,6 +181,8 @@ func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
 		return refusal(ledger.UnknownPayee, "a payee's account has never been opened")
 	case plan.Account.Fenced:
 		return client.NewProblem(client.CodeFenced, "the region was restored from a backup or was long off, and takes no payments yet")
+	case plan.Account.State == "frozen" && plan.Payments > 0:
+		return refusal(ledger.AccountFrozen, "the account is frozen")
 	case plan.Total > plan.Account.Balance:
 		return refusal(ledger.InsufficientFunds, "the balance is %s and the payroll is %s", money(plan.Account.Balance), money(plan.Total))
 	case overLimit:

@@ -272,15 +272,36 @@ func TestAPayrollIsNotPaidAgainUnderASecondName(t *testing.T) {
 }
 
 func TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", wages, "")
+	o.network.Now += 30 * day
+	o.travel().pay("May", wages, "", similar, similar, similar)
+	o.hasPaid(10, 20, 30)
+}
+
+func TestARunThatAPurseBeganIsFinishedAtHome(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.travel().pay("May", "ann,9,Pay cai,30,Wages", "")
+	o.network.Now += 30 * day
+	o.pay("May", wages, payroll.SkipSimilar, skipped, due, skipped)
+	o.hasPaid(9, 20, 30)
+	if doubt := o.plan("June", wages, "", due, similar, due).Doubt; doubt != "" {
+		t.Error(doubt)
+	}
+	if o.others[0].Books = nil; o.plan("May", wages, "").Doubt == "" {
+		t.Error("there is no doubt, though the purse cannot be read")
+	}
+}
+
+func TestHomeAndAPurseThatPlanARunAtOncePayItOnce(t *testing.T) {
 	if knownbug.StillFails(t, "home-and-a-purse-each-pay-one-run", "ann has 2000, want 1000") {
 		return
 	}
 	o := newOffice(t, ledgertest.New(2))
-	o.pay("May", wages, "")
-	o.payer.Order(order.LoadPurse{Region: 2, Amount: 100_00})
-	o.network.Settle()
-	o.payer = o.payer.In(o.network.Ledgers[1])
-	o.pay("May", wages, "")
+	purse := o.travel()
+	planned := o.plan("May", wages, "").Parts
+	purse.pay("May", wages, "")
+	o.send(planned...)
 	o.hasPaid(10, 20, 30)
 }
 
@@ -295,9 +316,6 @@ func TestAPursePaysARunOnce(t *testing.T) {
 }
 
 func TestAnOldSavedPayrollIsNotPaidAfterItsRun(t *testing.T) {
-	if knownbug.StillFails(t, "an-old-saved-payroll-can-be-paid-after-its-run", "ann has 2000, want 1000") {
-		return
-	}
 	o := newOffice(t, ledgertest.NewAtLevel2(2))
 	skerry := o.payer.Region
 	saved := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wages"}}}, o.payer.Secret)
@@ -346,4 +364,22 @@ func TestAMemoThatEndsInBracketsHoldsItsRow(t *testing.T) {
 	o := newOffice(t, ledgertest.New(2))
 	o.payer.Order(order.Pay{To: o.members["ann"].Address(), Amount: 10_00, Memo: "Wages[May]"})
 	o.plan("May", "ann,11,Wages[May] ann,12,Wages ann,13,Nets[May]", "", similar, similar, due)
+}
+
+func TestABatchIsRefusedOnlyIfItRepeatsWhatARunHasLatelySent(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	batch := func(amount charter.Amount, want ledger.Refusal) {
+		t.Helper()
+		shares := []order.Share{{To: o.members["bo"].Account, Amount: 1_00}, {To: o.members["ann"].Account, Amount: amount}}
+		if got := o.payer.Order(order.PayMany{Shares: shares}).Refusal; got != want {
+			t.Errorf("a batch with %d for ann is %s, want %s", amount, got.Code(), want.Code())
+		}
+	}
+	o.pay("May", wages, "")
+	o.pay("Nets", "cai,2,Nets", "")
+	batch(10_00, ledger.NeedsRun)
+	batch(5_00, ledger.Accepted)
+	o.network.Now += 7 * day
+	batch(10_00, ledger.Accepted)
+	o.hasPaid(25, 22, 32)
 }

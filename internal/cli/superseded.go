@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// supersedes reports whether an order undoes an earlier one, or takes its place.
+func supersedes(later, earlier *order.Signed) bool {
+	if later.Region != earlier.Region || later.Account != earlier.Account {
+		return false
+	}
+	switch was := earlier.Body.(type) {
+	case order.Freeze:
+		now, same := later.Body.(order.Freeze)
+		return same && now.Account == was.Account
+	case order.Recover:
+		now, same := later.Body.(order.Recover)
+		return same && now.Account == was.Account
+	case order.RevokeKey:
+		added, adds := later.Body.(order.AddKey)
+		revoked, revokes := later.Body.(order.RevokeKey)
+		return adds && added.Key == was.Key || revokes && revoked == was
+	case order.AddKey:
+		added, adds := later.Body.(order.AddKey)
+		return adds && added.Key == was.Key || later.Body == order.RevokeKey{Key: was.Key}
+	case order.SetLimit:
+		return later.Body.Kind() == was.Kind()
+	case order.GrantLimit:
+		now, same := later.Body.(order.GrantLimit)
+		return same && now.Account == was.Account
+	case order.Standing:
+		return setsAllowance(later.Body, was.Region)
+	case order.EndStanding:
+		return setsAllowance(later.Body, was.Region)
+	case order.Invite:
+		return later.Body == order.Withdraw{Invitation: was.Invitation}
+	}
+	return false
+}
+
+func setsAllowance(body order.Body, there charter.RegionID) bool {
+	set, sets := body.(order.Standing)
+	return sets && set.Region == there || body == order.EndStanding{Region: there}
+}
+
+// forgetSuperseded takes out of the outbox what would undo an order if it were resent. It comes before
+// the order is sent, whose own answer may be lost too. A retry ends nothing, since it may be the older.
+func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
+	ended := slices.DeleteFunc(slices.Clone(box.abandoned), func(saved *order.Signed) bool { return !supersedes(later, saved) })
+	if len(ended) > 0 && mayBeRetry {
+		if isRetry, err := s.isDecided(by, later.ID); isRetry || err != nil {
+			return nil // If the key may not ask, as a registrar's may not, the receipt will tell.
+		}
+	}
+	for _, signed := range ended {
+		if signed.ID == later.ID { // It is that very order, from a purse that has been replaced.
+			continue
+		}
+		saved, err := s.save(signed)
+		if err == nil {
+			err = saved.discard()
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(s.stderr, "This takes the place of an order that had no answer, and will not be sent again: %s\n", s.describe(signed.Order))
+	}
+	return nil
+}
