@@ -163,21 +163,15 @@ func (s *Server) handover(view *store.View, account charter.AccountID, lastRecov
 	return &client.Handover{Note: s.note(note), Key: recovery.Key, Order: note.Draft}
 }
 
-// handedTo returns the key of the last hand-over that was noted, if that is the account's last recovery, and to make it again would change no key.
+// handedTo returns the key of the last hand-over that was noted, if that is the account's last recovery.
 func handedTo(view *store.View, account charter.AccountID, lastRecovery order.ID) *charter.Key {
 	note, _ := view.LastHandover(account)
 	draft, _, err := order.Next(note.Draft)
 	if err != nil {
 		return nil
 	}
-	recovery, is := draft.Body.(order.Recover)
-	if !is || draft.Digest() != lastRecovery {
-		return nil
+	if recovery, is := draft.Body.(order.Recover); is && draft.Digest() == lastRecovery {
+		return &recovery.Key
 	}
-	held, _ := view.Account(account)
-	live := slices.DeleteFunc(slices.Clone(held.Keys), func(key ledger.AccountKey) bool { return key.Revoked })
-	if len(live) != 1 || live[0].Key != recovery.Key {
-		return nil
-	}
-	return &recovery.Key
+	return nil
 }

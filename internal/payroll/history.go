@@ -48,7 +48,7 @@ type past struct {
 	lacksAPurse bool
 
 	runOf map[order.ID]string
-	// batches are the orders that paid several rows.
+	// batches are the orders that paid several rows, as a payroll of level 2 did under an id with no mark.
 	batches map[order.ID]bool
 }
 
@@ -72,8 +72,8 @@ type earlierPayment struct {
 func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
 
 // isOfNamelessPayroll reports whether nothing says which payroll a payment was for, as when level 2 gave it no period.
-func (found *past) isOfNamelessPayroll(paid *earlierPayment) bool {
-	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() || found.batches[paid.order])
+func (paid *earlierPayment) isOfNamelessPayroll() bool {
+	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft())
 }
 
 func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {

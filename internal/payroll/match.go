@@ -111,7 +111,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 	for i := range found.outside {
 		paid := &found.outside[i]
 		_, isRow := p.rowOf[paid.payment]
-		mayBeThisOne := found.isOfNamelessPayroll(paid)
+		mayBeThisOne := paid.isOfNamelessPayroll() || paid.Run == "" && found.batches[paid.order]
 		isRecent := paid.Time > began-Lately || paid.State == Waiting
 		isAnotherRuns := p.run != "" && paid.Run != "" && paid.Run != p.run
 		switch {
@@ -120,7 +120,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 		case !isRow && p.run != "" && paid.Run == p.run:
 			like.add(paid, paid.byPayee())
 		case !isRow && (isRecent || mayBeThisOne):
-			like.addRecent(paid, mayBeThisOne)
+			like.addRecent(paid, paid.isOfNamelessPayroll())
 		}
 	}
 }

@@ -343,10 +343,10 @@ func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
 }
 
 func TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays(t *testing.T) {
-	for _, id := range []order.ID{order.NewID().AsPayroll(), order.NewID()} {
+	for id, memo := range map[order.ID]string{order.NewID().AsPayroll(): "Pay", order.NewID(): "Wages"} {
 		o := newOffice(t, ledgertest.NewAtLevel2(2))
 		skerry, ann := o.payer.Region, o.members["ann"].Account
-		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: ann, Amount: 9_00, Memo: "Pay"}, {To: ann, Amount: 1_00}}}).Order
+		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: ann, Amount: 9_00, Memo: memo}, {To: ann, Amount: 1_00}}}).Order
 		old.ID = id
 		signed, _ := old.Sign(o.payer.Secret)
 		skerry.Submit(signed)
