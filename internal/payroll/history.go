@@ -71,9 +71,14 @@ type earlierPayment struct {
 // began is when the run did, or now.
 func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
 
-// isOfNamelessPayroll reports whether nothing says which payroll a payment was for, as when level 2 gave it no period.
+// isOfNamelessPayroll reports whether a payment is of a payroll of level 2 that had no period.
 func (paid *earlierPayment) isOfNamelessPayroll() bool {
-	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft())
+	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() && paid.order.OpenTo(order.KindPayMany))
+}
+
+// mayBeOfNamelessPayroll is also true of what may as well be a program's batch, or a payment that was proposed by itself.
+func (found *past) mayBeOfNamelessPayroll(paid *earlierPayment) bool {
+	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() || found.batches[paid.order])
 }
 
 func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {

@@ -111,7 +111,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 	for i := range found.outside {
 		paid := &found.outside[i]
 		_, isRow := p.rowOf[paid.payment]
-		mayBeThisOne := paid.isOfNamelessPayroll() || paid.Run == "" && found.batches[paid.order]
+		mayBeThisOne := found.mayBeOfNamelessPayroll(paid)
 		isRecent := paid.Time > began-Lately || paid.State == Waiting
 		isAnotherRuns := p.run != "" && paid.Run != "" && paid.Run != p.run
 		switch {
