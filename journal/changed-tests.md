@@ -1068,3 +1068,10 @@ Each failed on cores shared with several other test processes. No assertion chan
 
 - `web.TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade` left an order of two minutes' life pending through an upgrade, and a slower upgrade had the wallet call it off by itself. The order now lives an hour.
 - `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.
+
+## Payrolls that are now held
+
+Both were expected to fail, and want the same balances as before. **Nobody else has checked them.**
+
+- `payroll.TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected` answered `skip` for the whole file. An old bonus now holds its payee too, so the test checks that nothing is paid unasked, and then pays the rows that are owed.
+- `payroll.TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse` now gives the planner the home's books, as the command line does.

@@ -18,14 +18,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A corrected payroll of the last release can be paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A load that was spent twice is repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
-- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
-- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
+- [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
@@ -40,6 +38,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
+- [A corrected payroll of the last release was paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
@@ -67,6 +66,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
+- [A payment whose memo ended in brackets held no row](a-memo-in-brackets-held-no-row.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
 - [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
 - [A proposal that had been paid was called lapsed after a restore](a-paid-proposal-was-called-lapsed.md)
@@ -138,6 +138,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
+- [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
@@ -161,6 +162,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
 - [`resend` let go of a recovery that it had only drafted](resend-let-go-of-a-recovery-that-it-had-only-drafted.md)
+- [`resend` undid a later order](resend-undid-a-later-order.md)
 - [After a restore, a key that its home had revoked could spend a purse](restore-revived-a-key-at-a-purse.md)
 - [A restore brought back a key, though a purse's region knew that it was revoked](restore-revived-a-key-that-a-purse-knew-was-revoked.md)
 - [A restore brought back a key, though a purse that was never loaded knew that it was revoked](restore-revived-a-key-whose-purse-was-never-loaded.md)
@@ -180,6 +182,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
 - [The order of confirmations made money](the-order-of-confirmations-made-money.md)
+- [The outbox passed a similar row, and a mistyped id](the-outbox-passed-a-similar-row-and-a-mistyped-id.md)
 - [On a recent Linux, the scrub still read the page cache](the-scrub-missed-large-folios.md)
 - [The scrub read the page cache, and found rot late](the-scrub-read-the-page-cache.md)
 - [Two cancelled refunds left a sale paid twice](two-cancelled-refunds-left-a-sale-paid-twice.md)
@@ -240,6 +243,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A half-paid payroll exited "busy"](a-half-paid-payroll-exited-busy.md)
+- [A heading was believed for one word, and ditto marks swallowed rows](a-heading-was-believed-for-one-word.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
@@ -363,6 +367,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [camt.053 statements misled their readers in four ways](camt-statements-misled-their-readers.md)
 - [A closed account was reported as opened](closed-account-reported-as-opened.md)
 - [The command line picked the wrong account](command-line-guessed-the-account.md)
+- [A retry, a proposal and a preview each told of a state that was not so](commands-told-of-a-state-that-was-not-so.md)
 - [Confirming the right time set it back, and expired orders](confirming-the-time-set-it-back.md)
 - [Consecutive statements lost an hour, or shared lines](consecutive-statements-lost-or-shared-lines.md)
 - [The corrections after a cure paid a shop's money to the thief](corrections-paid-the-thief.md)
@@ -398,6 +403,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One theft from a purse was repaid many times](one-theft-was-repaid-many-times.md)
 - [One theft was repaid twice, if the time had gone back or a payment was at sea](one-theft-was-repaid-twice-by-its-dates.md)
 - [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
+- [Options were ignored in silence](options-were-ignored-in-silence.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [Payments still came in after `links pause` had returned](payments-came-in-after-a-pause.md)

@@ -1,8 +1,8 @@
-# A corrected payroll of the last release can be paid again
+# A corrected payroll of the last release was paid again
 
 - Kind: lost data
-- State: open
-- Test: `payroll.TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected`
+- State: fixed
+- Test: `payroll.TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected`, `payroll.TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays`
 
 ## How it showed
 
@@ -10,13 +10,13 @@ A model acting as a tester had 5bbbacc2 pay wages with no period, and then a bon
 
 ## What caused it
 
-A payroll of level 2 is in no run. The planner suspects one only if it was the last, or has half of the file's memos.
+A payroll of level 2 is in no run. The planner suspected one only if it was the last, or had half of the file's memos.
 
-## What was tried
+## How it was fixed
 
-Those two rules closed the likelier cases. To suspect every old payroll that shares one row was weighed, and not built.
-A standing row would then bring in last month's wages, and to skip them would leave people unpaid. Left to try: the treasurer names the old payroll that a run continues.
+That guess is gone. Any such payroll holds its payees' rows for 90 days.
+One that was paid under `--id` looks like any batch, and a proposed row abroad like any proposal. Holding those by payee was tried, and the demo's welcome payments then held every first payroll. They hold by amount or memo, so a row of theirs is still paid again if both are corrected.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+Runs ask for 90 days after the last nameless payroll. Last month's also holds the unpaid half of this month's, which `--similar skip` would leave unpaid. The manual now says to delete the paid rows.

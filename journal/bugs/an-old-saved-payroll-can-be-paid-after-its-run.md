@@ -1,21 +1,22 @@
-# A payroll that the last release saved under `--id` can be paid after its run
+# A payroll that the last release saved under `--id` was paid after its run
 
 - Kind: lost data
-- State: open
-- Test: `payroll.TestAnOldSavedPayrollIsNotPaidAfterItsRun`
+- State: fixed
+- Test: `payroll.TestAnOldSavedPayrollIsNotPaidAfterItsRun`, `payroll.TestABatchIsRefusedOnlyIfItRepeatsWhatARunHasLatelySent`
 
 ## How it showed
 
-A model acting as a tester gave the last release's `payroll --id` while the region was down for its upgrade, and paid the file as a run elsewhere. The first order is still saved, and `resend` sends it.
+A model acting as a tester gave the last release's `payroll --id` while the region was down for its upgrade, and paid the file as a run elsewhere. The first order was still saved, and `resend` sent it.
 
 ## What caused it
 
-With `--id` or `--again`, its id has no mark. The ledger cannot tell it from any other `pay_many`.
+With `--id` or `--again`, its id has no mark, so it looks like any other `pay_many`.
 
-## What was tried
+## How it was fixed
 
-Running the old command again [is now refused](named-runs-first-had-five-gaps.md), unless it has `--again`. To refuse every `pay_many` would break other programs.
+Level 3 refuses a `pay_many` that gives some payee just what a run has sent her, if that run has one of the payer's last 16 orders, within six days. Such a saved order expires within two hours by default.
+To refuse every `pay_many` would break other programs, and a check in `resend` would miss the old program's.
 
-## Known issue
+## What it cost
 
-Run `resend` on every machine before you pay the first run. By default such an order expires within two hours.
+A program that means such a batch must use `pay` or a run. A saved order still passes if every sum was corrected, if it is one row abroad, or if it was given a longer life and is resent after six days.

@@ -1,12 +1,12 @@
-# An account and its travel purse can each pay the same payroll
+# An account and its travel purse can each pay the same payroll at once
 
 - Kind: lost data
 - State: open
-- Test: `payroll.TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse`
+- Test: `payroll.TestHomeAndAPurseThatPlanARunAtOncePayItOnce`
 
 ## How it showed
 
-A model acting as a tester foresaw it in the design of [named runs](../payroll-runs.md). A file that is paid at home shows as due at a purse in another region, under the same name.
+A model acting as a tester foresaw it in the design of [named runs](../payroll-runs.md). A file that was paid at home showed as due at a purse in another region, under the same name.
 
 ## What caused it
 
@@ -14,7 +14,11 @@ The two accounts are in different ledgers, and each keeps its own runs.
 
 ## What was tried
 
-Nothing was built. Both payments end in the payee's region, which could refuse the second as it does a sale's. [The journal](../payroll-runs.md#the-attack-on-the-design) says what that needs.
+The planner now reads the payer's other accounts, holds the rows that they paid, and asks if one cannot be read. The outbox stops a run that shares a row with one saved for another region.
+That costs a wait of `--timeout`, and `--checked-abroad`, while a purse's region is cut off. It leaves two machines that each plan before the other pays.
+To refuse payrolls from a purse was weighed. It would send one that a purse had half paid to its home, which could not see that half.
+
+Both payments end in the payee's region, which could refuse the second as it does a sale's. [The journal](../payroll-runs.md#the-attack-on-the-design) says what that needs.
 
 ## Known issue
 
