@@ -21,6 +21,8 @@ type Request struct {
 	Tail store.Tail `json:"tail,omitzero"`
 	// Proof is of the newest entry that it was sent.
 	Proof Proof `json:"proof,omitzero"`
+	// Kept stands in for Head, with a Proof, until a node has said which history to follow. It claims nothing.
+	Kept consensus.Cursor `json:"kept,omitzero"`
 	// AsOf is the region's time when Head was the newest entry.
 	AsOf charter.Time `json:"as_of"`
 	// Site is the follower's building, if it names one.

@@ -207,7 +207,7 @@ func (f *Follower) contradict(h History, entry consensus.Cursor) error {
 func (f *Follower) request() Request {
 	c := f.copy
 	if c == nil {
-		return Request{Proof: f.keptProof()}
+		return f.firstRequest()
 	}
 	return Request{KeyID: c.keyID, Head: c.head, Tail: c.tail, Proof: c.proof, AsOf: c.asOf, DataKey: c.segment.keyID, Lacking: c.Base != nil && len(c.Base.Lacks) > 0}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -22,6 +23,14 @@ func (p Proof) Entry() consensus.Cursor {
 	return consensus.Cursor{ClusterID: p.ClusterID, Index: p.Index, Term: p.Term}
 }
 
+// ProvedEntry returns the entry of the request's proof, with its hash if that is given. Another history may have the same term and index.
+func (r Request) ProvedEntry() consensus.Cursor {
+	if last := cmp.Or(r.Kept, r.Head); last.Matches(r.Proof.Entry()) {
+		return last
+	}
+	return r.Proof.Entry()
+}
+
 // prove returns zeros before the region's first order, and if the store has stopped.
 func (f *Feed) prove(entry consensus.Cursor) Proof {
 	secret, _ := f.books.LastingSecret("islandline committed entry v1")
@@ -37,11 +46,11 @@ func (f *Feed) prove(entry consensus.Cursor) Proof {
 // IsGenuine reports whether one of the region's nodes made a proof.
 func (f *Feed) IsGenuine(proof Proof) bool { return proof.Index > 0 && f.prove(proof.Entry()) == proof }
 
-// keptProof is for a follower that no node has yet told which history to follow, as after a blackout.
-func (f *Follower) keptProof() Proof {
+// firstRequest is for a follower that no node has yet told which history to follow, as after a blackout.
+func (f *Follower) firstRequest() Request {
 	histories, _ := f.root.Histories()
 	if last := len(histories) - 1; last >= 0 && histories[last].Contradicted == nil {
-		return histories[last].proof
+		return Request{Proof: histories[last].proof, Kept: histories[last].Reached}
 	}
-	return Proof{}
+	return Request{}
 }

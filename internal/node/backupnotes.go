@@ -53,6 +53,8 @@ const maxContradictions = 256
 func (own backupNotes) merged(heard backupNotes, noted uint64) backupNotes {
 	if heard.Grant.outranks(own.Grant, noted) {
 		own.Grant = heard.Grant
+	} else if heard.Grant.id() == own.Grant.id() {
+		own.Grant = own.Grant.havingCopied(heard.Grant.Copied...)
 	}
 	if cmp.Or(cmp.Compare(heard.Made.Number, own.Made.Number), cmp.Compare(heard.Made.Time, own.Made.Time)) > 0 {
 		own.Made = heard.Made
@@ -121,6 +123,7 @@ func (n *Node) loadBackupNotes() {
 		n.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
 	}
 	n.backupNotes.notes.Store(&notes)
+	n.following.shown.load(n.config.HomeDir)
 }
 
 // hearBackupNotes acts on what it hears even if that cannot be saved. It tries to save it again the next time.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +49,7 @@ type following struct {
 	advanced broadcast.Signal
 	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
 	withheld sync.Map                    // of a certificate.Stream, a *withheldCheckpoint
+	shown    shownEntry
 
 	mu       sync.Mutex
 	progress followerProgress
@@ -105,7 +105,8 @@ func (n *Node) follower() (heldGrant, *backup.Feed) {
 	f := &n.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if grant := n.backupNotes.read().Grant; grant.id() != f.grant.id() {
+	grant := n.backupNotes.read().Grant
+	if grant.id() != f.grant.id() {
 		if grant.Follower != f.grant.Follower || grant.Recipients != f.grant.Recipients {
 			f.progress, f.heard = followerProgress{}, time.Time{}
 		}
@@ -114,14 +115,14 @@ func (n *Node) follower() (heldGrant, *backup.Feed) {
 			f.feed = backup.NewFeed(recipients, n.Store)
 		}
 	}
-	return f.grant, f.feed
+	return grant, f.feed
 }
 
 // feedFor returns what to answer a follower from. A node that is cut off must not tell it that there
 // is nothing new, and one that is behind must not deny what the follower has from another.
 func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
 	admitted, _ := n.follower()
-	n.heedProof(asked.Proof)
+	n.heedProof(asked)
 	var err error
 	if n.freshness.Stale() || asked.Newest() > n.runner.CommittedLog(ctx, 0).End() {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
@@ -135,16 +136,6 @@ func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed,
 	return feed, n.runner.CommittedLog(ctx, 0), err
 }
 
-// heedProof needs no leader. It passes over a history that the region has already left.
-func (n *Node) heedProof(proof backup.Proof) {
-	wasLeft := func(c contradiction) bool {
-		return c.Entry.ClusterID == proof.ClusterID && proof.Term <= c.Entry.Term && proof.Index <= c.Entry.Index
-	}
-	if _, feed := n.follower(); n.Leader() == 0 && feed != nil && feed.IsGenuine(proof) && !slices.ContainsFunc(n.backupNotes.read().Contradictions, wasLeft) {
-		n.runner.HearOfCommit(proof.Entry())
-	}
-}
-
 // FeedLog writes the follower its next entries, encrypted. If there are none, it waits a moment for some.
 func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) error {
 	feed, log, err := n.feedFor(ctx, asked)
@@ -156,7 +147,7 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 	} else {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
-		if n.updateFollowerNote(waiting, asked.Head.ClusterID) == nil { // Otherwise the next claim counts.
+		if n.noteWholeCopy(waiting, asked.Head.ClusterID) == nil { // Otherwise the next claim counts.
 			n.noteCopied(followerProgress{
 				ClusterID: asked.Head.ClusterID, Index: asked.Head.Index, Head: asked.Head,
 				AsOf: min(asked.AsOf, n.Now()), Site: asked.Site, Contradicted: n.isContradicted(),

@@ -39,8 +39,12 @@ func (f *followed) ok(err error) {
 	}
 }
 
-func newFollowed(t *testing.T) *followed {
-	f := &followed{Region: nodetest.Found(t, nodetest.Network(t, 2), 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
+func newFollowed(t *testing.T) *followed { return newFollowedAt(t, charter.NewestLevel) }
+
+func newFollowedAt(t *testing.T, level charter.Level) *followed {
+	network := nodetest.Network(t, 2)
+	network.Charter.Level = level
+	f := &followed{Region: nodetest.Found(t, network, 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
 	f.StopAll()
 	for id, config := range f.Configs {
 		config.VolumeBytes = 1 << 10

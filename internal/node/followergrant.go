@@ -26,6 +26,9 @@ type heldGrant struct {
 	Nonce uint64 `json:"nonce,omitempty"`
 	// Replaces has the ids of the grants before it, newest last.
 	Replaces []uint64 `json:"replaces,omitempty"`
+	// Copied has, in order, the lineages of which some follower has had a whole copy since the region last allowed none.
+	// The ledger says so too, but only from level 3, and a rollback may take it back to before that.
+	Copied []consensus.ClusterID `json:"copied,omitempty"`
 }
 
 // maxReplaced is how many grants a home may have missed, and still know the follower's for a newer one.
@@ -58,7 +61,15 @@ func (g heldGrant) replacedBy(next client.FollowerGrant, noted uint64) heldGrant
 	if !g.continues(noted) {
 		replaced = append(replaced, noted)
 	}
-	return heldGrant{next, rand.Uint64(), replaced[max(0, len(replaced)-maxReplaced):]}
+	if next.Follower == (charter.Key{}) {
+		g.Copied = nil
+	}
+	return heldGrant{next, rand.Uint64(), replaced[max(0, len(replaced)-maxReplaced):], g.Copied}
+}
+
+func (g heldGrant) havingCopied(lineages ...consensus.ClusterID) heldGrant {
+	g.Copied = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.Copied, lineages))))
+	return g
 }
 
 // followerNote is as far as this node has applied.
@@ -137,6 +148,16 @@ func (n *Node) newestGrant(ctx context.Context) (held heldGrant, note ledger.Fol
 	held, _ = n.follower()
 	note, err = n.followerNote()
 	return held, note, err
+}
+
+// noteWholeCopy has the region wait for its follower from now on.
+func (n *Node) noteWholeCopy(ctx context.Context, lineage consensus.ClusterID) error {
+	if grant, feed := n.follower(); feed != nil && !slices.Contains(grant.Copied, lineage) {
+		if err := n.addBackupNotes(ctx, backupNotes{Grant: grant.havingCopied(lineage)}); err != nil {
+			return err
+		}
+	}
+	return n.updateFollowerNote(ctx, lineage)
 }
 
 // updateFollowerNote returns once the ledger names the grant that is in force, and any lineage of which its follower has a whole copy.

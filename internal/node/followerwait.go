@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/broadcast"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
@@ -29,8 +31,9 @@ var errFollowerBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
 // awaitsFollower reports whether a follower has had a whole copy of this lineage, and no operator has since chosen to have none.
 func (n *Node) awaitsFollower() (bool, error) {
 	note, err := n.followerNote()
-	lineage := uint64(n.runner.Status().ClusterID)
-	return note.AwaitedIn != 0 && (note.AwaitedIn == lineage || lineage == 0), err
+	own, grant := n.runner.Status().ClusterID, n.backupNotes.read().Grant
+	mayBeOwn := func(lineage consensus.ClusterID) bool { return lineage != 0 && (lineage == own || own == 0) }
+	return mayBeOwn(consensus.ClusterID(note.AwaitedIn)) || grant.continues(note.Grant) && slices.ContainsFunc(grant.Copied, mayBeOwn), err
 }
 
 // awaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.

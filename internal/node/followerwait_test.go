@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -19,9 +21,11 @@ import (
 )
 
 // newWitnessed returns a region whose follower has a copy, and is away except while the test steps it.
-func newWitnessed(t *testing.T) *followed {
+func newWitnessed(t *testing.T) *followed { return newWitnessedAt(t, charter.NewestLevel) }
+
+func newWitnessedAt(t *testing.T, level charter.Level) *followed {
 	t.Parallel()
-	f := newFollowed(t)
+	f := newFollowedAt(t, level)
 	f.open()
 	t.Cleanup(func() { f.follower.Close() })
 	f.whileFollowing(func() {
@@ -120,6 +124,26 @@ func TestARollbackThatShowsNoOutageCertifiesNoSecondHistory(t *testing.T) {
 			t.Error("with the follower back, the same 100 was certified twice")
 		}
 	})
+}
+
+// Below level 3 the ledger says nothing of the follower. Nor does a snapshot from before the activation.
+func TestARollbackToLevel2CertifiesNoSecondHistory(t *testing.T) {
+	f := newWitnessedAt(t, charter.Level2)
+	nodetest.Eventually(t, "node 2 has the notes of the node that was asked", func(context.Context) bool {
+		asked, _ := os.ReadFile(f.notesOf(1))
+		own, err := os.ReadFile(f.notesOf(2))
+		return err == nil && bytes.Equal(own, asked)
+	})
+	rollBack := f.snapshot()
+	f.exportAll(1)
+	f.certifyWhileFollowing()
+	rollBack()
+	f.exportAll(2)
+	if f.signed(2, signCheckpoint) == nil {
+		t.Fatal("with the follower away, the same 100 was certified twice")
+	}
+	f.allow(2, charter.Key{})
+	nodetest.Eventually(t, "a checkpoint with no follower", func(ctx context.Context) bool { return signCheckpoint(ctx, f.Nodes[2]) == nil })
 }
 
 func TestARollbackOfTheFollowerTooCertifiesNoSecondHistory(t *testing.T) {
@@ -225,8 +249,16 @@ func TestThreeNodesHeedAFollowerThatHasWhatOneOfThemHasForgotten(t *testing.T) {
 		}
 		return strings.Contains(status.Waiting, "backup follower")
 	})
+	shown := filepath.Join(f.Configs[1].HomeDir, "followers-entry.json")
+	if !durable.Exists(shown) {
+		t.Error("the follower's entry would not outlast a restart")
+	}
 	f.StartAll()
 	wantBalance(t, f.Nodes[1], 2, 101)
+	nodetest.Eventually(t, "node 1 finds the follower's entry in the log", func(context.Context) bool { return !durable.Exists(shown) })
+	if raises(f.Nodes[1], "backup_contradicted") {
+		t.Error("nothing was lost, and an alarm says otherwise")
+	}
 
 	forged := f.asked.Proof
 	forged.Term++
@@ -236,9 +268,6 @@ func TestThreeNodesHeedAFollowerThatHasWhatOneOfThemHasForgotten(t *testing.T) {
 }
 
 func TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied(t *testing.T) {
-	if knownbug.StillFails(t, "an-excuse-can-lose-a-payment-with-no-alarm", `a payment is lost, and no alarm says so`) {
-		return
-	}
 	f := newWitnessed(t)
 	living := []charter.NodeID{1, 2, 3, 4}
 	var dirs []string
@@ -271,7 +300,12 @@ func TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied(t *testi
 	nodetest.CatchUp(t, n)
 	wantBalance(t, n, 2, 100)
 	f.exportAll(1)
-	if _ = f.signed(1, signCheckpoint); !raises(n, "backup_contradicted") {
-		t.Error("a payment is lost, and no alarm says so")
+	if f.signed(1, signCheckpoint) == nil {
+		t.Error("the second history was certified")
 	}
+	nodetest.Eventually(t, "an alarm says that a payment is lost", func(context.Context) bool { return raises(n, "backup_contradicted") })
+
+	f.ok(n.AcceptContradiction(nodetest.Patience(t)))
+	f.rolledBack = true
+	f.certifyWhileFollowing() // Its own report is of the same loss, and needs no second acceptance.
 }

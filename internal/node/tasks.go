@@ -40,6 +40,7 @@ func (n *Node) startTasks() {
 	n.every(time.Second, n.noteGrowth)
 	n.every(time.Second, n.spreadBackupNotes)
 	n.every(100*time.Millisecond, n.tellOfFollower)
+	n.every(100*time.Millisecond, n.checkShownEntry)
 	n.every(500*time.Millisecond, n.scrubber.GiveUpIfSafe)
 	n.every(250*time.Millisecond, func(ctx context.Context) { _ = n.imports.AnswerLeftParts(ctx) })
 	n.every(repair.SnapshotLife, func(context.Context) { n.Store.ExpireTransfers() })
