@@ -22,7 +22,7 @@ type copying struct {
 	logBytes int64 // since the newest base
 	// trimmed counts the answers in a row from nodes whose logs do not reach back to the head.
 	trimmed int
-	// refilled means that the region now has the volumes that the base lacks.
+	// refilled means that the region now has a volume that the base lacks.
 	refilled bool
 	// renews means that one more base is due, since one of the two was damaged or is an earlier release's.
 	renews bool

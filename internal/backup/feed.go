@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"kestrelsound.coop/islandline/charter"
@@ -53,8 +54,17 @@ type verdict struct {
 	Base  *Summary     `json:"base,omitempty"`
 	Tail  store.Tail   `json:"tail,omitzero"`
 	Proof Proof        `json:"proof,omitzero"`
-	// Whole tells a follower that is Lacking that the node has every volume.
-	Whole bool `json:"whole,omitempty"`
+	// Whole tells a follower that is Lacking that the node has every volume. Otherwise Without has in order those that it lacks.
+	Whole   bool     `json:"whole,omitempty"`
+	Without []uint64 `json:"without,omitempty"`
+}
+
+// offersAny reports whether the node has one of some volumes.
+func (v verdict) offersAny(volumes []uint64) bool {
+	return v.Whole || v.Without != nil && slices.ContainsFunc(volumes, func(number uint64) bool {
+		_, lacks := slices.BinarySearch(v.Without, number)
+		return !lacks
+	})
 }
 
 type outcome string
@@ -122,16 +132,22 @@ func (f *Feed) WriteLog(to io.Writer, asked Request, log consensus.CommittedLog,
 			err = f.writeRun(to, asked, excerpt)
 		}
 	}
-	v.AsOf, v.Whole = now, asked.Lacking && f.isWhole()
+	if v.AsOf = now; asked.Lacking {
+		v.Without, v.Whole = f.lacked()
+	}
 	if excerpt.Last.Index < log.End() {
 		v.Outcome, v.AsOf = more, charter.Time(excerpt.Time)
 	}
 	return v.write(to, err)
 }
 
-func (f *Feed) isWhole() bool {
+func (f *Feed) lacked() (volumes []uint64, whole bool) {
 	holdings, err := f.books.Holdings()
-	return err == nil && len(holdings.Missing)+len(holdings.Corrupt) == 0
+	if err != nil {
+		return nil, false
+	}
+	volumes = slices.Sorted(slices.Values(slices.Concat(holdings.Missing, holdings.Corrupt)))
+	return volumes, len(volumes) == 0
 }
 
 func (f *Feed) writeRun(to io.Writer, asked Request, excerpt consensus.Excerpt) error {

@@ -145,7 +145,7 @@ func (f *Follower) Poll(from Node) (pace Pace, err error) {
 			return Soon, f.leaveAtFault(err)
 		}
 	}
-	f.copy.asOf, f.copy.trimmed, f.copy.refilled = cmp.Or(v.AsOf, f.copy.asOf), 0, v.Whole
+	f.copy.asOf, f.copy.trimmed, f.copy.refilled = cmp.Or(v.AsOf, f.copy.asOf), 0, v.offersAny(f.copy.Base.Lacks)
 	if v.Outcome == more {
 		return AtOnce, nil
 	}

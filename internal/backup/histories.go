@@ -11,7 +11,9 @@ import (
 // A follower's directory holds a Dir for each history that it has followed. It begins another when the
 // region is restored, contradicts it, or changes its recipients, and it never deletes one.
 const (
-	historyForm       = "history-%04d"
+	// HistoryPrefix begins the name of each.
+	HistoryPrefix     = "history-"
+	historyForm       = HistoryPrefix + "%04d"
 	followerLockName  = "follower.lock"
 	contradictionName = "contradicted.json"
 	closedName        = "closed.json"
@@ -103,6 +105,31 @@ func (h *History) readNotes() error {
 func (h History) takes(v verdict) bool {
 	return !h.closed && (h.keyID == "" || h.keyID == v.KeyID) && (h.end().Index == 0 || h.end().ClusterID == v.Lineage)
 }
+
+// Rivals returns the other histories that are newer than h, or go further in its lineage. best is the last of them
+// that leaves no reason to restore h, or nil. Between a history that the region forgot and one that it went on with, the trustees choose.
+func (h History) Rivals(all []History) (rivals []History, best *History) {
+	for _, other := range all {
+		own, end := h.end(), other.end()
+		newer, sameLineage := other.number > h.number, end.ClusterID == own.ClusterID
+		further := sameLineage && end.Index > own.Index
+		if other.IsEmpty() || !newer && !further {
+			continue
+		}
+		rivals = append(rivals, other)
+		sameFate := h.Contradicted == nil && other.Contradicted == nil || newer && h.Contradicted != nil && other.Contradicted != nil
+		if other.HasState() && own.Index > 0 && end.Index > 0 && (!sameLineage || further && sameFate) {
+			best = &other
+		}
+	}
+	return rivals, best
+}
+
+// IsEmpty reports whether nothing was ever copied into it.
+func (h History) IsEmpty() bool { return !h.HasState() && h.Reached.Index == 0 }
+
+// Lineage returns zero if its notes do not say.
+func (h History) Lineage() consensus.ClusterID { return h.end().ClusterID }
 
 // end returns the last entry that the notes tell of, or zero.
 func (h History) end() (end consensus.Cursor) {

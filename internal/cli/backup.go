@@ -57,7 +57,9 @@ func (c makeBackupCommand) Run(s *session) error {
 		})
 		return increment, unanswered
 	}, checkFollows)
-	if unanswered != nil {
+	if unanswered != nil && failureOf(unanswered).Answer == client.Busy && s.findsOtherNodes(by.region.ID) {
+		return c.Run(s)
+	} else if unanswered != nil {
 		return unanswered
 	} else if errors.Is(err, backup.ErrNeedsKey) {
 		return usagef("no backup was made in %s: %v", c.Into, err).hinting("name its key this once, with --backup-key, or else another directory")
@@ -128,6 +130,11 @@ func (c restoreBackupCommand) Run(s *session) error {
 	h, config, err := c.Where.stoppedNode()
 	if err != nil {
 		return err
+	}
+	if c.WholeRegion {
+		if err := s.checkSiblings(c.From, nil); err != nil {
+			return err
+		}
 	}
 	snapshot, err := c.Key.openBase(s, c.From, !c.HistoryLater)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -42,16 +43,39 @@ func (c followBackupCommand) Run(s *session) error {
 	if dir.Mounted, err = c.watchDrive(s); err != nil {
 		return err
 	}
+	log := nodeCommand{}.logger(s).With("region", by.region.Name)
+	failed := make(chan struct{}, 1)
+	for {
+		ctx, stop := context.WithCancel(s.ctx)
+		ended := make(chan error, 1)
+		go func() {
+			defer stop()
+			ended <- c.follow(&session{options: s.options, ctx: ctx}, by, dir, site, failed, log)
+		}()
+		s.awaitOtherNodes(ctx, by.region.ID, failed, log)
+		stop()
+		if err := <-ended; err != nil || s.ctx.Err() != nil {
+			return err
+		}
+		log.Info("the charter names other nodes, which are followed from now on")
+		by.Close()
+		if by, err = s.actor(by.key, charter.Address{Region: by.region.ID}); err != nil {
+			return err
+		}
+	}
+}
+
+// follow asks the nodes that the actor knows until the session's context ends. It tells of each poll that fails.
+func (c followBackupCommand) follow(s *session, by *actor, dir backup.Dir, site string, failed chan<- struct{}, log *slog.Logger) error {
 	follower, err := backup.OpenFollower(dir, backup.Limits{})
 	if err != nil {
 		return failf("cannot keep a copy in %s: %v", c.Into, err)
 	}
-	log := nodeCommand{}.logger(s).With("region", by.region.Name)
 	grant := readKeptGrant(s.path(fmt.Sprintf(grantForm, by.region.Name)), log)
 	patience := new(pollPatience)
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience})
+		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience, failed: failed})
 	}
 	follower.Run(s.ctx, nodes, log)
 	return follower.Close()
@@ -128,6 +152,7 @@ type followedNode struct {
 	site     string
 	grant    *keptGrant
 	patience *pollPatience
+	failed   chan<- struct{}
 	// The grants were last exchanged for a poll at this time, and under these recipients.
 	exchanged time.Time
 	keyID     string
@@ -147,6 +172,10 @@ func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 	}
 	if n.patience.note(err, ctx.Err() != nil); err != nil {
 		n.exchanged = time.Time{}
+		select {
+		case n.failed <- struct{}{}:
+		default:
+		}
 	}
 	return answer, err
 }

@@ -19,11 +19,12 @@ import (
 // dir returns a directory of backups, with its key. In a follower's directory, that is its one history.
 func (f backupKeyFlag) dir(s *session, path string) (dir backup.Dir, err error) {
 	dir = backupDir(path)
+	s.mentionSiblings(path, nil)
 	if dir.Key, err = f.read(s, path); err != nil || !dir.IsFollowers() {
 		return dir, err
 	}
 	histories, err := dir.Histories()
-	histories = slices.DeleteFunc(histories, func(h backup.History) bool { return !h.HasState() && h.Reached.Index == 0 })
+	histories = slices.DeleteFunc(histories, backup.History.IsEmpty)
 	switch {
 	case err != nil || len(histories) == 0:
 		return dir, err

@@ -68,9 +68,6 @@ func (c recoverRegionCommand) Run(s *session) error {
 		return usagef("name a folder for the recovery's papers, after the backup").hinting("to try a backup while the region lives, add --rehearse")
 	case !exists(c.Backup):
 		return usagef("there is no backup at %s", c.Backup)
-	}
-	switch err = c.checkSiblings(); {
-	case err != nil:
 	case c.Home != "":
 		err = c.onMachine(s)
 	default:

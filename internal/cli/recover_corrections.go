@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 // finish is for a region that has reopened, and has all the history that the backup can give it.
@@ -116,6 +117,13 @@ func (r *recovery) checkCollected(round *audit.Draft) error {
 // submitCorrections needs the trustees if any draft still lacks their signatures.
 func (r *recovery) submitCorrections() error {
 	for _, path := range r.correctionsInTurn() {
+		if r.isVoid(path) {
+			fmt.Fprintf(r.stderr, "%s was drafted before the region's last restart, and can no longer be booked. It is set aside.\n", path)
+			if err := durable.Rename(durable.Local, path, path+".void"); err != nil {
+				return err
+			}
+			continue
+		}
 		signed, err := r.readSignedBundle(path, r.checkDraftedRulings)
 		if err == nil {
 			err = r.submitDraft(path, signed.order)
@@ -131,6 +139,13 @@ func (r *recovery) submitCorrections() error {
 		}
 	}
 	return nil
+}
+
+// isVoid reports whether a draft is of an earlier generation. If it was booked in time, the next round finds that in the books.
+func (r *recovery) isVoid(path string) bool {
+	text, _ := home.ReadDocument(path)
+	draft, err := decodeOrder(text)
+	return err == nil && draft.Generation < r.by.region.Generation
 }
 
 var unanswered = regexp.MustCompile(`^corrections-\d+(\.\d+)?$`)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -49,26 +48,18 @@ func (r *recovery) checkMachines(notes machineNotes, best *nodeAnswer) error {
 	return nil
 }
 
-// checkSiblings refuses one history of a follower's copy if another goes further in its lineage.
-// Where the region has contradicted one, the choice is the trustees'.
-func (c recoverRegionCommand) checkSiblings() error {
-	path, err := filepath.Abs(c.Backup)
-	if err != nil {
-		return err
+// chooseHistory is for a follower's copy. The office passes over a history of the lineage that is running, since
+// that began with this very recovery, and is lost by no choice of backup.
+func (c *recoverRegionCommand) chooseHistory(s *session, nodes func() []nodeAnswer) error {
+	running := func(h backup.History) bool {
+		return slices.ContainsFunc(nodes(), func(node nodeAnswer) bool { return node.Ready && node.Lineage == h.Lineage().String() })
 	}
-	histories, _ := backupDir(filepath.Dir(path)).Histories() // What cannot be read is no better choice.
-	named := slices.IndexFunc(histories, func(h backup.History) bool { return h.Path == path })
-	if named < 0 || histories[named].Contradicted != nil {
-		return nil
-	}
-	own := histories[named].Reached
-	for _, other := range histories {
-		if other.Contradicted == nil && other.HasState() && other.Reached.ClusterID == own.ClusterID && other.Reached.Index > own.Index {
-			return failf("%s reaches entry %d, and %s only entry %d of the same lineage", other.Path, other.Reached.Index, c.Backup, own.Index).
-				hinting("name that one. If it cannot be restored, move it out of the copy, and keep it")
+	if histories, _ := backupDir(c.Backup).Histories(); len(histories) > 1 {
+		if lost := slices.DeleteFunc(slices.DeleteFunc(histories, backup.History.IsEmpty), running); len(lost) == 1 {
+			c.Backup = lost[0].Path
 		}
 	}
-	return nil
+	return s.checkSiblings(c.Backup, running)
 }
 
 // checkDraftedCaps compares --cap with the order that is to lift the fence.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
@@ -20,6 +21,9 @@ import (
 func (c recoverRegionCommand) onMachine(s *session) error {
 	if len(c.Cap) > 0 || !reflect.ValueOf(c.Rulings).IsZero() {
 		return usagef("a machine can do nothing with --cap, --waive and the like").hinting("give them in the office, with no --home or ISLANDLINE_HOME")
+	}
+	if err := s.checkSiblings(c.Backup, nil); err != nil {
+		return err
 	}
 	folder := recoveryFolder(c.Folder)
 	papers, err := home.ReadPapers(folder.path("charter"))
@@ -113,7 +117,9 @@ func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
 	ours := config.Dir().HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
 	if ours && !note.isOf(end, c.Without) {
 		fmt.Fprintf(s.stderr, "This node was restored with another backup or --without, to entry %d of lineage %v.\n", note.From.Index, note.From.ClusterID)
-	} else if ours && (!pin.Unsettled() || c.checkAgreed(h, note) == nil) {
+	} else if ours && !pin.Unsettled() {
+		return s.reportHasRun(h, note, pin.ClusterID)
+	} else if ours && c.checkAgreed(h, note) == nil {
 		return s.reportRestored(note)
 	}
 	if running, err := s.regionRuns(h); err != nil {
@@ -193,6 +199,18 @@ func (c recoverRegionCommand) checkAgreed(h *home.Home, own machineNote) error {
 			"See that the follower is stopped, and run this again on those, or else here with what they were given.", own.From.Index, own.From.ClusterID, others)
 	}
 	return nil
+}
+
+// reportHasRun is for a node that has met the others since it was restored. Unless they still run, the region may have been lost again.
+func (s *session) reportHasRun(h *home.Home, note machineNote, lineage consensus.ClusterID) error {
+	if running, err := s.regionRuns(h); err != nil {
+		return err
+	} else if !running {
+		return needf("machines", "node %d has run since it was restored from this backup, in lineage %v, and may hold newer payments. Nothing was changed.\n"+
+			"If the nodes are only stopped, start them. If the region has been lost again, begin again with its newest backup and a new folder.", note.Node, lineage)
+	}
+	return s.report(fields{"stage": "restored", "node": note.Node, "backup": note.From},
+		"Node %d is restored, and has since joined lineage %v, which is running. Nothing was changed.\nNEXT: see that it runs, and then run this in the office.", note.Node, lineage)
 }
 
 func (s *session) reportRestored(note machineNote) error {

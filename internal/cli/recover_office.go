@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -58,6 +57,9 @@ func (r *recovery) pause(duration time.Duration) error {
 func (c recoverRegionCommand) inOffice(s *session) error {
 	by, err := s.officer(operator)
 	if err != nil {
+		return err
+	}
+	if err := c.chooseHistory(s, sync.OnceValue(func() []nodeAnswer { return askNodes(s.ctx, by.Client) })); err != nil {
 		return err
 	}
 	r := &recovery{session: s, flags: c, folder: recoveryFolder(c.Folder), by: by}
@@ -133,22 +135,14 @@ func (r *recovery) pursue() (needed need, _ error) {
 
 // learnAmendments asks every region in reach, since an amendment drafted from an old charter would fork it.
 func (r *recovery) learnAmendments() error {
-	ctx, cancel := context.WithTimeout(r.ctx, draftPatience)
-	defer cancel()
-	notices := make([][][]byte, len(r.charter.Regions))
-	var asking sync.WaitGroup
-	for i, region := range r.charter.Regions {
-		connected, err := r.connect(region.ID)
-		if err != nil {
-			return err
+	var asked []charter.RegionID
+	for _, region := range r.charter.Regions {
+		if region.ID != r.by.region.ID || r.ready() != nil {
+			asked = append(asked, region.ID)
 		}
-		if region.ID == r.by.region.ID && r.ready() == nil {
-			continue
-		}
-		asking.Go(func() { notices[i], _ = connected.Notices(ctx) })
 	}
-	asking.Wait()
-	return r.adopt(slices.Concat(notices...)...)
+	notices, _ := r.noticesOf(r.ctx, asked...)
+	return r.adopt(notices...)
 }
 
 // adopt takes amendments into the office's charter, and puts that in the folder.

@@ -175,7 +175,7 @@ func (r *recovery) submitDraft(path string, signed *order.Signed) error {
 	if err == nil {
 		return nil
 	}
-	if failed := failureOf(err); failed.Answer == client.Refused {
+	if failed := failureOf(err); failed.Answer == client.Refused || failed.Code == client.CodeBeforeRestore {
 		failed.Message = fmt.Sprintf("%s: %s", path, failed.Message)
 		return errors.Join(failed.hinting("run this again, and it is drafted afresh"), durable.Rename(durable.Local, path, path+".refused"))
 	}

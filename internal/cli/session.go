@@ -42,6 +42,8 @@ type session struct {
 	// refused are the orders whose refusal is printed only as the command ends, and untold is set if that failed.
 	refused []savedOrder
 	untold  bool
+	// toldOfSiblings is set by mentionSiblings.
+	toldOfSiblings bool
 }
 
 func (s *session) close() {
