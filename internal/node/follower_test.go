@@ -42,6 +42,14 @@ func (f *followed) ok(err error) {
 func newFollowed(t *testing.T) *followed { return newFollowedAt(t, charter.NewestLevel) }
 
 func newFollowedAt(t *testing.T, level charter.Level) *followed {
+	f := foundUnfollowed(t, level)
+	f.Populate(20, 100)
+	f.allow(1, charter.NewSecret().Key())
+	return f
+}
+
+// foundUnfollowed returns a region that has had no order and no grant yet.
+func foundUnfollowed(t *testing.T, level charter.Level) *followed {
 	network := nodetest.Network(t, 2)
 	network.Charter.Level = level
 	f := &followed{Region: nodetest.Found(t, network, 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
@@ -51,12 +59,10 @@ func newFollowedAt(t *testing.T, level charter.Level) *followed {
 		f.Configs[id] = config
 	}
 	f.StartAll()
-	f.Populate(20, 100)
 	text, err := backup.NewKey()
 	f.ok(err)
 	f.dir.Key, err = backup.ParseKey(text)
 	f.ok(err)
-	f.allow(1, charter.NewSecret().Key())
 	return f
 }
 

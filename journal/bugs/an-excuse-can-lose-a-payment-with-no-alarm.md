@@ -1,23 +1,26 @@
-# `excuse` can lose a payment with no alarm
+# `excuse` lost a payment with no alarm
 
 - Kind: lost data
-- State: open
-- Test: `node.TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied`
+- State: fixed
+- Test: `node.TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied`, `node.TestTheFollowersEntryOutlastsARestartUntilItIsLookedUp`
 
 ## How it showed
 
 A model acting as a tester found it, in two runs of two. Four nodes were put back with their marks, and the fifth was dead. The follower gave its word, and died before [the excuse](the-followers-word-stopped-payments-with-no-way-out.md).
-An acknowledged and copied 60.00 was gone, no alarm said so, and `backup allow --none` needed no `accept-loss`. With the follower alive, `backup_contradicted` is raised.
+An acknowledged and copied 60.00 was gone, no alarm said so, and `backup allow --none` needed no `accept-loss`.
 
 ## What caused it
 
-The nodes keep the follower's proof only in memory, and `tickOutsideWord` drops it at the election. Only the follower reports a contradiction.
+The nodes kept the follower's proof only in memory, and dropped it at the election. Only the follower reported a contradiction.
 
-## What was tried
+## How it was fixed
 
-Nothing yet, for lack of time. A node would have to keep the proof on its disk when it takes the excuse, and note a contradiction if the elected log lacks that entry.
-Noting one at the excuse itself would be false if the excused node came back first.
+A node that is shown an entry while it has no leader saves it in its home. Once there is a leader it passes a barrier, looks the entry up, and notes a contradiction if the log lacks it.
+Noting one at the excuse would be false if the excused node came back first.
 
-## Known issue
+The proof has only a term and an index, and the second history can reach the same ones. So the follower sends the entry's hash beside it.
+That also makes its own later report the same contradiction, which needs no second `accept-loss`.
 
-`status` warns before the excuse, and not after it. Keep the follower's copy, which has the payment, and tell the trustees. Start the follower again before you give it up.
+## What it cost
+
+One synced file for each node that the follower asks while there is no leader. No election waits any longer.
