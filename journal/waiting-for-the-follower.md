@@ -9,13 +9,13 @@ and [a snapshot with its mark](bugs/resumed-snapshot-among-nodes-that-heard-noth
 
 Checkpoints, statements and confirmations are released, and the receipts of revocations, freezes and recoveries are given, only once the follower has all that the node had applied.
 
-**A region waits from its follower's first whole copy of the lineage, until `backup allow --none`.** The ledger records that, from level 3.
+**A region waits from its follower's first whole copy of the lineage, until `backup allow --none`.** The ledger records that, from level 3. [So do the homes](bugs/a-rollback-to-before-activation-was-credited-twice.md), at any level.
 
 | Instead of | Why not |
 |---|---|
 | Every region waits | One that never had a follower would stop trading at its upgrade, and gain nothing until it bought a machine |
 | Waiting from the grant | Exports would stop while someone walks to the other building, and during a first base of hours |
-| Going by the grant in the homes | A node that lost its notes would wait for nobody, and three old nodes would sign anyway |
+| Going only by the grant in the homes | A node that lost its notes would wait for nobody, and three old nodes would sign anyway |
 | Waiting on after a restore | The follower may have burnt too, and recovery needs revocations and cargo. So a second fire before its new copy is covered only by `resend` |
 | A timeout, after which the region goes on | A rollback during a long absence is the very case |
 

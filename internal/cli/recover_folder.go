@@ -18,7 +18,7 @@ import (
 //	REGION/6.card, .crt  of a machine whose home is new
 //	new-nodes-6-7        the amendments that name those
 //	reopen-FENCE-g1      the amendment that restarts the region, and the order that lifts its fence
-//	corrections-1        a round's draft, renamed once it has had its answer
+//	corrections-1        a round's draft, renamed once it has had its answer or is void
 //	rulings-ID.json      the --waive and like flags with which that was drafted
 //	holm.confirmation    only if one was brought by hand; it shows members' payments
 type recoveryFolder string

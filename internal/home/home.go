@@ -13,6 +13,7 @@
 //	founded       present once this node has founded or joined its region
 //	lineage       which history of its region it belongs to
 //	backups.json  what it has heard of its region's backups, and which key may follow the log
+//	followers-entry.json  what the follower showed it before an election, until that is looked up
 //	data/         the ledger, unless the config puts it elsewhere
 //	courier/      cargo relayed for other regions
 package home

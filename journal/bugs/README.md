@@ -21,9 +21,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A load that was spent twice is repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
+- [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
+- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
+- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
@@ -32,6 +35,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
+- [Rot is called copied until it is read](rot-is-called-copied-until-it-is-read.md)
 
 **Fixed**
 
@@ -98,6 +102,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
+- [A rollback to before the activation was credited twice](a-rollback-to-before-activation-was-credited-twice.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
@@ -136,6 +141,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
+- [`excuse` lost a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
@@ -152,11 +158,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Named runs first had five gaps](named-runs-first-had-five-gaps.md)
 - [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
 - [An older tab destroyed the device's new key](older-tab-destroyed-a-key.md)
+- [One lost volume kept the rest from the follower](one-lost-volume-kept-the-rest-from-the-follower.md)
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
 - [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
+- [`recover` took a superseded history](recover-took-a-superseded-history.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
@@ -563,6 +571,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
 - [Each failed start left a log segment behind](failed-starts-left-log-segments.md)
+- [Five new nodes stranded the follower](five-new-nodes-stranded-the-follower.md)
 - [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
@@ -589,6 +598,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`recover` never ended if a debtor's purse was closed](recover-never-ended-with-a-closed-purse.md)
 - [One rotten volume kept `recover` from drafting any correction](recover-never-ended-with-a-rotten-volume.md)
 - [`recover` stopped at a fork that had been mended](recover-stopped-at-a-mended-fork.md)
+- [`recover` stuck on a voided draft](recover-stuck-on-a-voided-draft.md)
 - [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
@@ -640,6 +650,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [A restore can double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
+
+**Limits**
+
+- [A dismissal goes back with every disk](a-dismissal-goes-back-with-every-disk.md)
 
 **Fixed**
 

@@ -28,7 +28,7 @@ It also ends a race that a model acting as a tester found, in which an export le
 ## Why no fix is possible
 
 What is left is a rollback that takes with it every machine that the source asks: a region with no follower, or one whose follower is put back, emptied or given up too.
-A snapshot from before the follower's first copy is of a region with no follower. A follower that loses both the end of its log and its note of that end is one that was put back.
+A snapshot from before the follower's first copy, or from before this release first heard of one, is of a region with no follower. A follower that loses both the end of its log and its note of that end is one that was put back.
 
 The source cannot help. A machine whose memory and clocks both go back is in a state that it was truly in, and must do again what it would have done then.
 

@@ -1,6 +1,6 @@
 # Five new nodes stranded the follower
 
-- Kind: stuck
+- Kind: crash or hang
 - State: fixed
 - Test: `follower_new_nodes.txtar`
 

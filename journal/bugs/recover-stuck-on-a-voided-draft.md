@@ -1,6 +1,6 @@
 # `recover` stuck on a voided draft
 
-- Kind: stuck
+- Kind: crash or hang
 - State: fixed
 - Test: `recover_voided.txtar`
 
