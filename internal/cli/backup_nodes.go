@@ -10,6 +10,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
 )
 
 // Nobody attends the follower or the nightly backup, so they must find out for themselves that nodes have been replaced.
@@ -37,6 +38,10 @@ func (s *session) awaitOtherNodes(ctx context.Context, own charter.RegionID, fai
 			pause = leastCharterPause
 		} else if peers := s.peersOf(own); len(peers) > 0 {
 			notices, _ = s.noticesOf(ctx, peers[turn%len(peers)])
+		}
+		// Another command may have updated the file, which must not be set back.
+		if kept, err := home.ReadPapers(s.path("charter")); err == nil && kept.SameFounding(s.papers) && kept.Current.Number >= s.charter.Number {
+			s.papers, s.charter = kept, kept.Current
 		}
 		if err := s.keepAmendments(notices...); err != nil {
 			log.Warn("cannot update the charter", "error", err)
