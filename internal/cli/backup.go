@@ -57,7 +57,7 @@ func (c makeBackupCommand) Run(s *session) error {
 		})
 		return increment, unanswered
 	}, checkFollows)
-	if unanswered != nil && failureOf(unanswered).Answer == client.Busy && s.findsOtherNodes(by.region.ID) {
+	if unanswered != nil && s.findsOtherNodes(by.region.ID) {
 		return c.Run(s)
 	} else if unanswered != nil {
 		return unanswered

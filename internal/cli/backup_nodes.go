@@ -19,7 +19,9 @@ import (
 const (
 	// charterInterval is how often a follower asks for amendments while its polls succeed.
 	charterInterval = time.Minute
-	// While they fail it asks sooner, but less and less often if its region is silent, since others' uplinks are thin.
+	// ownRegionPatience is how long it waits for them before it asks another region. Exports wait meanwhile.
+	ownRegionPatience = 5 * time.Second
+	// While polls fail it asks sooner, but less and less often if its region is silent, since others' uplinks are thin.
 	leastCharterPause, mostCharterPause = 2 * time.Second, 5 * time.Minute
 )
 
@@ -33,11 +35,11 @@ func (s *session) awaitOtherNodes(ctx context.Context, own charter.RegionID, fai
 		case <-ctx.Done():
 			return
 		}
-		notices, answered := s.noticesOf(ctx, own)
+		notices, answered := s.noticesOf(ctx, ownRegionPatience, own)
 		if pause = min(2*pause, mostCharterPause); answered {
 			pause = leastCharterPause
 		} else if peers := s.peersOf(own); len(peers) > 0 {
-			notices, _ = s.noticesOf(ctx, peers[turn%len(peers)])
+			notices, _ = s.noticesOf(ctx, s.Timeout, peers[turn%len(peers)])
 		}
 		// Another command may have updated the file, which must not be set back.
 		if kept, err := home.ReadPapers(s.path("charter")); err == nil && kept.SameFounding(s.papers) && kept.Current.Number >= s.charter.Number {
@@ -61,7 +63,7 @@ func (s *session) awaitOtherNodes(ctx context.Context, own charter.RegionID, fai
 // findsOtherNodes asks its peers about a region that does not answer.
 func (s *session) findsOtherNodes(own charter.RegionID) bool {
 	known := s.charter
-	notices, _ := s.noticesOf(s.ctx, s.peersOf(own)...)
+	notices, _ := s.noticesOf(s.ctx, stallTimeouts*s.Timeout, s.peersOf(own)...)
 	_ = s.keepAmendments(notices...) // What was verified serves this run, even if it cannot be saved.
 	return s.hasOtherNodesThan(known, own)
 }
@@ -71,9 +73,9 @@ func (s *session) hasOtherNodesThan(known *charter.Charter, region charter.Regio
 	return now != nil && (!reflect.DeepEqual(now.Nodes, known.Region(region).Nodes) || s.charter.Authority != known.Authority)
 }
 
-// noticesOf returns what those of some regions hold that soon answer, and whether any did.
-func (s *session) noticesOf(ctx context.Context, regions ...charter.RegionID) (_ [][]byte, answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, draftPatience)
+// noticesOf returns what those of some regions hold that answer in time, and whether any did.
+func (s *session) noticesOf(ctx context.Context, patience time.Duration, regions ...charter.RegionID) (_ [][]byte, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	notices, failures := make([][][]byte, len(regions)), make([]error, len(regions))
 	var asking sync.WaitGroup

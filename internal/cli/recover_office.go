@@ -141,7 +141,7 @@ func (r *recovery) learnAmendments() error {
 			asked = append(asked, region.ID)
 		}
 	}
-	notices, _ := r.noticesOf(r.ctx, asked...)
+	notices, _ := r.noticesOf(r.ctx, draftPatience, asked...)
 	return r.adopt(notices...)
 }
 
