@@ -1045,6 +1045,13 @@ Their author changed these, and **nobody else has checked them.**
 | `courier.TestARelayKeepsNoExportWhoseCancelIsOverTheQuotaAndNewerThanEveryStatement` | No longer expected to fail, and stricter: both parcels must be refused |
 | `courier.TestCargoThatWaitedForTheFollowerLeavesByItselfWithItsCancels` | It let the cargo go once any node had answered the cancel, which the node that keeps the link might not yet have applied. It now waits for all five. No assertion changed |
 
+## The till's feeds and corrections
+
+Their author changed these mocks, and nobody else has checked them. No assertion changed.
+
+- `web.TestAnOpenTillStartsAfreshOnceItsNewestLineIsGone` added its lost line until a feed got 404. A feed now begins one line early, and gets none. It adds the line until the page first resumes.
+- `web.TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack` gives its two corrections the `purpose` that a node would, since the till no longer reads their memos.
+
 ## A relay's damaged control
 
 Their author changed these, and **nobody else has checked them.** [A relay now names its control for its records, and removes nothing](cancels-first.md#why-d-replaced-c).

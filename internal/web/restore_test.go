@@ -33,6 +33,10 @@ func (w *world) command(args ...string) ([]byte, error) {
 func (w *world) decree(t *testing.T, args ...string) {
 	draft := filepath.Join(t.TempDir(), "draft")
 	w.run(t, append(args, "--reason", "fire", "-o", draft)...)
+	w.approve(t, draft)
+}
+
+func (w *world) approve(t *testing.T, draft string) {
 	w.run(t, "sign", "--yes", "--as", "trustee-1", draft)
 	w.run(t, "sign", "--yes", "--as", "trustee-2", draft)
 	w.run(t, "submit", draft)

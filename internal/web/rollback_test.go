@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 // snapshotSkerry copies the nodes' homes, and returns a function that puts the copies back.
@@ -25,6 +27,29 @@ func (w *world) snapshotSkerry(t *testing.T) (rollBack func()) {
 		}
 		check(t, w.Start(t.Context()))
 	}
+}
+
+// correctSkerry takes the first round of the recovery loop.
+func (w *world) correctSkerry(t *testing.T) {
+	t.Helper()
+	var confirmations []string
+	for _, region := range []*localnet.Region{w.skerry, w.holm} {
+		witness := w.newDevice(t)
+		for _, node := range region.Nodes {
+			witness.open(w.origin(region, node) + "/")
+			witness.await(`return (await (await fetch("/v1/charter")).json()).regions[0].generation`)
+		}
+		file := filepath.Join(t.TempDir(), "confirmation")
+		w.run(t, "confirm", "--region", region.Name, "--timeout", patience.String(), "-o", file)
+		confirmations = append(confirmations, file)
+	}
+	draft := filepath.Join(t.TempDir(), "draft")
+	// It exits 0 only in the round that finds nothing left to do.
+	out, _ := w.command(append([]string{"corrections", "skerry", "--reason", "fire", "-o", draft}, confirmations...)...)
+	if _, err := os.Stat(draft); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	w.approve(t, draft)
 }
 
 func (b tab) closeDay(origin, sales, title string) {
@@ -64,13 +89,16 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		till.see("A restore has forgotten")
 	})
 	t.Run("after wrong clocks and a restore", func(t *testing.T) {
-		ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+		ada, bram, cai := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.holm, "Cai")
 		till := bram.till()
 		w.pays(ada, bram, 1_00, "tar")
 		w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
+		cai.review(bram.address, "7", "wool")
+		cai.press("Pay 7.00")
+		cai.see("Arrived")
 		w.restartWithClocks(t, w.skerry, 400*24*time.Hour)
 		w.pays(ada, bram, 3_00, "oars")
-		till.closeDay(bram.origin, "Closing balance 104.00", "Closing 1")
+		till.closeDay(bram.origin, "Closing balance 111.00", "Closing 1")
 		ada.open("about:blank")
 		w.restartWithClocks(t, w.skerry, 0)
 		fence := w.restoreSkerry(t, "backup")
@@ -80,6 +108,12 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		ada.press("Pay 5.00")
 		ada.see("Paid 5.00")
 		till.closeDay(bram.origin, "1 payment 5.00", "Closing 2")
+
+		w.correctSkerry(t)
+		till.press("Back to the till")
+		till.see("3 payments: 13.00", cai.address)
+		till.pressFirst("Refund")
+		till.see("Was paid 7.00", "Address "+cai.address)
 	})
 }
 

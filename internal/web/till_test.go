@@ -441,7 +441,7 @@ func TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack(t *testing.T) 
 			const data = parse(text);
 			if (!/^(export|repaid) /.test(data?.memo)) return data;
 			window.corrected = true;
-			return { ...data, kind: "corrected", amount: -data.amount };
+			return { ...data, kind: "corrected", purpose: data.memo.startsWith("export") ? "refund" : "correction", amount: -data.amount };
 		})`)
 	w.pays(ada, bram, 20_00, till.memo())
 	w.pays(ada, bram, 5_00, ledger.RepaymentMemo)

@@ -332,6 +332,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
 - [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
+- [After a rollback, a page kept lost lines whose numbers had been taken](a-page-kept-lines-whose-numbers-were-taken.md)
+- [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
+- [Past sales showed only the refunds of the chosen days](past-sales-showed-old-refunds.md)
+- [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
+- [Paid named the buyer who had been refunded](paid-named-the-refunded-buyer.md)
+- [A till asked again for a code that had been called off](a-till-asked-again-for-a-code-that-was-called-off.md)
+- [Sales whose money had arrived still counted as awaiting a boat](arrived-sales-still-awaited-a-boat.md)
+- [On a phone, Paid was above the screen](paid-was-above-the-screen.md)
+- [A till lost the item of a typed payment, or gave no hint of it](a-typed-payment-was-hard-to-match.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
 - [A load that waited for the follower left a cancel behind](a-waiting-load-left-a-cancel-behind.md)

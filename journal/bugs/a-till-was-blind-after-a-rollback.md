@@ -18,4 +18,4 @@ They start afresh on either, and so does `history --follow`.
 
 ## What it cost
 
-Nothing. But a page that reconnects only after new lines have taken all the lost numbers is not told, and must be reloaded.
+Nothing. A page that reconnected only after new lines had taken all the lost numbers was [another bug](a-page-kept-lines-whose-numbers-were-taken.md).

@@ -12,6 +12,7 @@ import { awaitButton, awaitedLink } from "/till/awaited.js";
 import { canBeTyped, memoOf, placeOf, requestOf } from "/till/sale-link.js";
 import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
+import { partyOf } from "/till/trade.js";
 
 /** If nobody can pay the stall, returns a word for that, and the reason. */
 function shut({ summary, region }) {
@@ -56,6 +57,7 @@ export async function counter(till, _, signal) {
     if (shut(account)) throw new Error(shut(account).why);
     const sale = randomHex(4);
     orders.text(memoOf({ for: item, sale }));
+    till.day.items.keep(sale, money.parse(amount), item.trim());
     go("sale", { amount: money.plain(money.parse(amount)), for: item.trim(), sale, ...till.day.place });
   }
   const amount = amountField();
@@ -92,7 +94,7 @@ export function sale(till, query, signal) {
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
     const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
-    if (payments.length) return [settled(day.leastRefunded(payments), kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
+    if (payments.length) return [settled({ ...day.leastRefunded(payments), memo }, kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
     const back = h("a.button.quiet", { href: "#" }, "Back to the till");
     if (day.account.removed) return [verdict("bad", "Removed", h("p", "This device cannot see whether this sale is paid.")), back];
     return [
@@ -100,6 +102,7 @@ export function sale(till, query, signal) {
       h("p", memoText(memo)),
       !shut(day.account) && [code, typed],
       unpaid(),
+      strayNote(day.strayPayment(amount, shown)),
       h(
         "p.aside",
         till.network.demo
@@ -123,6 +126,13 @@ export function sale(till, query, signal) {
   day.addEventListener("change", keepUp, { signal });
   keepUp();
   return layout(till, signal, status, element);
+}
+
+/** @param {import("/lib/period.js").Line} [line] */
+function strayNote(line) {
+  if (!line) return undefined;
+  const payer = line.name ? [h("bdi", line.name), ` (${partyOf(line)})`] : partyOf(line);
+  return note("wait", payer, ` paid this amount at ${clock(line.time)}, without a sale's code. It may be for this sale: ask before you charge again.`);
 }
 
 /** A sale is paid while the stall has kept its price. */

@@ -1,5 +1,6 @@
 import { cell, localTime, saveCSV, zoneAt } from "/lib/csv.js";
 import * as money from "/lib/money.js";
+import { partyOf } from "/till/trade.js";
 
 /**
  * Saves every line of the day that moved money, with the times that the screen shows. The amounts add up to the change
@@ -13,9 +14,9 @@ export function download(day, name = localTime(day.midnight).split(" ")[0]) {
     line.kind,
     money.plain(line.amount),
     money.plain(line.balance),
-    line.counterparty,
+    line.purpose === "load" ? `purse on ${partyOf(line).split("-")[0]}` : partyOf(line),
     day.refundOf(line) || "",
-    cell(line.memo),
+    cell(day.items.memoOf(line)),
     zoneAt(line.time),
     countsAs(line),
     money.plain(countsAs(line) === "other" ? 0 : line.amount),

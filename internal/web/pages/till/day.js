@@ -1,12 +1,10 @@
 import { largestPage } from "/lib/account.js";
 import { poll } from "/lib/wait.js";
+import { cameIn, isCharge, isSale, needsAsking, referenceIn, saleRefundedBy } from "/till/trade.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
-/** A sale is known by the reference that ends its memo. A buyer who types its short code gives no more. */
-const saleOf = (memo) => /#[0-9a-f]{8}$/.exec(memo)?.[0] ?? memo;
-const mayBeRefund = ({ kind, refunds }) => refunds || kind === "exported" || kind === "returned";
-/** A correction of an export, or an adjustment, may charge for a refund, or take a payment back. It does not say which, nor for what sale. */
-const isCharge = ({ kind, amount, memo }) => kind === "corrected" && amount <= 0 && /^(export |adjusted by the trustees)/.test(memo);
+const saleOf = (memo) => referenceIn(memo) ?? memo;
+const mayBeRefund = (line) => line.refunds || needsAsking(line);
 
 /**
  * Today's trade. All of it comes from the account's own history, which money in flight has not yet entered. A flood can
@@ -16,13 +14,15 @@ export class Day extends EventTarget {
   /** False until every line since midnight is here, apart from those that the account `isBehind` with. */
   whole = false;
   #date;
-  /** For each export: the line that it refunds, or 0. */
+  /** For each line that has been asked about: the seq of the sale that it refunds, or 0. */
   #refunded = new Map();
   /** The payments that came in for each sale, and the lines that may be refunds, whether or not a gap precedes them. */
   #bySale = new Map();
   #goneOut = [];
   /** Those of them that some sale's standing has waited for. */
   #doubts = new Set();
+  /** For each amount, the newest payment of it that names no sale. */
+  #unreferenced = new Map();
   /** What has been added up of the account's `lines`: those before `next`, of which today's begin at `first`. */
   #tally;
   /** The credits that the trustees have made by corrections. */
@@ -33,9 +33,10 @@ export class Day extends EventTarget {
   /** The question that a refunded sale waits for: { began, kept, feed }, and once the region has answered, `seq` and `time`. */
   #check;
 
-  constructor(account) {
+  constructor(account, items) {
     super();
     this.account = account;
+    this.items = items;
     const { signal } = new AbortController();
     account.keepsAll = true;
     account.addEventListener("lines", ({ detail }) => this.#index(detail));
@@ -59,14 +60,19 @@ export class Day extends EventTarget {
     return this.#addUp().sales;
   }
 
-  /** Whether a line is a payment received. What a treasury gives is trade only if it bears a till's reference. */
   isSale(line) {
-    return this.#cameIn(line) && (!line.counterparty.includes("-0-") || /#[0-9a-f]{8}$/.test(line.memo));
+    return isSale(line, this.account.address);
+  }
+
+  /** Today's refunds of earlier days' sales. */
+  get lateRefunds() {
+    const { lines, first, goneOut } = this.#addUp();
+    return goneOut.filter((line) => this.refundOf(line) && this.refundOf(line) < lines[first].seq);
   }
 
   /** The seq of the sale that a line refunds, if it does. A refund that came back undoes itself. */
   refundOf(line) {
-    return line.refunds ?? this.#refunded.get(line.export);
+    return needsAsking(line) ? this.#refunded.get(line) : line.refunds;
   }
 
   get totals() {
@@ -87,6 +93,12 @@ export class Day extends EventTarget {
 
   paymentsOf(memo, amount) {
     return (this.#bySale.get(saleOf(memo)) ?? []).filter((line) => line.amount === amount);
+  }
+
+  /** A payment of this amount that has come since a place, names no sale, and has not been refunded. @param {number} amount @param {{ after: number }} place */
+  strayPayment(amount, { after }) {
+    const line = this.#unreferenced.get(amount);
+    return line?.seq > after && !this.refunds.get(line.seq) ? line : undefined;
   }
 
   /** The first of a sale's payments of which most has been kept. @param {import("/lib/period.js").Line[]} payments */
@@ -175,11 +187,14 @@ export class Day extends EventTarget {
   }
 
   #index(lines) {
+    this.items.recall(lines).then((found) => found && this.dispatchEvent(new Event("change")), console.warn);
     for (const line of lines) {
       if (mayBeRefund(line)) this.#goneOut.push(line);
       if (line.kind === "corrected" && line.amount > 0) this.#corrections.push(line);
       if (isCharge(line)) this.#charges.push(line);
-      if (!line.memo || !this.#cameIn(line)) continue;
+      if (!cameIn(line, this.account.address)) continue;
+      if (!referenceIn(line.memo) && !(this.#unreferenced.get(line.amount)?.seq > line.seq)) this.#unreferenced.set(line.amount, line);
+      if (!line.memo) continue;
       const others = this.#bySale.get(saleOf(line.memo));
       if (others) others.push(line);
       else this.#bySale.set(saleOf(line.memo), [line]);
@@ -212,19 +227,15 @@ export class Day extends EventTarget {
     this.#date = undefined;
     this.#refunded.clear();
     this.#bySale.clear();
+    this.#unreferenced.clear();
     this.#goneOut = [];
     this.#corrections = [];
     this.#charges = [];
     this.#doubts.clear();
   }
 
-  #cameIn({ kind, counterparty }) {
-    return (kind === "received" || kind === "imported") && counterparty !== this.account.address;
-  }
-
-  /** A line does not say whether its export is a refund. These are the ones that have yet to be looked up. */
   #unasked(lines) {
-    return lines.filter((line) => !line.refunds && !this.#refunded.has(line.export));
+    return lines.filter((line) => needsAsking(line) && !this.#refunded.has(line));
   }
 
   #mayRefund(payments) {
@@ -238,8 +249,8 @@ export class Day extends EventTarget {
     if (account.contact !== "live") return;
     const lacksSale = () => this.#saleBegan && this.lacksFrom(this.#saleBegan);
     while (this.#lacksSince(this.midnight) || lacksSale()) await account.loadOlder(largestPage);
-    const unasked = new Set(this.#unasked([...this.#addUp().goneOut, ...this.#doubts]).map((line) => line.export));
-    for (const id of unasked) this.#refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
+    const unasked = new Set(this.#unasked([...this.#addUp().goneOut, ...this.#doubts]));
+    for (const line of unasked) this.#refunded.set(line, await saleRefundedBy(account, line));
     if (unasked.size || this.#date !== this.midnight) {
       this.whole = true;
       this.#date = this.midnight;

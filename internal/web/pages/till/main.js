@@ -12,6 +12,7 @@ import { awaited } from "/till/awaited.js";
 import { closeDay, closing } from "/till/closing.js";
 import { counter, sale } from "/till/counter.js";
 import { Day } from "/till/day.js";
+import { Items } from "/till/items.js";
 import { pastSales } from "/till/past.js";
 import { refund } from "/till/takings.js";
 
@@ -48,7 +49,7 @@ start(async (network) => {
   const account = await Account.open(network, held.key, held.address);
   const till = {
     network,
-    day: new Day(account),
+    day: new Day(account, new Items(network.shelf, account.address)),
     outbox: await Outbox.open(network, held),
     pin: await Pin.open(network.shelf, held.key),
     account: () => account,

@@ -7,7 +7,8 @@ import { replace } from "/lib/router.js";
 import { count, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { readReport, totalsList } from "/till/report.js";
-import { mayRefund, pastSaleRow } from "/till/takings.js";
+import { tradeRows } from "/till/takings.js";
+import { partyOf } from "/till/trade.js";
 
 /** With no dates it shows yesterday. @param {any} till @param {Record<string, string>} asked @param {AbortSignal} signal */
 export async function pastSales({ day }, asked, signal) {
@@ -23,13 +24,18 @@ export async function pastSales({ day }, asked, signal) {
 /** @param {any} day @param {import("/lib/period.js").Search} wanted @param {AbortSignal} signal */
 async function found(day, wanted, signal) {
   const report = await readReport(day, boundsOf(wanted), signal);
-  const hits = report.sales.filter((line) => matches(line, wanted.q));
+  const isHit = (/** @type {import("/lib/period.js").Line} */ line) => matches(line, wanted.q, day.items.memoOf(line), partyOf(line));
+  const hits = report.sales.filter(isHit);
+  const end = report.lines.at(-1);
+  const later = hits.length ? await readReport(day, { after: end?.seq, history: end?.history }, signal) : undefined;
+  const givenBack = (/** @type {number} */ seq) => report.givenBack(seq) + (later?.givenBack(seq) ?? 0);
   const save = () => download(report, `${wanted.first ?? "start"}-to-${wanted.last ?? "now"}`);
-  const rows = hits.slice(-mostShown).reverse().map((line) => pastSaleRow(line, report.givenBack(line.seq), mayRefund(day.account)));
+  const rows = tradeRows(day, { sales: hits, lateRefunds: report.lateRefunds.filter(isHit), givenBack, isPast: true });
   return [
     !report.whole && note("wait", `Only the newest ${count(mostLines)} lines were read. Choose fewer days to see the rest, or for totals.`),
     report.whole && !wanted.q && h("section.card.stack", h("h2", "Totals"), totalsList(report.totals), h("button.quiet", { onclick: save }, "Download as CSV")),
     h("p", { role: "status" }, `${plural(hits.length, "sale")} found.`, hits.length > mostShown && ` These are the newest ${mostShown}: search for others.`),
+    later?.whole === false && note("wait", `Over ${count(mostLines)} lines have followed these days, so what is shown as refunded may be out of date.`),
     rows.length > 0 && h("ul.card.rows", rows),
   ];
 }

@@ -5,6 +5,7 @@ import * as money from "/lib/money.js";
 import { facts } from "/lib/parts.js";
 import { balances, readLines, sum } from "/lib/period.js";
 import { plural } from "/lib/words.js";
+import { needsAsking, saleRefundedBy } from "/till/trade.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ count: number, taken: number, refunded: number, other: number, opening: number, closing: number }} Totals */
@@ -17,16 +18,17 @@ import { plural } from "/lib/words.js";
  * @param {AbortSignal} [signal]
  */
 export async function readReport(day, bounds, signal) {
-  const { account } = day;
+  const { account, items } = day;
   const { lines, whole } = await readLines(account, bounds, signal);
-  /** A line does not say whether its export is a refund. @type {Map<string | undefined, number>} */
-  const refunded = new Map();
-  for (const { kind, export: id } of lines) {
+  await items.recall(lines);
+  /** @type {Map<Line, number>} */
+  const asked = new Map();
+  for (const line of lines.filter(needsAsking)) {
     signal?.throwIfAborted();
-    if ((kind === "exported" || kind === "returned") && !refunded.has(id)) refunded.set(id, (await account.ask(`/exports/${id}`)).refunds ?? 0);
+    asked.set(line, await saleRefundedBy(account, line));
   }
   const isSale = (/** @type {Line} */ line) => day.isSale(line);
-  const refundOf = (/** @type {Line} */ line) => line.refunds ?? refunded.get(line.export);
+  const refundOf = (/** @type {Line} */ line) => asked.get(line) ?? line.refunds ?? 0;
   const sales = lines.filter(isSale);
   const refunds = lines.filter(refundOf);
   /** @type {Totals} */
@@ -39,7 +41,8 @@ export async function readReport(day, bounds, signal) {
   };
   /** How much of one sale these lines gave back. @param {number} seq */
   const givenBack = (seq) => -sum(refunds.filter((line) => refundOf(line) === seq));
-  return { account, lines, whole, isSale, refundOf, sales, totals, givenBack };
+  const lateRefunds = refunds.filter((line) => refundOf(line) < lines[0].seq);
+  return { account, items, lines, whole, isSale, refundOf, sales, lateRefunds, totals, givenBack };
 }
 
 /** @param {Totals} totals */

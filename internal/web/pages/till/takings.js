@@ -8,14 +8,17 @@ import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { readReport } from "/till/report.js";
+import { partyOf } from "/till/trade.js";
 
-export const mayRefund = (account) => account.spends && !account.removed && account.summary?.state !== "frozen";
+/** @typedef {import("/lib/period.js").Line} Line */
+
+const mayRefund = (account) => account.spends && !account.removed && account.summary?.state !== "frozen";
 
 export function takings(day, signal) {
   return live(h("section.stack.takings"), day, signal, () => {
     if (!day.whole) return notAddedUp(day.account);
-    const { sales, refunds, totals } = day;
-    const row = (line) => saleRow(line, refunds.get(line.seq) ?? 0, mayRefund(day.account));
+    const { sales, lateRefunds, refunds, totals } = day;
+    const rows = tradeRows(day, { sales, lateRefunds, givenBack: (seq) => refunds.get(seq) ?? 0 });
     return [
       (day.account.contact !== "live" || day.account.isBehind) &&
         note("wait", "The newest payments may be missing from these figures."),
@@ -31,9 +34,8 @@ export function takings(day, signal) {
           h("span", `Refunded: ${money.digits(totals.refunded)}`),
         ),
       ),
-      sales.length
-        ? h("ul.card.rows", sales.slice(-mostShown).reverse().map(row))
-        : h("p.aside", "No payments yet today."),
+      !sales.length && h("p.aside", "No payments yet today."),
+      rows.length > 0 && h("ul.card.rows", rows),
       sales.length > mostShown && h("p.aside", "Earlier payments are under Past sales, and in the download."),
       h("button.quiet", { onclick: () => download(day) }, "Download today as CSV"),
     ];
@@ -46,10 +48,31 @@ function notAddedUp({ removed, contact, region }) {
   return h("p.loading", "Adding up the day…");
 }
 
-/** A later day may have refunded more, so the refund's screen finds what is left. */
-export const pastSaleRow = (line, refunded, mayRefund) => saleRow(line, refunded, mayRefund, true);
+/**
+ * The newest rows of a period's list. A refund shows on its sale's row, or on one of its own if the sale is of an earlier period.
+ *
+ * @param {any} day
+ * @param {{ sales: Line[], lateRefunds: Line[], givenBack: (seq: number) => number, isPast?: boolean }} period
+ */
+export function tradeRows(day, { sales, lateRefunds, givenBack, isPast }) {
+  const lines = [...sales.slice(-mostShown), ...lateRefunds].sort((a, b) => b.seq - a.seq).slice(0, mostShown);
+  return lines.map((line) => (day.isSale(line) ? saleRow(day, line, givenBack(line.seq), isPast) : refundRow(line, isPast)));
+}
 
-function saleRow(line, refunded, mayRefund, isPast) {
+/** @param {Line} line @param {boolean} [isPast] */
+const whenAndWho = (line, isPast) => h("small", `${(isPast ? moment : clock)(line.time)} · ${partyOf(line)}`);
+
+/** @param {Line} line @param {boolean} [isPast] */
+function refundRow(line, isPast) {
+  const title = line.amount < 0 ? "Refund of an earlier sale" : "A refund came back";
+  return h(
+    "li.row",
+    h("span.what", h("b", title), line.memo && memoText(line.memo), whenAndWho(line, isPast)),
+    h("span.end", h("b.sum", money.signed(line.amount))),
+  );
+}
+
+function saleRow(day, line, refunded, isPast) {
   const href = link("refund", { seq: line.seq, history: line.history ?? "", amount: !isPast && money.plain(line.amount - refunded) });
   return h(
     "li.row",
@@ -57,17 +80,17 @@ function saleRow(line, refunded, mayRefund, isPast) {
       "span.what",
       h(
         "b",
-        memoText(line.memo ?? "Payment"),
+        memoText(day.items.memoOf(line) ?? "Payment"),
         " ",
         refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`),
       ),
       line.name && h("bdi", line.name),
-      h("small", `${(isPast ? moment : clock)(line.time)} · ${line.counterparty}`),
+      whenAndWho(line, isPast),
     ),
     h(
       "span.end",
       h("b.sum", money.digits(line.amount)),
-      mayRefund &&
+      mayRefund(day.account) &&
         refunded < line.amount &&
         h("a", { href, "aria-label": `Refund ${money.format(line.amount)} paid at ${clock(line.time)}` }, "Refund"),
     ),
@@ -82,9 +105,9 @@ export async function refund(till, query, signal) {
   if (left === 0) return [heading("Refund"), note("plain", "All of that sale has been refunded.")];
   const details = [
     ["To", line.name],
-    ["Address", line.counterparty],
+    ["Address", partyOf(line)],
     ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
-    ["Memo", line.memo],
+    ["Memo", till.day.items.memoOf(line)],
   ];
   function compose(fields) {
     const amount = money.parse(fields.amount);
