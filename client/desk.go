@@ -41,7 +41,8 @@ type Note struct {
 	Number  uint64       `json:"number"`
 	Time    charter.Time `json:"time"`
 	By      charter.Key  `json:"by"`
-	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance"`
+	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance,recovered,frozen,thawed,closed" doc:"The last four are recorded from level 3"`
+	With    *charter.Key `json:"with,omitempty" doc:"The other registrar, if two signed"`
 	Address string       `json:"address,omitempty"`
 	Name    string       `json:"name,omitempty" doc:"The account's"`
 	Text    string       `json:"text,omitempty" doc:"What was looked for, the reason for a statement, or the heir's name"`

@@ -46,6 +46,7 @@ type ProposedPayment struct {
 	Name   string         `json:"name,omitempty" doc:"Known only for an account of this region"`
 	Amount charter.Amount `json:"amount"`
 	Memo   string         `json:"memo,omitempty"`
+	State  string         `json:"state,omitempty" enum:"paid,on_its_way,returned,refunded" doc:"What has become of it, once it is approved. returned: another region refused it. refunded: it was cancelled or given back"`
 }
 
 // A ProposalPage has some of the last seven days' proposals, newest first.

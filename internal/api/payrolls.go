@@ -44,9 +44,10 @@ type PayrollPlan struct {
 	Generation    uint32         `json:"generation" doc:"The generation that was read, and that they must be signed for"`
 }
 
-// A PayrollPart is one order, to be signed under any new id.
+// A PayrollPart is one order.
 type PayrollPart struct {
-	Body []byte `json:"body" doc:"With its kind"`
+	ID   *order.ID `json:"id,omitempty" doc:"Given only for a single payment below level 3. Any other part is signed under any new id"`
+	Body []byte    `json:"body" doc:"With its kind"`
 }
 
 func (s *Server) addPayrollRoutes() {
@@ -137,7 +138,17 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 	if isSingle && len(wages.Rows) > 1 {
 		return out, refuse(client.CodeMalformed, "a single payment is one row")
 	}
-	books := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
+	var plainID order.ID
+	if isSingle && len(wages.Rows) == 1 {
+		if plainID, err = s.idWithoutRuns(ctx, wages.Rows[0]); err != nil {
+			return out, err
+		}
+	}
+	treasury := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
+	books, isPlain := payroll.Books(treasury), plainID != order.ID{}
+	if isPlain {
+		books = booksWithoutRuns{treasury}
+	}
 	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
 	if _, is := errors.AsType[payroll.RunError](err); is {
 		return out, refuse(client.CodeCannot, "%v", err)
@@ -152,7 +163,11 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 		out.Titles = append(out.Titles, fmt.Sprintf("%.80s", title.Text()))
 	}
 	for _, part := range plan.Parts {
-		out.Parts = append(out.Parts, PayrollPart{order.AppendBody(nil, part)})
+		if isPlain {
+			out.Parts = append(out.Parts, partWithoutRuns(plainID, part.Rows[0]))
+		} else {
+			out.Parts = append(out.Parts, PayrollPart{Body: order.AppendBody(nil, part)})
+		}
 	}
 	if plan.Obstacle != nil {
 		out.Obstacle = plan.Obstacle.Detail

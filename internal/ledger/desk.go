@@ -14,7 +14,7 @@ import (
 const (
 	cardTable     Table = 116 // slot
 	noteTable     Table = 117 // the complement of its number, so that the newest is first
-	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it
+	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it; or account, 0: its last freeze or recovery
 	// firstSignatureTable has, under a recovery's digest and a registrar's key, the number of the last note in which she drafted it, from level 3.
 	firstSignatureTable Table = 119
 )
@@ -66,12 +66,13 @@ func (v View) Cards(from, count int) iter.Seq2[int, Card] {
 	}
 }
 
-// A Note is an [order.Note] that was accepted.
+// A Note is an [order.Note] that was accepted, or an act on an account. See [Note.What].
 type Note struct {
 	order.Note
 	Number uint64 // its place among the treasury's orders, from 1
 	Time   charter.Time
 	By     charter.Key
+	With   charter.Key // the second registrar of an act, if it had one
 }
 
 func (n *Note) code(c *coder) {
@@ -82,6 +83,9 @@ func (n *Note) code(c *coder) {
 	number(c, &n.Number)
 	number(c, &n.Time)
 	c.fixed(n.By[:])
+	if n.isAct() {
+		c.fixed(n.With[:])
+	}
 }
 
 // keepNote tells a member, in her own history, of each time that it is opened to a registrar.

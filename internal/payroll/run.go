@@ -23,7 +23,7 @@ func ReadRun(view ledger.View, network *charter.Charter, account ledger.Account,
 	if _, err := fmt.Sscanf(from, "%d-%d-%d", &payee.Region, &payee.Account, &sum); err != nil && from != "" {
 		return page, errors.New("from must be the next of an earlier page")
 	}
-	payer, here := account.FirstPurse(), view.Region()
+	payer := account.FirstPurse()
 	run := view.Run(payer, name)
 	page = client.RunPage{Began: view.RunOrder(payer, run).Time, Follows: view.RunOrders(payer), Payments: []client.RunPayment{}}
 	for place := page.Follows; from == "" && place > 0 && page.Follows-place < client.MaxPage; place-- {
@@ -40,15 +40,20 @@ func ReadRun(view ledger.View, network *charter.Charter, account ledger.Account,
 		if page.Hidden = !mayRead(made.Account); page.Hidden {
 			break
 		}
-		state, refunded := fateOf(view, here, made.Account, paid)
-		if refunded >= paid.Amount {
-			state = Refunded
-		}
+		state, refunded := Fate(view, made.Account, paid)
 		page.Payments = append(page.Payments, client.RunPayment{
 			To: network.FormatAddress(paid.To), Amount: paid.Amount, Memo: paid.Memo, Time: made.Time, State: string(state), Refunded: refunded,
 		})
 	}
 	return page, nil
+}
+
+// Fate says what has become of a payment, and how much of it was given back.
+func Fate(view ledger.View, payer charter.AccountID, paid ledger.RunPayment) (state State, refunded charter.Amount) {
+	if state, refunded = fateOf(view, view.Region(), payer, paid); refunded >= paid.Amount {
+		state = Refunded
+	}
+	return state, refunded
 }
 
 func fateOf(view ledger.View, here charter.RegionID, payer charter.AccountID, paid ledger.RunPayment) (_ State, refunded charter.Amount) {

@@ -27,7 +27,8 @@ func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	console := w.console(t, "skerry-operator")
 	const row = `return [...document.querySelectorAll("[aria-label='Table of regions'] tr")]
 		.find((row) => row.cells[0].innerText === %s)?.innerText.replace(/\s+/g, " ").match(%s)`
-	console.seeRegions("^Holm Now Now 5 of 5 .*Act today store_set_aside, on node 2", "^Skerry Now Now 5 of 5 ", "^Voe Never Never Unknown Out of reach")
+	console.seeRegions(`^Holm \d+ s ago \d+ s ago 5 of 5 (?!Out of reach|Asking).*Act today store_set_aside, on node 2`,
+		`^Skerry \d+ s ago \d+ s ago 5 of 5 (?!Out of reach|Asking)`, "^Voe Never Never Unknown Out of reach")
 	console.lacks("set-aside-1")
 	console.look("regions")
 

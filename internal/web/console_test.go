@@ -70,7 +70,10 @@ func TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode(t *testing.T) {
 	check(t, skerry.PostNotice(t.Context(), must(holm.As(w.holm.Operator).Statement(t.Context()))(t)))
 	console.see("3 to go")
 	must(skerry.HandIn(t.Context(), certificate))(t)
-	console.see("2 to go about", "left", "1 of 3")
+	console.see("2 to go", "link or boat", "1 of 3")
+	console.await(`const { flood } = await import("/console/panels.js");
+		const outlook = (state) => flood({ backlog: { left: 2, decided: 1 }, floodStart: 0, status: { imports_per_second: 0.2 }, peers: [{ state, known: 3, decided: 1 }] })[0].textContent;
+		return outlook("linked").endsWith("about 10 s left") && outlook("apart").endsWith("link or boat")`)
 
 	aside := filepath.Join(w.skerry.Nodes[2].DataDir(), "set-aside-1")
 	check(t, os.Mkdir(aside, 0o700))

@@ -14,7 +14,7 @@ import { poll } from "/lib/wait.js";
 import { moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
-/** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string }[] }} Proposed */
+/** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string, state?: string }[] }} Proposed */
 /** @typedef {{ number: number, title: string, by: string, made: number, state: string, payments: number, total: number, waiting: number, obstacle?: string, orders?: Proposed[] }} Proposal */
 
 /** @type {Record<string, [tone: string, words: string]>} */
@@ -31,6 +31,13 @@ const states = {
 /** @type {Record<string, string>} */
 const kinds = { refund: "A refund.", standing: "A standing allowance: that treasury may draw up to this in all." };
 
+/** What has become of an approved payment, unless it is simply paid. @type {Record<string, object>} */
+const fates = {
+  on_its_way: { detail: "On its way" },
+  returned: { tone: "bad", state: "Sent back", detail: "Its island refused it, and the treasury has the money again." },
+  refunded: { tone: "bad", state: "Refunded", detail: "It was cancelled, or given back." },
+};
+
 /** @param {Console} app */
 async function readAll({ network, keys }) {
   /** @type {Proposal[]} */
@@ -40,6 +47,21 @@ async function readAll({ network, keys }) {
     all.push(...proposals);
     if (!more) return all;
   }
+}
+
+/** @param {{ to: string, amount: number, memo?: string }} payment */
+export const paymentKey = ({ to, amount, memo = "" }) => `${to} ${amount} ${memo}`;
+
+/** Gives each payment that was declined in the last seven days the number of its proposal. @param {Console} app */
+export async function declinedPayments(app) {
+  /** @type {Map<string, number>} */
+  const numbers = new Map();
+  for (const { number } of (await readAll(app)).filter(({ state }) => state === "declined").reverse()) {
+    /** @type {Proposal} */
+    const { orders = [] } = await app.network.here.ask(`/v1/proposals/${number}`, { key: app.keys.approver });
+    for (const payment of orders.flatMap(({ payments }) => payments)) numbers.set(paymentKey(payment), number);
+  }
+  return numbers;
 }
 
 const isWaiting = (/** @type {{ state: string }} */ { state }) => state === "waiting";
@@ -84,7 +106,7 @@ export async function proposal({ network, keys }, query, signal) {
   /** @type {Proposal} */
   const { number, title, by, made, state, total, waiting, obstacle, orders = [] } = await here.ask(`/v1/proposals/${Number(query.number)}`, { key: keys.approver });
   const payments = orders.flatMap(({ kind, state, refusal, payments }) =>
-    payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: refusal ? sentence(refusal) : kinds[kind] })),
+    payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: refusal ? sentence(refusal) : kinds[kind], ...fates[payment.state ?? "paid"] })),
   );
   const drafts = orders.filter(isWaiting).map(({ order }) => fromBase64(order));
   const second = keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && [here.treasurers, here.registrars].flat().includes(id));

@@ -20,6 +20,7 @@ import { capital, count, moment } from "/lib/words.js";
  * @property {number} account its number
  * @property {string} last_freeze
  * @property {string} last_recovery
+ * @property {"freeze" | "recovery"} [latest]
  * @property {string} [name]
  * @property {boolean} [frozen]
  * @property {boolean} [closed]
@@ -56,6 +57,7 @@ export async function thaw(app, { address, account, last_freeze }) {
 export async function member(app, { address }, signal) {
   const held = await readMember(app, address);
   const { frozen, closed, handover } = held;
+  const advice = held.latest === "recovery" ? "It has been recovered since it was frozen." : "If a lost phone still has its key, recover it before you thaw it.";
   /** @param {() => Promise<unknown>} act @param {string} consent @param {string} words @param {Element} button */
   const change = (act, consent, words, button) =>
     h("section.card", consentForm(() => act().then(() => signal.aborted || replace("member", { address })), { consent, signal }, h("p", words), button));
@@ -65,7 +67,7 @@ export async function member(app, { address }, signal) {
     h("section.card.stack", whose(held), h("p", frozen && badge("bad", "Frozen"), " ", closed && badge("bad", "Closed to payments"), !frozen && !closed && badge("good", "Open"))),
     handover && note("wait", `The ${handover.errand} of this account waits for a second registrar. `, h("a", { href: link("second-registrar", { address }) }, "Go on with it")),
     frozen
-      ? change(() => thaw(app, held), "No lost phone can still use this account", "It can be paid, but cannot spend. Recover it before you thaw it.", h("button.quiet", "Thaw the account"))
+      ? change(() => thaw(app, held), "No lost phone can still use this account", `It can be paid, but cannot spend. ${advice}`, h("button.quiet", "Thaw the account"))
       : change(() => freeze(app, held), "This is the member's account", "A freeze stops spending here at once, and in travel purses by the next link or boat.", h("button", "Freeze the account")),
     h("div.buttons", onward("recover", "Recover to a new phone"), onward("statement", "Statement"), onward("recover", "Hand to an heir", { heir: "yes" })),
     cardForm(app, held),

@@ -11,7 +11,7 @@ import { capital, count, moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ address: string, name?: string, number?: string, phone?: string, state: string }} Member */
-/** @typedef {{ number: number, time: number, by: string, errand: string, address?: string, name?: string, text?: string }} Note */
+/** @typedef {{ number: number, time: number, by: string, with?: string, errand: string, address?: string, name?: string, text?: string }} Note */
 
 /** @param {Member} member */
 const memberRow = ({ address, name, number, phone, state }) =>
@@ -98,21 +98,30 @@ export function desk(app, _, signal) {
 }
 
 /** @type {Record<string, string>} */
-const errands = { search: "Searched for", statement: "Read a statement", recovery: "Began a recovery", inheritance: "Began an inheritance" };
+const errands = {
+  search: "Searched for",
+  statement: "Read a statement",
+  recovery: "Began a recovery",
+  inheritance: "Began an inheritance",
+  recovered: "Gave a new key to",
+  frozen: "Froze",
+  thawed: "Thawed",
+  closed: "Closed",
+};
 
 /** @param {Console} app @param {{ before?: string }} query */
 export async function record({ network, keys }, { before }) {
   /** @type {{ notes: Note[], more: boolean }} */
   const { notes, more } = await network.here.ask(`/v1/notes?before=${Number(before ?? 0)}`, { key: keys.approver });
   /** @param {Note} noted */
-  const row = ({ time, by, errand, address, name, text }) =>
+  const row = ({ time, by, with: second, errand, address, name, text }) =>
     h(
       "li.row",
       h(
         "span.what",
         h("b", errands[errand], text && [": ", h("bdi", text)]),
         address && h("small", h("bdi", name), ` ${address}`),
-        h("small", `${moment(time)} · registrar ${fingerprint(by)}`),
+        h("small", `${moment(time)} · registrar ${fingerprint(by)}`, second && ` and registrar ${fingerprint(second)}`),
       ),
     );
   return [

@@ -13,7 +13,7 @@ import { poll } from "/lib/wait.js";
 import { count } from "/lib/words.js";
 
 function overview({ network, keys }, _, signal) {
-  const title = [h("div.titlebar", h("h1", `${network.here.title} console`), !network.demo && signOut(network)), sectionLinks({ network, keys }, signal)];
+  const title = [h("div.titlebar", h("h1", `${network.here.title} console`), keys.all.some((key) => !key.isSample) && signOut(network)), sectionLinks({ network, keys }, signal)];
   const inviting = h("section.card.stack", h("h2", "Invite a member"), invitations(network, keys.registrar));
   if (!keys.overseer)
     return [title, inviting, h("a", { href: "#sign-in" }, "Add an operator's or a treasurer's key to see the region")];

@@ -33,8 +33,7 @@ export function chart({ network, status, peers }) {
   );
 }
 
-export function contact({ state, last_heard }, now) {
-  if (state === "linked") return "now";
+export function contact({ last_heard }, now) {
   return last_heard ? `${span(now - last_heard)} ago` : "never";
 }
 

@@ -8,7 +8,7 @@ import { h, show } from "/lib/dom.js";
 import { canBeAskedBack, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
-import { facts, figure, heading, memoText, note } from "/lib/parts.js";
+import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
 import { lineAt, matches } from "/lib/period.js";
 import { link } from "/lib/router.js";
 import { moment } from "/lib/words.js";
@@ -23,7 +23,7 @@ const mostShown = 20;
 export async function mistakes(account, signal) {
   /** @type {{ lines: Line[] }} */
   const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}`);
-  return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(lines.filter(canBeAskedBack)) };
+  return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(account, lines) };
 }
 
 /** @param {any} account @param {Line[]} requests newest first @param {AbortSignal} signal */
@@ -37,17 +37,30 @@ async function requestNotes(account, requests, signal) {
   });
 }
 
-/** @param {Line[]} payments */
-function paymentList(payments) {
+/** @param {any} account @param {Line} line */
+function onItsWayBadge(account, line) {
+  const element = h("span");
+  account.ask(`/exports/${line.export}`).then(
+    (/** @type {{ state: string }} */ { state }) => show(element, state === "refunded" ? badge("bad", "Sent back") : state !== "imported" && badge("wait", "On its way")),
+    () => show(element, badge("plain", "Not known to have arrived")),
+  );
+  return element;
+}
+
+/** @param {any} account @param {Line[]} lines newest first */
+function paymentList(account, lines) {
+  const payments = lines.filter(canBeAskedBack);
+  const cameBack = new Set(lines.filter(({ kind }) => kind === "returned").map((line) => line.export));
+  const fate = (/** @type {Line} */ line) => line.export && (cameBack.has(line.export) ? badge("bad", "Sent back") : onItsWayBadge(account, line));
   /** @param {Line} line */
   const row = (line) =>
     h(
       "li.row",
-      h("span.what", h("b", memoText(line.memo ?? "Payment")), h("small", `${moment(line.time)} · ${line.counterparty}`)),
-      h("span.end", h("b.sum", money.digits(-line.amount)), " ", h("a", { href: link("ask-back", claimOn(line)) }, "Ask back")),
+      h("span.what", h("b", memoText(line.memo ?? "Payment"), " ", fate(line)), h("small", `${moment(line.time)} · ${line.counterparty}`)),
+      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && h("a", { href: link("ask-back", claimOn(line)) }, "Ask back")),
     );
   const list = h("ul.card.rows");
-  const draw = (words = "") => show(list, payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
+  const draw = (words = "") => list.replaceChildren(...payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
   const search = h("input", { type: "search", oninput: (/** @type {any} */ { target }) => draw(target.value) });
   draw();
   return payments.length > 0 && [h("h2", "Recent payments"), h("label.field", h("span", "Find by address, memo or amount"), search), list];

@@ -14,9 +14,8 @@ function rolesOf({ operators, treasurers, registrars }, key) {
 /** Returns { overseer, treasurer, registrar, approver }: whichever of those keys this browser holds, and `all` of them, by the charter as it is now. */
 export async function officerKeys({ demo, here, shelf }) {
   const samples = demo?.regions.find(({ name }) => name === here.name);
-  const held = samples
-    ? await Promise.all([samples.operator, samples.registrar, samples.treasurer].map(keyFromSeed))
-    : ((await shelf.get("officers")) ?? []);
+  const lent = samples ? await Promise.all([samples.operator, samples.registrar, samples.treasurer].map(keyFromSeed)) : [];
+  const held = [...((await shelf.get("officers")) ?? []), ...lent.map((key) => ({ ...key, isSample: true }))];
   const holding = (role) => held.find((key) => rolesOf(here, key)[role]);
   const roles = ["overseer", "treasurer", "registrar", "approver"];
   return { ...Object.fromEntries(roles.map((role) => [role, holding(role)])), all: held };
@@ -58,9 +57,9 @@ export const signOut = ({ shelf }) =>
   form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", "Sign out"));
 
 /** Starts the page again if another tab has signed out of any of these keys, and returns whether it has. */
-export async function leaveIfSignedOut({ demo, shelf }, ...keys) {
+export async function leaveIfSignedOut({ shelf }, ...keys) {
   const held = (await shelf.get("officers")) ?? [];
-  const signedOut = !demo && keys.some((key) => key && !held.some(({ id }) => id === key.id));
+  const signedOut = keys.some((key) => key && !key.isSample && !held.some(({ id }) => id === key.id));
   if (signedOut) restart();
   return signedOut;
 }

@@ -36,7 +36,7 @@ export function alarms(watch) {
 
 export function summary(watch) {
   const { status, peers, answering } = watch;
-  const raised = new Set(answering.flatMap(({ alarms = [] }) => alarms.map(({ detail }) => detail))).size;
+  const raised = answering.length && alarmNotes(members(watch)).length + (watch.report?.findings?.length ?? 0);
   const tile = (name, value, detail) => h("div.card", h("dt", name), h("dd", h("b", value), h("small", detail)));
   const [up, linked] = [members(watch).filter((node) => node.up), peers.filter(({ state }) => state === "linked")];
   const payments = watch.silent ? "Unknown" : status.fenced ? "Read-only" : status.ready ? "Working" : "Waiting";
@@ -111,8 +111,10 @@ export function flood({ backlog, floodStart, status, current, peers }) {
   const stopped = waiting.filter((peer) => peer.halted || peer.held);
   function outlook() {
     if (!moving.length) return stopped.some((peer) => peer.halted) ? "halted" : "held by a cap";
-    if (rate) return !stopped.length && `about ${span((1000 * backlog.left) / rate)} left`;
-    return moving.every(({ state }) => state === "apart") ? "waiting for a link or boat" : "not here yet";
+    // A rate says nothing of when a boat will come.
+    const apart = moving.filter(({ state }) => state === "apart");
+    if (apart.length === moving.length) return rate ? "by link or boat" : "waiting for a link or boat";
+    return rate ? !stopped.length && !apart.length && `about ${span((1000 * backlog.left) / rate)} left` : "not here yet";
   }
   return [
     h("p.reading", h("b", `${count(backlog.left)} to go`), h("small", outlook())),
@@ -191,7 +193,7 @@ export function peers({ peers, status }) {
     peer.stated ? [money.digits(peer.inbound), h("small", ` as of ${span(status.time - peer.stated)} ago`)] : "Unknown",
   ];
   return table(
-    ["Island", "Link", "Last contact", "Pending out", "Oldest", "In flight to us"],
+    ["Island", "Link", "Last message", "Pending out", "Oldest", "In flight to us"],
     peers.sort((a, b) => urgency(a) - urgency(b)).map(row),
   );
 }

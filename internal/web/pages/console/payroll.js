@@ -2,6 +2,7 @@
 // A payroll's preview, its payment, and its rows' states afterwards. A node reads the file and judges the rows, by the
 // command line's own code, so either can take up what the other began.
 
+import { declinedPayments, paymentKey } from "/console/approvals.js";
 import { paymentsTable } from "/console/payments-table.js";
 import { newPart, Signer } from "/console/spending.js";
 import { fromBase64 } from "/lib/bytes.js";
@@ -14,8 +15,8 @@ import { count, moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ title: string, content: Uint8Array, run?: string, similar?: string, isTyped?: boolean }} Source */
-/** @typedef {{ line: number, to: string, amount: number, state: string, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
-/** @typedef {{ titles: string[], rows: Row[], parts: { body: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
+/** @typedef {{ line: number, to: string, amount: number, memo?: string, state: string, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
+/** @typedef {{ titles: string[], rows: Row[], parts: { body: string, id?: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
@@ -61,6 +62,15 @@ async function readPlan({ network: { here }, keys }, { content, run = "", simila
 export async function reviewPayroll(app, source, signal) {
   const screen = h("div.screen");
   const progress = h("p", { role: "status" });
+  const declinedIn = await declinedPayments(app);
+  const isLocal = (/** @type {Row} */ { to }) => to.startsWith(`${app.network.here.name}-`);
+
+  /** @param {Plan} plan */
+  function sentWords({ rows, total }) {
+    const paid = rows.filter((row) => isDue(row) && isLocal(row)).reduce((sum, { amount }) => sum + amount, 0);
+    const abroad = `Sent ${money.format(total - paid)} to other islands. Recent payments, under Treasury, show what is on its way or was sent back.`;
+    return [paid > 0 && `Paid ${money.format(paid)}.`, paid < total && abroad].filter(Boolean).join(" ");
+  }
 
   /** @param {Plan} shown */
   async function carryOut(shown) {
@@ -71,12 +81,12 @@ export async function reviewPayroll(app, source, signal) {
       return answer(undefined, note("wait", "Something has changed since the preview, so nothing was sent. Check it again."));
 
     const signer = new Signer(app.network, app.keys.treasurer, plan.generation);
-    const parts = plan.parts.map(({ body }) => newPart(fromBase64(body)));
+    const parts = plan.parts.map(({ body, id }) => newPart(fromBase64(body), id));
     progress.textContent = "Sending…";
     const problems = await (plan.needs_approval
       ? signer.propose(parts, `${source.title} ${source.run ?? ""}`.trim())
       : signer.pay(parts, (done) => (progress.textContent = `Sent ${count(done)} of ${plural(parts.length, "order")}…`)));
-    const success = plan.needs_approval ? "Proposed. Nothing is paid until another treasurer or a registrar approves it, under Approvals." : `Paid ${money.format(plan.total)}.`;
+    const success = plan.needs_approval ? "Proposed. Nothing is paid until another treasurer or a registrar approves it, under Approvals." : sentWords(plan);
     const outcome = problems.length ? note("bad", `This was cut short. ${problems[0].message} To go on is safe: no row is paid twice.`) : note("good", success);
     progress.textContent = "";
     // An answer is not kept for the next plan, in which a single payment would be similar to itself.
@@ -97,7 +107,7 @@ export async function reviewPayroll(app, source, signal) {
     h("section.card.stack", form(() => answer("skip"), h("button.quiet", "Already paid: skip")), form(() => answer("pay"), h("button.quiet", "Not paid yet: count as due")));
   /** @param {Plan} plan */
   function sentCard({ rows: [row], needs_approval: isProposed }) {
-    const state = isProposed ? "waiting" : row.to.startsWith(`${app.network.here.name}-`) ? "paid" : "on_its_way";
+    const state = isProposed ? "waiting" : isLocal(row) ? "paid" : "on_its_way";
     return h("section.card.stack", paymentsTable([describe({ ...row, state, like: undefined })], "payroll.csv"));
   }
   const checkAgain = () => form(() => answer(), h("button.quiet", "Check the rows again"));
@@ -117,7 +127,7 @@ export async function reviewPayroll(app, source, signal) {
       screen,
       title(),
       h("div.stack", { role: "status" }, outcome, warnings(plan, source, Boolean(outcome))),
-      h("section.card.stack", paymentsTable(plan.rows.map(describe), "payroll.csv")),
+      h("section.card.stack", paymentsTable(plan.rows.map((row) => describe(row, declinedIn.get(paymentKey(row)))), "payroll.csv")),
       mustAnswer && answerCard(),
       due > 0 && !mustAnswer && !plan.obstacle && h("section.card", consentForm(() => carryOut(plan), { consent, signal }, progress, h("button", label))),
       checkAgain(),
@@ -144,9 +154,10 @@ function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval
   ];
 }
 
-/** @param {Row} row */
-function describe(row) {
+/** @param {Row} row @param {number} [declinedIn] a proposal of the same payment */
+function describe(row, declinedIn) {
   const [tone, state] = states[row.state];
+  if (declinedIn && row.state === "due" && !row.like) return { ...row, tone, state, detail: `Declined before, in proposal ${declinedIn}` };
   const when = row.time && moment(row.time);
   const { like, refunded } = row;
   const earlier = like && [`Earlier: ${money.format(like.amount)}`, `“${like.memo}”`, states[like.state][1].toLowerCase(), moment(like.time), like.to && `to ${like.to}`, like.run && `in the run “${like.run}”`];

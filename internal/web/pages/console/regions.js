@@ -50,6 +50,7 @@ export function regions({ network, keys }, _, signal) {
     else draw();
   }
   for (const row of rows) poll(signal, askEvery, () => update(row));
+  poll(signal, 1000, () => void draw());
 
   const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
   return [
@@ -119,7 +120,7 @@ function order(/** @type {Row} */ { health, current }) {
 
 /** @param {Row} row */
 function line({ region, health, current, heard }) {
-  const ago = (/** @type {number | undefined} */ time) => (current ? "Now" : time ? `${span(Date.now() - time)} ago` : "Never");
+  const ago = (/** @type {number | undefined} */ time) => (time ? `${span(Date.now() - time)} ago` : "Never");
   const cells = [ago(health?.at), ago(Math.max(heard ?? 0, health?.at ?? 0)), health ? `${health.ready} of ${region.nodes.length}` : "Unknown"];
   const reach = !current && badge("plain", current === undefined ? "Asking…" : "Out of reach");
   return h(

@@ -26,8 +26,7 @@ export async function openTreasury({ here }, key) {
 }
 
 /** @param {Uint8Array} body @returns {Part} */
-export function newPart(body) {
-  const id = orders.newID();
+export function newPart(body, id = orders.newID()) {
   return { id, draftID: `647261667400${body[0].toString(16).padStart(2, "0")}${id.slice(14)}`, body };
 }
 

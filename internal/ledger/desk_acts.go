@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"math"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// From level 3 the record has the registrars' acts on accounts too. No order can carry these errands.
+const (
+	actRecovered order.Errand = 100 + iota
+	actFrozen
+	actThawed
+	actClosed
+)
+
+var acts = [...]string{"recovered", "frozen", "thawed", "closed"}
+
+func (n *Note) isAct() bool { return n.Errand >= actRecovered }
+
+// What names a note's errand, or its act.
+func (n *Note) What() string {
+	if n.isAct() {
+		return acts[n.Errand-actRecovered]
+	}
+	return n.Errand.String()
+}
+
+// recordAct is given each of the treasury's orders that was accepted.
+func (l *Ledger) recordAct(signed *order.Signed) {
+	if l.Level() < charter.Level3 {
+		return
+	}
+	var act order.Note
+	switch body := signed.Body.(type) {
+	case order.Recover:
+		act = order.Note{Errand: actRecovered, Account: body.Account}
+	case order.Freeze:
+		if act = (order.Note{Errand: actThawed, Account: body.Account}); body.Frozen {
+			act.Errand = actFrozen
+		}
+	case order.Close:
+		act = order.Note{Errand: actClosed, Account: body.Account}
+	default:
+		return
+	}
+	signers := l.EntitledSigners(signed)
+	note := Note{Note: act, Number: l.summary.Official + 1, Time: l.now, By: signers[0]}
+	if len(signers) > 1 {
+		note.With = signers[1]
+	}
+	l.insert(noteTable, key(math.MaxUint64-note.Number), &note)
+	if act.Errand == actRecovered || act.Errand == actFrozen {
+		l.put(lastNoteTable, protectionKey(act.Account), &note)
+	}
+}
+
+func protectionKey(account charter.AccountID) []byte { return key(uint64(account), 0) }
+
+// LatestProtection says whether an account's last "freeze" or its last "recovery" is the later. It is empty if neither has come at level 3.
+func (v View) LatestProtection(account charter.AccountID) string {
+	var note Note
+	v.get(lastNoteTable, protectionKey(account), &note)
+	return map[order.Errand]string{actFrozen: "freeze", actRecovered: "recovery"}[note.Errand]
+}
