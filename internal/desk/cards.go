@@ -15,7 +15,7 @@ const CardsAtOnce = 768
 // The columns of a card in a spreadsheet.
 var (
 	NumberColumn = sheet.Column{Name: "number", Words: []string{"no", "nr", "id"}}
-	PhoneColumn  = sheet.Column{Name: "phone", Words: []string{"telephone", "tel", "mobile", "cell"}, Outranks: true}
+	PhoneColumn  = sheet.Column{Name: "phone", Words: []string{"telephone", "tel", "mobile", "cell", "cellphone", "contact"}, Outranks: true}
 )
 
 var (
@@ -33,6 +33,9 @@ func CheckCard(number, phone string) error {
 	}
 	if number != "" && NumberKey(number) == "" {
 		return fmt.Errorf("the member number %q has no letter or digit", number)
+	}
+	if phoneForm.MatchString(number) && number[0] == '+' {
+		return fmt.Errorf("%q is a phone number, in the place of the member number", number)
 	}
 	if phone != "" && (!phoneForm.MatchString(phone) || len(appendDigits(nil, phone)) < leastPhoneDigits) {
 		return fmt.Errorf("%q is not one phone number of at least %d digits", phone, leastPhoneDigits)

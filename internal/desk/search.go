@@ -39,8 +39,10 @@ func ParseQuery(text string) (*Query, error) {
 	if len(q.words) == 0 {
 		return nil, errors.New("a search needs a name, a member number, a phone number or an address")
 	}
-	if digits := appendDigits(nil, text); len(digits) >= leastPhoneDigits && !strings.ContainsFunc(text, unicode.IsLetter) {
-		q.phone = string(digits)
+	if typed := slices.DeleteFunc([]byte(text), func(b byte) bool { return !isDigit(b) }); len(typed) >= leastPhoneDigits && !strings.ContainsFunc(text, unicode.IsLetter) {
+		if q.phone = string(appendDigits(nil, text)); len(q.phone) < leastPhoneDigits {
+			q.phone = string(typed[len(typed)-leastPhoneDigits:]) // These zeros are no prefix for dialling.
+		}
 	}
 	return q, nil
 }
@@ -98,6 +100,11 @@ func beginsWord(text []byte, word string) bool {
 func isUnspaced(word string) bool {
 	first, _ := utf8.DecodeRuneInString(word)
 	return first >= utf8.RuneSelf && unicode.In(first, unicode.Han, unicode.Hangul, unicode.Hiragana, unicode.Katakana, unicode.Thai)
+}
+
+// NameKey is the same for one name in any order of its words, and with any case, accents or punctuation.
+func NameKey(name string) string {
+	return strings.Join(slices.Sorted(strings.FieldsSeq(string(appendFolded(nil, name)))), " ")
 }
 
 // NumberKey is the same for every way of writing one member number: "M-0042" and "m42".

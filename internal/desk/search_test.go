@@ -50,3 +50,18 @@ func TestACardThatCouldNeverBeFoundIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPhonesLastSixDigitsFindItThoughTheyBeginWithZeros(t *testing.T) {
+	for _, last := range []string{"090123", "000 123", "000000"} {
+		q, _ := ParseQuery(last)
+		if q.MatchCard(nil, []byte("+44 7700 "+last)) != Partly || q.MatchCard(nil, []byte("+44 7700 1"+last[1:])) != None {
+			t.Errorf("%q does not find just the phone that ends with it", last)
+		}
+	}
+}
+
+func TestAPhoneIsNoMemberNumber(t *testing.T) {
+	if CheckCard("+44 7700 900456", "") == nil {
+		t.Error("it was taken for one")
+	}
+}

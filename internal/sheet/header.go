@@ -49,9 +49,7 @@ var (
 // layout returns the first record that is no title or header, and the place of each column in the rest.
 // A record that may be somebody's row, however damaged, is never taken for a title.
 func (t Table) layout(records []Row) (first int, places []int, err error) {
-	named := slices.IndexFunc(records, func(r Row) bool {
-		return slices.ContainsFunc(r.Cells, func(cell string) bool { return someName.MatchString(cell) || t.Names(cell) })
-	})
+	named := slices.IndexFunc(records, t.mayNameSomebody)
 	if named < 0 {
 		named = min(1, len(records))
 	}
@@ -65,6 +63,19 @@ func (t Table) layout(records []Row) (first int, places []int, err error) {
 		first++
 	}
 	return first, t.placesByOrder(records[first:]), nil
+}
+
+// compound is what a title or a heading joins with hyphens, as in "End-of-year" and "Wages-2031-May".
+var compound = regexp.MustCompile(`(?i)\pL+(\p{Pd}\pL{2,}){2,}\b|\pL+\p{Pd}(\pL{3,}\p{Pd}20\d\d|20\d\d\p{Pd}(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*)\b`)
+
+func (t Table) mayNameSomebody(record Row) bool {
+	return slices.ContainsFunc(record.Cells, func(cell string) bool {
+		if !someName.MatchString(cell) {
+			return t.Names(cell)
+		}
+		isProse := t.isTitle(record) && !strings.Contains(cell, ".pub") && !someName.MatchString(compound.ReplaceAllString(cell, " "))
+		return !isProse || t.Names(cell) || slices.ContainsFunc(someName.FindAllString(cell, -1), t.Names)
+	})
 }
 
 func wordsOf(heading string) []string {
@@ -126,6 +137,7 @@ func (t Table) placesByHeader(header Row) ([]int, error) {
 
 // placesByOrder passes over empty columns, but not where a required one
 // should be: if the amounts are missing, the next column must not be paid.
+// Nor does it where there are several optional ones, since any of them may be the empty one.
 func (t Table) placesByOrder(records []Row) (places []int) {
 	nextUsed := func(from int) int {
 		next := -1
@@ -136,13 +148,14 @@ func (t Table) placesByOrder(records []Row) (places []int) {
 		}
 		return from + max(next, 0)
 	}
+	optional := slices.DeleteFunc(slices.Clone(t.Columns[t.Required:]), func(c Column) bool { return c.Headed })
 	at := 0
 	for i, column := range t.Columns {
 		if column.Headed {
 			places = append(places, -1)
 			continue
 		}
-		if i == 0 || i >= t.Required {
+		if i == 0 || i >= t.Required && len(optional) == 1 {
 			at = nextUsed(at)
 		}
 		places = append(places, at)
