@@ -49,7 +49,7 @@ type Amendment struct {
 
 var (
 	// ErrAlreadyAmended means that an amendment has been applied, or that it
-	// belongs to a fork that has been mended.
+	// belongs to a fork that has been mended, or to the time before a migration.
 	ErrAlreadyAmended = errors.New("that amendment is already applied")
 	// ErrAmendmentEarly means that an earlier amendment must come first.
 	ErrAmendmentEarly = errors.New("an earlier amendment is missing")
@@ -108,6 +108,8 @@ func (c *Charter) checkNews(amendment Amendment) error {
 	switch {
 	case amendment.Network != c.Network:
 		return errors.New("the amendment is for another network")
+	case slices.Contains(c.Former, amendment.Amends):
+		return ErrAlreadyAmended
 	case amendment.Number > c.Number+1:
 		return fmt.Errorf("%w: this is number %d and the next is %d", ErrAmendmentEarly, amendment.Number, c.Number+1)
 	case amendment.Number == 0:

@@ -51,6 +51,8 @@ type Charter struct {
 	Regions         []Region `json:"regions"`
 	// Openings has, in a network that was migrated from an earlier release, the hash of the books that each region began with.
 	Openings map[RegionID]Hash `json:"openings,omitempty"`
+	// Former has, in such a network, the hash of each charter that was amended before the migration. Old drives still carry those amendments.
+	Former []Hash `json:"former,omitempty"`
 	// Number counts the amendments applied.
 	Number uint64 `json:"-"`
 	// Mended is the number of the last amendment that ended a fork.

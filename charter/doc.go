@@ -38,6 +38,8 @@
 //   - A region's `nodes`: five of `{id, checkpoint_key, tls_key, cargo_key, peer, link, api}`. The
 //     cargo key is X25519.
 //   - `openings`: in a migrated network, by region id: the hash of the books that it began with.
+//   - `former`: in a migrated network, from level 3: the `amends` of each amendment from before the
+//     migration. An amendment of one of those counts as applied, and is no rival.
 //
 // # Amendments
 //

@@ -39,6 +39,9 @@ func (a Amendment) NeedsLevel() Level {
 
 // needsLevel is [Amendment.NeedsLevel] for a charter.
 func (c *Charter) needsLevel() Level {
+	if c.Former != nil {
+		return Level3
+	}
 	if c.Level != 0 || c.InflowCap != 0 || c.TreasuryLimit != 0 || c.Openings != nil {
 		return Level2
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 )
@@ -39,17 +41,26 @@ func (balanceCommand) Run(s *session, member *actor) error {
 	}
 	for _, standing := range account.Standing {
 		if !standing.Ended {
-			s.describeStanding(&p, account.Address, standing)
+			s.describeStanding(&p, account, standing)
 		}
 	}
 	return s.report(account, "%s", &p)
 }
 
-func (s *session) describeStanding(p *page, address string, standing client.Standing) {
+func (s *session) describeStanding(p *page, account client.Account, standing client.Standing) {
+	address := account.Address
 	marks := "up to " + s.money(standing.High) + " when below " + s.money(standing.Low)
 	payer, _ := s.charter.ParseAddress(standing.From)
 	isTreasury := payer.Account == charter.Treasury
+	isMutual := slices.ContainsFunc(account.Standing, func(back client.Standing) bool {
+		from, _ := s.charter.ParseAddress(back.From)
+		return !back.Ended && s.regionName(from.Region) == standing.To && back.To == s.regionName(payer.Region)
+	})
 	switch {
+	case isTreasury && standing.High == 0:
+		p.line("%s gives %s an allowance of nothing, so that it may itself be topped up from there.", standing.From, standing.To)
+	case isTreasury && !isMutual:
+		p.line("%s would top up %s, %s, but is not asked until %[2]s gives it an allowance too.", standing.From, standing.To, marks)
 	case standing.From == address && !isTreasury:
 		p.line("If its purse in %s asks, it tops that %s; %s of %s has been granted. A purse that was sent home from there has stopped asking: add --region %[1]s to see.",
 			standing.To, marks, s.money(standing.Granted), s.money(standing.Cap))

@@ -64,6 +64,10 @@ func Prepare(all []*opening.Books) (*Plan, error) {
 		return nil, err
 	}
 	p.carryPurses()
+	p.carryTreasuryAllowances()
+	for _, hash := range newest.Former {
+		p.Charter.Former = append(p.Charter.Former, charter.Hash(hash))
+	}
 	p.refound()
 	return p, nil
 }

@@ -171,3 +171,37 @@ func TestTheDeepAuditHoldsMigratedBooksToTheOpeningThatWasSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestATreasuryGoesOnAskingForItsTopUps(t *testing.T) {
+	all := someBooks(t)
+	for _, books := range all {
+		if books.Region == 1 {
+			books.Allowances = []opening.Allowance{{From: charter.Address{Region: 2}, Low: 70, High: 90}}
+		} else {
+			books.Standings = []opening.Standing{{Region: 1, Cap: 500, Low: 70, High: 90}}
+		}
+	}
+	plan := must(migrate.Prepare(all))(t)
+	if given := plan.Regions[0].Standings; !slices.Equal(given, []opening.Standing{{Region: 2}}) {
+		t.Errorf("it asks only if it gives its payer an allowance, which must be of nothing, and it gives %v", given)
+	}
+	if given := plan.Regions[1].Standings; len(given) != 1 || given[0].Cap != 500 {
+		t.Errorf("the payer gives %v", given)
+	}
+}
+
+func TestAnAmendmentFromBeforeTheMigrationIsNoRival(t *testing.T) {
+	all, old := someBooks(t), chartertest.New("migrated", 2).Charter
+	for _, books := range all {
+		books.Amendments, books.Former = 1, []opening.Hash{opening.Hash(old.Hash())}
+	}
+	migrated := must(migrate.Prepare(all))(t).Charter
+	amendment := old.Next(charter.Amendment{Reason: "at sea"})
+	if _, err := migrated.Preview(amendment); !errors.Is(err, charter.ErrAlreadyAmended) {
+		t.Errorf("the old amendment gives %v", err)
+	}
+	amendment.Amends[0]++
+	if _, err := migrated.Preview(amendment); !errors.Is(err, charter.ErrForked) {
+		t.Errorf("one of an unknown charter gives %v", err)
+	}
+}

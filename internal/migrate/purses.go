@@ -99,3 +99,24 @@ func (p *Plan) listPurses(home *Region) {
 		purse.Founders, purse.Recalled = spendingKeys(home.account(purse.Account)), recalled[name{purse.Account, purse.Region}]
 	}
 }
+
+// carryTreasuryAllowances has each treasury that was topped up go on asking. It now asks only
+// while it gives its payer an allowance too, so one that gave none gives one of nothing.
+func (p *Plan) carryTreasuryAllowances() {
+	for _, payer := range p.Regions {
+		for _, terms := range payer.Standings {
+			if terms.Account != charter.Treasury || terms.Ended {
+				continue
+			}
+			holder := p.region(terms.Region)
+			nothing := opening.Standing{Account: charter.Treasury, Region: payer.Region}
+			switch at := slices.IndexFunc(holder.Standings, func(s opening.Standing) bool { return s.Account == charter.Treasury && s.Region == payer.Region }); {
+			case at < 0:
+				holder.Standings = append(holder.Standings, nothing)
+			case holder.Standings[at].Ended:
+				back := &holder.Standings[at] // One of its grants may yet be returned.
+				back.Cap, back.Low, back.High, back.Ended = back.Granted, 0, 0, false
+			}
+		}
+	}
+}

@@ -19,7 +19,9 @@ type Books struct {
 	// Charter is the one in force, which so many amendments have made.
 	Charter    json.RawMessage
 	Amendments uint64
-	Fenced     bool
+	// Former has the hash of each charter that one of them amended.
+	Former []Hash `json:",omitempty"`
+	Fenced bool
 	// Findings are those of its own release's deep audit.
 	Findings []string
 	Trade    []Trade

@@ -11,3 +11,6 @@ func (a *Account) budget() uint16                             { return 0 }
 func (v View) numbering() uint32                              { return 0 }
 func (v View) lastOrders() []opening.LastOrder                { return nil }
 func (i *invitation) madeBy(in *charter.Region) []charter.Key { return in.Registrars }
+
+// Nor does an amendment name the charter that it amends.
+func formerCharters(*charter.Charter) []opening.Hash { return nil }

@@ -13,7 +13,7 @@ import (
 // Books returns what the tables hold. The caller adds the balances, and what only the history shows.
 func (v View) Books() *opening.Books {
 	totals, inForce := v.Totals(), v.Charter()
-	b := &opening.Books{Amendments: inForce.Number, Fenced: totals.Fence.Up}
+	b := &opening.Books{Amendments: inForce.Number, Former: formerCharters(inForce), Fenced: totals.Fence.Up}
 	b.Network, b.Region, b.Issued, b.Loss = inForce.Network, v.Region(), totals.Issued, totals.Loss
 	b.Restored, b.Numbering = totals.Fence.Generation, v.numbering()
 	for account := range v.Accounts() {

@@ -17,3 +17,10 @@ func (v View) lastOrders() (all []opening.LastOrder) {
 	}
 	return all
 }
+
+func formerCharters(inForce *charter.Charter) (all []opening.Hash) {
+	for number := range inForce.Number {
+		all = append(all, opening.Hash(inForce.At(number).Hash()))
+	}
+	return all
+}
