@@ -25,11 +25,19 @@ type MemberPage struct {
 
 // Members reads, for a registrar, the page that follows another's Next. An empty one gives the first.
 func (c *Client) Members(ctx context.Context, after string) (MemberPage, error) {
-	return fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?after="+url.QueryEscape(after)))
+	return c.members(ctx, "after="+url.QueryEscape(after))
 }
 
 // MembersWith reads, for a registrar, the accounts that have or once had a key.
 // A node of the last release gives the first page of all members instead.
 func (c *Client) MembersWith(ctx context.Context, key charter.Key) (MemberPage, error) {
-	return fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?key="+key.String()))
+	return c.members(ctx, "key="+key.String())
+}
+
+func (c *Client) members(ctx context.Context, query string) (MemberPage, error) {
+	page, err := fetchJSON[MemberPage](ctx, c, get("/v1/registry/members?"+query))
+	if CodeOf(err) == CodeBadAddress { // A node of level 1 takes "members" for an address.
+		err = NewProblem(CodeNotFound, "a node runs an older version, which lists no members")
+	}
+	return page, err
 }

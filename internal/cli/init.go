@@ -105,9 +105,15 @@ func (c initNodeCommand) again(s *session, config home.Config) (*home.Home, erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err != nil || h.Config.Region != config.Region || h.Config.Node != config.Node || exists(h.CharterFile()) {
+	isSameNode := err == nil && h.Config.Region == config.Region && h.Config.Node == config.Node
+	hasJoined := isSameNode && exists(h.CharterFile())
+	if hasJoined && h.Config.Public == config.Public && cmp.Or(config.Site, h.Config.Site) == h.Config.Site && cmp.Or(config.MarkDir, h.Config.MarkDir) == h.Config.MarkDir {
+		fmt.Fprintf(s.stderr, "%s has joined its network, and is left as it is.\n", h.Dir)
+		return h, nil
+	}
+	if !isSameNode || hasJoined {
 		return nil, usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home).
-			hinting("this step can be repeated for the same region and number, until the node joins. A home that has not joined can be deleted")
+			hinting("this step can be repeated for the same region and number, and once the node has joined, only with nothing changed. A home that has not joined can be deleted")
 	}
 	h.Config.Public, h.Config.MarkDir = config.Public, cmp.Or(config.MarkDir, h.Config.MarkDir)
 	h.Config.Site = cmp.Or(config.Site, h.Config.Site)

@@ -62,7 +62,7 @@ func checkReleaseFiles(document string, release charter.Release) (sound []string
 		return nil, err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); looksInstallable(name) && !release.Lists(name) {
+		if name := entry.Name(); looksInstallable(entry) && !release.Lists(name) {
 			return nil, fmt.Errorf("%s is beside it, and is no part of this release: do not install that, and move it away", name)
 		}
 	}
@@ -80,10 +80,11 @@ func checkReleaseFiles(document string, release charter.Release) (sound []string
 	return sound, nil
 }
 
-func looksInstallable(name string) bool {
-	name = strings.ToLower(name)
+func looksInstallable(entry fs.DirEntry) bool {
+	name := strings.ToLower(entry.Name())
+	isProgram := !entry.IsDir() && (name == "islandline" || strings.HasPrefix(name, "islandline-"))
 	isPackage := strings.HasSuffix(name, ".deb") || strings.HasSuffix(name, ".exe")
-	return strings.HasPrefix(name, "islandline_") || isPackage && !strings.HasPrefix(name, ".")
+	return isProgram || strings.HasPrefix(name, "islandline_") || isPackage && !strings.HasPrefix(name, ".")
 }
 
 func sha256Of(path string) (charter.Hash, error) {
