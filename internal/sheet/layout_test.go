@@ -24,6 +24,6 @@ func TestAnEmptyOptionalColumnDoesNotTakeTheNextOnesCells(t *testing.T) {
 	cards := Table{Required: 1, Names: isTheBakers, Columns: []Column{{Name: "address"}, {Name: "number"}, {Name: "phone"}}}
 	_, rows, err := cards.Parse([]byte("skerry-2-2qby,,07700 900456"))
 	if err != nil || !slices.Equal(rows[0].Cells, []string{"skerry-2-2qby", "", "07700 900456"}) {
-		t.Errorf("got %q, %v", rows, err)
+		t.Errorf("got %v, %v", rows, err)
 	}
 }
