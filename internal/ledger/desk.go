@@ -14,7 +14,7 @@ import (
 const (
 	cardTable     Table = 116 // slot
 	noteTable     Table = 117 // the complement of its number, so that the newest is first
-	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it; or account, 0: its last freeze or recovery
+	lastNoteTable Table = 118 // account: its last drafted recovery; or account, a registrar's key: her last statement of it; or account, 0: its last freeze, thaw, or recovery while frozen
 	// firstSignatureTable has, under a recovery's digest and a registrar's key, the number of the last note in which she drafted it, from level 3.
 	firstSignatureTable Table = 119
 )

@@ -51,15 +51,19 @@ func (l *Ledger) recordAct(signed *order.Signed) {
 		note.With = signers[1]
 	}
 	l.insert(noteTable, key(math.MaxUint64-note.Number), &note)
-	if act.Errand == actRecovered || act.Errand == actFrozen {
+	if act.Errand == actThawed || act.Errand != actClosed && l.accounts.get(act.Account).Frozen {
 		l.put(lastNoteTable, protectionKey(act.Account), &note)
 	}
 }
 
 func protectionKey(account charter.AccountID) []byte { return key(uint64(account), 0) }
 
-// LatestProtection says whether an account's last "freeze" or its last "recovery" is the later. It is empty if neither has come at level 3.
+// LatestProtection says whether a frozen account's last "freeze" or its last "recovery" is the later.
+// It is empty if neither has come at level 3, and since the last thaw.
 func (v View) LatestProtection(account charter.AccountID) string {
+	if held, _ := v.Account(account); held.MustRecover {
+		return "freeze"
+	}
 	var note Note
 	v.get(lastNoteTable, protectionKey(account), &note)
 	return map[order.Errand]string{actFrozen: "freeze", actRecovered: "recovery"}[note.Errand]
