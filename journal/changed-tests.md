@@ -1082,3 +1082,10 @@ Both were expected to fail, and want the same balances as before. **Nobody else 
 
 - `payroll.TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected` answered `skip` for the whole file. An old bonus now holds its payee too, so the test checks that nothing is paid unasked, and then pays the rows that are owed.
 - `payroll.TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse` now gives the planner the home's books, as the command line does.
+## Tests that asserted a false screen or exit status
+
+Nobody else has checked these.
+
+- `web.TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode` wanted a time for imports that awaited a boat. It now wants none there, and still wants one with a link.
+- `web.TestTheConsoleShowsEveryRegionsLastKnownHealth` wanted "Now". It now wants an age in seconds, and the region not out of reach.
+- `cli.TestScripts/desk` wanted exit 0 from an inheritance that a later freeze leaves frozen. It now wants 1, and the freeze still stands.

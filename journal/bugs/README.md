@@ -426,6 +426,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Payments still came in after `links pause` had returned](payments-came-in-after-a-pause.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
+- [A declined payment previewed as plain "Due"](a-declined-payment-previewed-as-plain-due.md)
+- [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
@@ -481,7 +483,18 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
+- [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
+- [A title with hyphens was taken for an address](a-title-with-hyphens-was-taken-for-an-address.md)
+- [A treasury's allowance stopped at a migration](a-treasurys-allowance-stopped-at-a-migration.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
+- [An heir was told "inherited", and could not pay](an-heir-was-told-inherited-and-could-not-pay.md)
+- [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
+- [`init region`, `verify` and `account open` each broke their word](three-commands-broke-their-word.md)
+- [Phones were filed as member numbers, and not found by their last digits](phones-were-misfiled-and-not-found.md)
+- [The console hid a wage that came back](the-console-hid-a-wage-that-came-back.md)
+- [The console miscounted alarms, and gave old figures as new](the-console-miscounted-alarms-and-ages.md)
+- [The console's single payment needed level 3](the-consoles-single-payment-needed-level-3.md)
+- [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
