@@ -15,3 +15,7 @@ A plan reads only the proposals that wait. The table inherited `overflow-wrap: a
 ## How it was fixed
 
 The preview names any proposal of the last seven days in which the same payment was declined. The table scrolls, and keeps words whole.
+
+## What it cost
+
+Each preview first reads the week's proposals.

@@ -15,3 +15,7 @@ The record held only notes, and nothing said whether the freeze or the recovery 
 ## How it was fixed
 
 From level 3 the ledger records each recovery, freeze, thaw and closure with its registrars, and the registry gives `latest`. The account's history would not serve: a second freeze leaves no line, and a frozen account can be paid without bound. Below level 3 the record is as it was, and the advice is conditional.
+
+## What it cost
+
+A small row for each act, from level 3.

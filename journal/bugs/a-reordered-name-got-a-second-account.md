@@ -15,3 +15,7 @@ Anyone can add any key to his account, so a later key counts only under the memb
 ## How it was fixed
 
 They are compared as a search compares them: in any order, and without accents or punctuation. A name with other words still counts as another's.
+
+## What it cost
+
+Nothing.

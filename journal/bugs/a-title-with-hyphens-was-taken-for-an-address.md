@@ -15,3 +15,7 @@ The pattern for a mistyped address matched any three words with hyphens.
 ## How it was fixed
 
 Hyphenated words and dates are prose, in a line that is otherwise a title and has no true address. A line with an amount is still never passed over.
+
+## What it cost
+
+Nothing.

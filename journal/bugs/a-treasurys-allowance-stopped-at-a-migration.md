@@ -15,3 +15,7 @@ A treasury now asks only if it gives its payer an allowance too, since a request
 ## How it was fixed
 
 The migration has it give an allowance of nothing, which needs no new rule, and which `standing end` withdraws. `balance` says when an allowance is not asked for. A network that has already migrated must set the other allowance itself.
+
+## What it cost
+
+Nothing.

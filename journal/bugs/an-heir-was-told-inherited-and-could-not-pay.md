@@ -15,3 +15,7 @@ It could not tell its own freeze from a later one.
 ## How it was fixed
 
 It thaws if [the recovery is the later](a-finished-recovery-was-not-in-the-record.md). If the freeze is, or below level 3 may be, it exits 1 and says that the heir cannot pay.
+
+## What it cost
+
+A rerun that leaves the account frozen exits 1, not 0.

@@ -15,3 +15,7 @@ The new charter keeps the network's id and trustees, and counts from 0. So an ol
 ## How it was fixed
 
 The new charter lists the charters that were amended before, and an amendment of one counts as applied. Without a list only the first can be told from a rival, by what it amends. A network that an earlier release migrated has no list, and must unload no drive from before.
+
+## What it cost
+
+A field of the charter, `former`, at level 3.

@@ -15,3 +15,7 @@ An empty column was passed over as a spacer. A search dropped leading zeros befo
 ## How it was fixed
 
 With several optional columns, none is passed over (`sheet.TestAnEmptyOptionalColumnDoesNotTakeTheNextOnesCells`), and a member number in the form `+44…` is refused. A search keeps the zeros that it needs to make six digits.
+
+## What it cost
+
+A file of cards with spacer columns needs a header.

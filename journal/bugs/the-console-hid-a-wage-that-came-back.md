@@ -17,3 +17,7 @@ Each screen showed the order's outcome, and not its payments'.
 The outcome gives the two sums apart. Recent payments show each export's state, and a node gives each approved payment's, by the code that judges a run's rows.
 
 The same tester found that a corrected row could not be paid after the wrong sum was returned. Named runs had already mended that: `web.TestACorrectedRowIsDueOnceTheWrongSumHasComeBack` passed with no change.
+
+## What it cost
+
+One read for each export that is listed.

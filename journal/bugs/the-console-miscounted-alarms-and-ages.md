@@ -15,3 +15,7 @@ The tile counted only what nodes raise themselves. "Now" stood for any link that
 ## How it was fixed
 
 The tile counts the banners. Both tables give true ages, and the column is *Last message* (`web.TestALinkThatIsUpShowsTheAgeOfItsLastMessage`). No time is given for cargo from an island with no link. Regions are still asked once a minute, to spare the satellite.
+
+## What it cost
+
+Nothing.

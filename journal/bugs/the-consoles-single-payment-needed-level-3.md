@@ -15,3 +15,7 @@ It had become a run of one row.
 ## How it was fixed
 
 Below level 3 a node plans a plain payment, under the first undecided id that follows from its row. A fresh id would let an order in doubt be paid beside its replacement.
+
+## What it cost
+
+Nothing.

@@ -15,3 +15,7 @@ The demo's keys replaced the browser's.
 ## How it was fixed
 
 It holds both, and offers to sign out of those that were added.
+
+## What it cost
+
+Nothing.

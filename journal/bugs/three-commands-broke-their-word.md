@@ -17,3 +17,7 @@ A model acting as a tester could not repeat `init region` once the nodes had joi
 A joined node gives its card again if nothing differs. A bare program counts (`cli.TestScripts/release`). The client takes that refusal for `not_found` (`cli.TestUpgradeScripts`).
 
 The tester also saw the old command line's `backup make` and `audit --deep` fail from the activation on. A released program cannot be mended, so the runbook now hands out the new one before that step.
+
+## What it cost
+
+`verify` fails until a program that was unpacked beside `RELEASE` is moved.
