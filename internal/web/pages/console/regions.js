@@ -50,7 +50,7 @@ export function regions({ network, keys }, _, signal) {
     else draw();
   }
   for (const row of rows) poll(signal, askEvery, () => update(row));
-  poll(signal, 1000, () => void draw());
+  poll(signal, 1000, async () => void draw());
 
   const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
   return [
