@@ -12,6 +12,7 @@ import (
 type Registry struct {
 	LastRecovery order.ID `json:"last_recovery" doc:"Its digest, or all zeros if there has been none"`
 	LastFreeze   order.ID `json:"last_freeze" doc:"Its digest, or all zeros if there has been none"`
+	Latest       string   `json:"latest,omitempty" enum:"freeze,recovery" doc:"For a frozen account, which of those two is the later. Absent if neither came at level 3"`
 
 	Exists   bool      `json:"exists"`
 	Name     string    `json:"name,omitempty"`

@@ -18,7 +18,7 @@ const membersInATurn = 2048
 
 func (s *Server) addDeskRoutes() {
 	serve(s, route{pattern: "GET /v1/registry/searches/{id}", name: "search", summary: "Find, as a registrar, the members that your noted search asks for", access: member}, s.getFound)
-	serve(s, route{pattern: "GET /v1/notes", name: "notes", summary: "List the registrars' searches, statements and drafted recoveries", access: approver}, s.getNotes)
+	serve(s, route{pattern: "GET /v1/notes", name: "notes", summary: "List the registrars' searches, statements, recoveries, freezes, thaws and closures", access: approver}, s.getNotes)
 }
 
 // isFresh allows for a note that is dated a little after this node's idea of the time.
@@ -135,7 +135,10 @@ func (s *Server) getNotes(ctx context.Context, in *struct {
 }
 
 func (s *Server) note(note ledger.Note) client.Note {
-	out := client.Note{Number: note.Number, Time: note.Time, By: note.By, Errand: note.Errand.String(), Text: note.Text}
+	out := client.Note{Number: note.Number, Time: note.Time, By: note.By, Errand: note.What(), Text: note.Text}
+	if note.With != (charter.Key{}) {
+		out.With = &note.With
+	}
 	if note.Errand != order.Search {
 		out.Address, out.Name = s.address(note.Account), s.node.Names().Of(note.Account)
 	}

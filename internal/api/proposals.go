@@ -93,7 +93,7 @@ func (s *Server) proposal(view *store.View, p ledger.Proposal, inFull bool) clie
 		out.Payments += max(len(order.PaymentsOf(draft.Body, draft.Region)), 1)
 		if inFull {
 			out.Orders = append(out.Orders, client.ProposedOrder{
-				Order: draft.Bytes(), Kind: draft.Body.Kind().String(), State: state, Refusal: refusal, Payments: s.paymentsOf(view, draft.Body),
+				Order: draft.Bytes(), Kind: draft.Body.Kind().String(), State: state, Refusal: refusal, Payments: s.paymentsWithFates(view, draft),
 			})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/desk"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
@@ -74,7 +75,7 @@ func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
 		return err
 	}
 	account := openedAccount{Member: member}
-	if other := account.findAmong(page.Members); other != nil && account.isNamed(other.Name) {
+	if other := account.findAmong(page.Members); other != nil && account.mayBeNamed(other.Name) {
 		return usagef("%s. Nothing was opened.", keyIsTaken(other)).hinting("a second account takes another --name")
 	}
 	if slices.ContainsFunc(page.Members, func(m client.Member) bool { return m.Address == account.address && m.Revoked && !m.Closed }) {
@@ -112,7 +113,7 @@ func (a *openedAccount) findAmong(accounts []client.Member) (other *client.Membe
 			if a.address == "" || a.closed {
 				a.address, a.closed = account.Address, account.Closed
 			}
-		case (account.Key == a.Key || slices.Contains(account.LaterKeys, a.Key) && !account.Closed && a.isNamed(account.Name)) && (other == nil || a.isNamed(account.Name)):
+		case (account.Key == a.Key || slices.Contains(account.LaterKeys, a.Key) && !account.Closed && a.mayBeNamed(account.Name)) && (other == nil || a.mayBeNamed(account.Name)):
 			other = &account
 		}
 	}
@@ -124,6 +125,11 @@ func (a *openedAccount) findAmong(accounts []client.Member) (other *client.Membe
 
 func (a *openedAccount) isNamed(name string) bool {
 	return sheet.PlainWords(name) == sheet.PlainWords(a.Name)
+}
+
+// mayBeNamed allows for "Berg, Åse" in the place of "Ase Berg".
+func (a *openedAccount) mayBeNamed(name string) bool {
+	return desk.NameKey(name) == desk.NameKey(a.Name)
 }
 
 func keyIsTaken(by *client.Member) string {

@@ -87,7 +87,11 @@ func (c notesCommand) Run(s *session) error {
 	var p page
 	p.line("time\tregistrar\terrand\taccount\ttext")
 	for _, note := range all {
-		p.line("%s\t%.16s\t%s\t%s\t%s", when(note.Time), note.By, note.Errand, note.Address, oneLine(note.Text))
+		signers := fmt.Sprintf("%.16s", note.By)
+		if note.With != nil {
+			signers += fmt.Sprintf("+%.16s", *note.With)
+		}
+		p.line("%s\t%s\t%s\t%s\t%s", when(note.Time), signers, note.Errand, note.Address, oneLine(note.Text))
 	}
 	return s.report(all, "%s", &p)
 }
@@ -165,11 +169,16 @@ func (c handOverCommand) Run(s *session) error {
 	return s.report(fields{"state": "recovered"}, "%s now has only that key.%s", account, s.stillFrozen(address, registry))
 }
 
-// finish answers a command that is run again after the key has changed. It leaves a closed account frozen, since that freeze may be a later one.
+// finish answers a command that is run again after the key has changed. It lifts no later freeze.
+// Below level 3 nothing says which is the later, so there it leaves a closed account frozen.
 func (c handOverCommand) finish(s *session, by *actor, address charter.Address, registry client.Registry, account string) error {
 	state := "recovered"
 	if c.Heir != "" {
-		if !registry.Closed {
+		switch {
+		case registry.Frozen && (registry.Latest == "freeze" || registry.Latest == "" && registry.Closed):
+			return failf("%s was already handed to that key, but is still frozen, so the heir cannot pay. That freeze may have come since.", account).
+				hinting(`if it has no other reason, run "islandline account thaw %s", and then this command again`, s.charter.FormatAddress(address))
+		case registry.Frozen || !registry.Closed:
 			return s.releaseToHeir(by, address, registry, account)
 		}
 		state = "inherited"
