@@ -67,7 +67,9 @@ type HistoryPage struct {
 func (c *Client) History(ctx context.Context, account charter.AccountID, q HistoryQuery) (HistoryPage, error) {
 	path := fmt.Sprintf("%s/history?after=%d&before=%d&history=%s&from=%d&until=%d&newest_first=%t&limit=%d",
 		c.accountPath(account), q.After, q.Before, url.QueryEscape(q.History), q.From, q.Until, q.NewestFirst, q.Limit)
-	return fetchJSON[HistoryPage](ctx, c, get(path))
+	r := get(path)
+	r.long = q.Limit == 0 || q.Limit > Screenful
+	return fetchJSON[HistoryPage](ctx, c, r)
 }
 
 // Heartbeat is the longest that a healthy feed stays silent.
@@ -142,11 +144,14 @@ func (c *Client) follow(ctx context.Context, account charter.AccountID, after Cu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := Heartbeat*5/2 + 2*c.nodes.roundTrip()
-	watchdog := time.AfterFunc(silence, func() {
-		c.nodes.shun(n)
-		cancel()
-	})
+	watchdog := time.NewTicker(silence)
 	defer watchdog.Stop()
+	go func() {
+		if c.fallsSilent(ctx, n, watchdog.C, silence) {
+			c.nodes.shun(n)
+			cancel()
+		}
+	}()
 	path := fmt.Sprintf("%s/feed?after=%d&history=%s", c.accountPath(account), after.Seq, url.QueryEscape(after.History))
 	events, err := c.open(ctx, n, n.wires.shared, get(path), nil)
 	if err != nil {
@@ -167,4 +172,18 @@ func (c *Client) follow(ctx context.Context, account charter.AccountID, after Cu
 		}
 	}
 	return io.ErrUnexpectedEOF
+}
+
+// fallsSilent reports whether a feed's watchdog goes off with nothing arriving, before ctx ends.
+func (c *Client) fallsSilent(ctx context.Context, n *node, watchdog <-chan time.Time, silence time.Duration) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-watchdog:
+			if time.Since(c.nodes.lastTraffic(n.alone(), 0)) >= silence {
+				return true
+			}
+		}
+	}
 }
