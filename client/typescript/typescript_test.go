@@ -22,6 +22,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -62,15 +63,27 @@ type world struct {
 	dist    string
 }
 
-func newWorld(t *testing.T) *world {
-	dir, ctx := t.TempDir(), t.Context()
-	w := &world{Secret: charter.NewSecret(), Looker: charter.NewSecret(), dist: filepath.Join(dir, "dist"), Certificate: filepath.Join(dir, "proxy.pem")}
+func compile(t *testing.T) (dist string) {
+	dist = t.TempDir()
 	const compiler = "../../.ci/js/node_modules/.bin/tsc"
 	if _, err := os.Stat(compiler); err != nil {
 		t.Fatalf("run `make tools` first: %v", err)
 	}
-	run(t, exec.Command(compiler, "--outDir", w.dist, "--noCheck")) // make lint-js checks it.
-	check(t, os.WriteFile(filepath.Join(w.dist, "package.json"), must(os.ReadFile("package.json"))(t), 0o600))
+	run(t, exec.Command(compiler, "--outDir", dist, "--noCheck")) // make lint-js checks it.
+	check(t, os.WriteFile(filepath.Join(dist, "package.json"), must(os.ReadFile("package.json"))(t), 0o600))
+	return dist
+}
+
+func TestTheClientTakesOnlyACharterThatTheTrusteesSigned(t *testing.T) {
+	if knownbug.StillFails(t, "the-typescript-client-takes-a-nodes-charter", "it took a charter that nobody signed") {
+		return
+	}
+	run(t, exec.Command("node", compile(t)+"/test/false-charter.js"))
+}
+
+func newWorld(t *testing.T) *world {
+	dir, ctx := t.TempDir(), t.Context()
+	w := &world{Secret: charter.NewSecret(), Looker: charter.NewSecret(), dist: compile(t), Certificate: filepath.Join(dir, "proxy.pem")}
 
 	w.network = must(localnet.Create(localnet.Plan{
 		Dir: filepath.Join(dir, "network"), Regions: localnet.Regions(1),

@@ -1,5 +1,5 @@
 import { randomBytes } from "node:crypto";
-import { type Address, type Charter, formatAmount, parseAddress } from "./charter.js";
+import { type Address, canonicalAddress, type Charter, formatAmount, parseAddress } from "./charter.js";
 import { firstGeneration, type Key, newID, pay, refund, type SignedOrder, signOrder } from "./order.js";
 import { type Call, type Outcome, type Receipt, Region, RegionError } from "./region.js";
 import { requestOf, type Sale } from "./sale.js";
@@ -80,8 +80,11 @@ export class Account {
   /** Throws unless the region answers, and the key may read the account. */
   static async open(options: Options): Promise<Account> {
     const region = new Region(options.nodes, options.authority, options.patienceMs ?? 30_000, options.generation ?? 0);
+    await region.learnGeneration();
     const account = new Account({ ...options }, region, await read<Charter>(region, { path: "/v1/charter" }));
-    account.options.address = (await account.summary()).address;
+    // The buyers pay this address, so it is never a node's word.
+    account.options.address = canonicalAddress(options.address);
+    await account.summary();
     return account;
   }
 

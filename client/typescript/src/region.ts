@@ -58,6 +58,7 @@ export const leavesDoubt = (answer: Answer, afterDoubt = false): boolean => (aft
 
 // In milliseconds. A leader is replaced well within the first wait, which doubles in case the link is only slow.
 const [firstWait, firstPause, longestPause] = [2000, 50, 2000];
+const longestSurvey = 30_000;
 
 export class Region {
   /** Of the charter, as the last answer gave it. */
@@ -79,6 +80,23 @@ export class Region {
 
   close(): void {
     this.#agent.destroy();
+  }
+
+  /**
+   * Asks every node for its generation, since three old machines of a restored region answer as if they were it.
+   * It takes two nodes' word, so that one that was stolen cannot shut the others out.
+   */
+  async learnGeneration(): Promise<void> {
+    const told = await Promise.all([...new Set(this.nodes)].map((node) => this.#generationOf(node)));
+    this.generation = Math.max(this.generation, told.sort((a, b) => b - a)[1] ?? 0);
+  }
+
+  #generationOf(node: string): Promise<number> {
+    return new Promise((resolve) => {
+      const signal = AbortSignal.timeout(Math.ceil(Math.min(this.patience / 15, longestSurvey)));
+      const sent = request(new URL("/healthz", node), { agent: this.#agent, signal }, (answer) => resolve(Number(answer.resume().headers["region-generation"]) || 0));
+      sent.on("error", () => resolve(0)).end();
+    });
   }
 
   /** Repeats one request until it is answered or declined, or patience ends. */

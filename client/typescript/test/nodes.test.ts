@@ -149,3 +149,31 @@ test("a node of another authority, or of an earlier generation, is not believed"
   await assert.rejects(open(t, { authority: readFileSync(world.certificate), patienceMs: 300 }), /unavailable/);
   await assert.rejects(open(t, { generation: 1, patienceMs: 300 }), /unavailable/);
 });
+
+/** Returns options that lead to made-up nodes in some generations. Each gives its generation as the balance, and another's address. */
+async function madeUpNodes(t: TestContext, ...generations: number[]): Promise<Partial<Options>> {
+  const [pem, region] = [readFileSync(world.certificate), new Region(world.nodes, authority, 120_000, 0)];
+  const charter = await region.call<Charter>({ path: "/v1/charter" });
+  region.close();
+  assert.ok(charter.answer === "applied");
+  const nodes = generations.map(async (generation) => {
+    const node = createServer({ cert: pem, key: pem }, ({ url }, response) => {
+      response.writeHead(200, { "Region-Generation": generation });
+      response.end(JSON.stringify(url === "/v1/charter" ? charter.value : { address: world.bram, balance: generation }));
+    });
+    await once(node.listen(0, "127.0.0.1"), "listening");
+    t.after(() => node.close().closeAllConnections());
+    return `https://127.0.0.1:${(node.address() as AddressInfo).port}`;
+  });
+  return { nodes: await Promise.all(nodes), authority: pem, patienceMs: 600_000 };
+}
+
+test("three old machines are not believed beside two of the restored region", async (t) => {
+  const options = await madeUpNodes(t, 0, 0, 0, 1, 1);
+  for (let n = 0; n < 12; n++) assert.equal((await (await open(t, options)).summary()).balance, 1);
+});
+
+test("a node cannot change the address that buyers pay", async (t) => {
+  const ada = await open(t, { ...(await madeUpNodes(t, 0)), address: ` ${world.ada.toUpperCase()}` });
+  assert.ok(ada.request({ amount: 1 }).code.startsWith(`${world.ada}-`));
+});
