@@ -115,11 +115,14 @@ func (c statementCommand) compose(s *session, member *actor, out io.Writer) (err
 const importHint = `for "hledger import" into books that have the period before, add --no-opening`
 
 // ownExports returns a test for the lines that take the holder's money to or from a purse, or return
-// it. A line does not say, so the region is asked about each that may, until that has to set failed.
+// it. If a line does not say, the region is asked about its export, until that has to set failed.
 func (s *session) ownExports(member *actor, failed *error) func(client.Line) bool {
 	account, err := member.Account(s.patience(), member.account)
 	*failed = err
 	return func(line client.Line) bool {
+		if line.Purpose != "" {
+			return slices.Contains([]string{client.PurposeLoad, client.PurposeHomecoming, client.PurposeOwn}, line.Purpose)
+		}
 		if *failed != nil || line.Export == nil || line.Export.Source != member.region.ID {
 			return false
 		}
@@ -235,9 +238,9 @@ func writeOpening(w io.Writer, currency charter.Currency, address, date string, 
 func otherAccount(line client.Line, isOwn func(client.Line) bool) string {
 	party := cmp.Or(line.Counterparty, line.Kind)
 	switch {
-	case line.Kind == client.KindMovedIn, isOwn(line):
+	case line.Kind == client.KindMovedIn && line.Purpose == "", isOwn(line):
 		return "equity:transfers:" + party
-	case line.Kind == client.KindReturned, line.Kind == client.KindRefundReceived, line.Amount < 0:
+	case line.Kind == client.KindReturned, line.Kind == client.KindRefundReceived, line.IsRefund(), line.Amount < 0:
 		return "expenses:" + party
 	}
 	return "income:" + party

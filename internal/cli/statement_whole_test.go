@@ -86,3 +86,12 @@ func TestUnwritingLeavesWhatAFileHadBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAJournalBooksALineByItsPurpose(t *testing.T) {
+	for purpose, account := range map[string]string{client.PurposeOwn: "equity:transfers:", client.PurposeLoad: "equity:transfers:", client.PurposeRefund: "expenses:", client.PurposePayment: "income:"} {
+		line := client.Line{Seq: 1, Kind: client.KindCorrected, Amount: 5, Balance: 5, Meaning: client.Meaning{Purpose: purpose}}
+		if text, _, err := statementFrom(t, "hledger", client.HistoryPage{Lines: []client.Line{line}}); err != nil || !strings.Contains(text, account) {
+			t.Errorf("%s: %v, and it printed:\n%s", purpose, err, text)
+		}
+	}
+}

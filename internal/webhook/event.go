@@ -27,7 +27,7 @@ type Data struct {
 	// ID names the line, in the event that forgets it too.
 	ID      string `json:"id"`
 	Account string `json:"account"`
-	// Sale is the reference that ends the memo of a payment received.
+	// Sale hides the line's, so that only a payment received has one.
 	Sale string `json:"sale,omitempty"`
 	client.Line
 }
@@ -36,7 +36,10 @@ func eventOf(address string, line client.Line) Event {
 	event := Event{Type: LineAdded, Timestamp: line.Time.UTC(), Data: Data{ID: line.Digest(address), Account: address, Line: line}}
 	if (line.Kind == client.KindReceived || line.Kind == client.KindImported) && line.Counterparty != address {
 		event.Type = PaymentReceived
-		event.Data.Sale = sale.NamedBy(line.Memo)
+		event.Data.Sale = line.Sale
+		if line.Purpose == "" { // The node has yet to be upgraded.
+			event.Data.Sale = sale.NamedBy(line.Memo)
+		}
 	}
 	return event
 }

@@ -328,3 +328,11 @@ func TestAForwarderThatIsStuckSaysWhy(t *testing.T) {
 		t.Errorf("it said %q", said)
 	}
 }
+
+func TestTheRegionSaysWhichPaymentsAreSales(t *testing.T) {
+	s := newShop(t)
+	s.receive("#00000001", "#00000002", "#00000003")
+	s.lines[0].Meaning = client.Meaning{Purpose: client.PurposePayment, Sale: "00000001"}
+	s.lines[1].Purpose, s.lines[2].Purpose = client.PurposeRequest, client.PurposeOwn
+	s.hears(errRevoked, "payment.received #00000001 00000001", "payment.received #00000002", "payment.received #00000003")
+}
