@@ -470,6 +470,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
+- [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
 - [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
 - [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
@@ -565,6 +566,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second key's copy pushed cargo that fitted its quota off a relay](a-second-copy-pushed-cargo-off-a-relay.md)
 - [A line that the peer skipped counted as told](a-skipped-line-is-not-sent-again.md)
 - [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
+- [A slow line stopped feeds and statements](a-slow-line-stopped-feeds-and-statements.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
@@ -672,6 +674,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [A restore can double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
+- [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
 
 **Limits**
 
