@@ -1071,10 +1071,12 @@ Their author changed these, and **nobody else has checked them.**
 
 ## Tests that assumed a speed
 
-Each failed on cores shared with several other test processes. No assertion changed, and **nobody else has checked them.**
+Each failed on cores shared with several other test processes. **Nobody else has checked them.**
 
 - `web.TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade` left an order of two minutes' life pending through an upgrade, and a slower upgrade had the wallet call it off by itself. The order now lives an hour.
 - `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.
+- `web.TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine` wanted "Waiting for payment" while it held the history back. A feed that breaks in the flood rightly leaves the till saying that it cannot see payments. The test now takes that too, but only if the page has opened another feed. With a break forced, the old test failed and the new one passed.
+- `api.TestSendDoesNotPayAgainWhatALostHistoryPaid` wanted a refusal from one call, which is rightly `unknown` if one attempt goes unanswered. It now wants the first definite answer to be that refusal.
 
 ## Payrolls that are now held
 

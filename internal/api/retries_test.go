@@ -35,7 +35,14 @@ func TestSendDoesNotPayAgainWhatALostHistoryPaid(t *testing.T) {
 	payer := updated.As(r.Member(alice))
 
 	for _, id := range []order.ID{sent, submitted, ofAnEarlierRun} {
-		refused(payer.Send(r.ctx, alice, id, pay))(t, client.CodeBeforeRestore)
+		nodetest.Eventually(t, "a definite answer", func(ctx context.Context) bool {
+			receipt, err := payer.Send(ctx, alice, id, pay)
+			if client.CodeOf(err) == client.CodeUnknown { // One attempt went unanswered.
+				return false
+			}
+			refused(receipt, err)(t, client.CodeBeforeRestore)
+			return true
+		})
 	}
 	if !must(payer.Send(r.ctx, alice, kept, pay))(t).Replayed {
 		t.Error("a payment that the books hold was made again")

@@ -92,7 +92,12 @@ func TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine(t *testing.T) 
 	till := bram.till()
 	till.spy()
 	sell := func(item string) {
-		till.charge("1", item)
+		till.fill("Amount", "1")
+		till.fill("For", item)
+		till.press("Show the code")
+		// A feed that was opened again cannot say that it skips only imports.
+		till.await(`const mayLackSales = historyHeld && asked.some(({ url }) => url.includes("/live?quiet")), text = ` + pageText + `;
+			return text.includes("Waiting for payment") || (mayLackSales && text.includes("cannot see payments just now"))`)
 		memo := till.memo()
 		tapped := time.Now()
 		w.pays(ada, bram, 1_00, memo)
