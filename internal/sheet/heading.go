@@ -37,6 +37,9 @@ func (c Column) strangeWord(words []string, lists ...[]string) string {
 // checkHeadsMoney fails if a heading may say that its figures are in another unit, or are no money: "Amount (cents)", "Pay period".
 // Of one in another language, only what is in brackets can be judged.
 func (t Table) checkHeadsMoney(header Row, at int, amount Column) error {
+	if t.Currency == "" {
+		return nil
+	}
 	heading := header.cell(at)
 	words := wordsOf(heading)
 	if !slices.ContainsFunc(words, amount.isCalled) {
@@ -44,7 +47,7 @@ func (t Table) checkHeadsMoney(header Row, at int, amount Column) error {
 	}
 	if strange := cmp.Or(unitSign.FindString(heading), amount.strangeWord(words, moneyWords, wordsOf(t.Currency))); strange != "" {
 		return fmt.Errorf("line %d: the heading %.40q says %q, so its figures may not be sums of %s. If they are, head them %q",
-			header.Line, heading, strange, cmp.Or(t.Currency, "money"), amount.Name)
+			header.Line, heading, strange, t.Currency, amount.Name)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ type Table struct {
 	Required int
 	// Names reports whether a cell is a sound value for the first column.
 	Names func(cell string) bool
-	// Currency is the only unit that the heading of the amounts may name.
+	// Currency is set for a table of payments. It is the only unit that the heading of their amounts may name.
 	Currency string
 }
 
