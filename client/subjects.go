@@ -22,7 +22,8 @@ type Registry struct {
 	History  string    `json:"history,omitempty" doc:"It changes when the region is restored"`
 	Handover *Handover `json:"handover,omitempty" doc:"The recovery that waits for a second registrar"`
 
-	HandedTo *charter.Key `json:"handed_to,omitempty" doc:"The key of the last hand-over, if that was carried out and no recovery has followed"`
+	HandedTo    *charter.Key `json:"handed_to,omitempty" doc:"The key of the last hand-over, if that was carried out and no recovery has followed"`
+	KeysChanged bool         `json:"keys_changed,omitempty" doc:"That key is no longer the only one that the account has"`
 }
 
 // A LastCap gives the order that the next cap on one source must replace.

@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -32,6 +34,7 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 		out.History, out.Handover = view.HistoryName(), s.handover(view, account, out.LastRecovery)
 		out.Latest = view.LatestProtection(account)
 		out.HandedTo = handedTo(view, account, out.LastRecovery)
+		out.KeysChanged = out.HandedTo != nil && slices.ContainsFunc(held.Keys, func(key ledger.AccountKey) bool { return !key.Revoked && key.Key != *out.HandedTo })
 	})
 	return out, err
 }

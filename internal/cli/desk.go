@@ -172,6 +172,10 @@ func (c handOverCommand) Run(s *session) error {
 // finish answers a command that is run again after the key has changed. It lifts no later freeze.
 // Below level 3 nothing says which is the later, so there it leaves a closed account frozen.
 func (c handOverCommand) finish(s *session, by *actor, address charter.Address, registry client.Registry, account string) error {
+	if registry.KeysChanged {
+		return failf("%s was handed to that key before, and has had other keys added since. They still work. Nothing was changed.", account).
+			hinting("to end them all, make a new key on the phone, and hand the account to that")
+	}
 	state := "recovered"
 	if c.Heir != "" {
 		switch {

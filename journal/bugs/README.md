@@ -118,6 +118,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A saved or sleeping payroll was paid again after a colleague had finished it](a-saved-or-sleeping-payroll-was-paid-again.md)
 - [A saved row abroad escaped the outbox's guard](a-saved-row-abroad-escaped-the-outboxs-guard.md)
 - [A scanned code and a typed one paid one sale twice](a-scanned-and-a-typed-code-paid-one-sale-twice.md)
+- [A second hand-over to the same key succeeded, and revoked nothing](a-second-hand-over-revoked-nothing.md)
 - [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
@@ -482,6 +483,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
+- [The TypeScript client called a paid id refused](typescript-called-a-paid-id-refused.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
