@@ -150,7 +150,10 @@ export class Account {
 
   async #submit({ id, bytes }: SignedOrder, inDoubt: boolean): Promise<Outcome> {
     const reply = await this.region.call<Receipt>({ path: "/v1/orders", order: { id, body: Buffer.from(bytes, "hex") }, pass: this.#pass, inDoubt });
-    return reply.answer === "applied" ? { answer: "applied", receipt: reply.value } : reply;
+    if (reply.answer === "applied") return { answer: "applied", receipt: reply.value };
+    const { earlier: receipt, detail } = reply;
+    if (!receipt) return reply;
+    return receipt.refusal ? { answer: "refused", code: receipt.refusal, detail, receipt } : { answer: "applied", receipt };
   }
 
   #entry() {

@@ -40,6 +40,7 @@ export function checkAmount(amount: number): number {
 
 /** Writes minor units as a wallet reads them, such as 12.40. */
 export function formatAmount({ currency: { decimals } }: Charter, amount: number): string {
-  const digits = String(checkAmount(amount)).padStart(decimals + 1, "0");
-  return decimals ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits;
+  if (!Number.isSafeInteger(amount)) throw new RangeError(`an amount is a whole number of minor units, and not ${amount}`);
+  const digits = String(Math.abs(amount)).padStart(decimals + 1, "0");
+  return (amount < 0 ? "-" : "") + (decimals ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits);
 }

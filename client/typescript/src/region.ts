@@ -28,6 +28,8 @@ export interface Problem {
   code: string;
   detail: string;
   receipt?: Receipt;
+  /** With `id_conflict`, if only a deadline differs: that order's receipt. `send` and `resend` give it as the answer. */
+  earlier?: Receipt;
   retry_after?: number;
 }
 

@@ -71,3 +71,8 @@ test("doubt ends as the vectors say, for a client that only ever resends the sam
   for (const row of rows.filter(({ earlier }) => earlier !== "same id"))
     assert.equal(leavesDoubt(row.answer, row.earlier !== "none"), row.verdict === "unknown", JSON.stringify(row));
 });
+
+test("an empty balance and an outgoing line can be written", () => {
+  assert.deepEqual([0, -5, -123].map((amount) => formatAmount(sales.charter, amount)), ["0.00", "-0.05", "-1.23"]);
+  assert.throws(() => formatAmount(sales.charter, 12.4), RangeError);
+});

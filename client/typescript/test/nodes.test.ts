@@ -177,3 +177,13 @@ test("a node cannot change the address that buyers pay", async (t) => {
   const ada = await open(t, { ...(await madeUpNodes(t, 0)), address: ` ${world.ada.toUpperCase()}` });
   assert.ok(ada.request({ amount: 1 }).code.startsWith(`${world.ada}-`));
 });
+
+test("an order that was decided under another deadline gets that answer", async (t) => {
+  const conflict = (earlier: object) => say(409, { answer: "refused", code: "id_conflict", detail: "only its deadline differs", earlier });
+  const id = newID();
+  const { options } = await behindProxy(t, conflict({ id, time: 1 }), conflict({ id, time: 1, refusal: "insufficient_funds" }));
+  const ada = await open(t, options);
+  const order = await ada.signPayment({ to: world.bram, amount: 1, id });
+  assert.equal(said(await ada.resend(order)), "applied");
+  assert.equal(said(await ada.resend(order)), "refused insufficient_funds");
+});
