@@ -57,6 +57,7 @@ type Export struct {
 	Time      charter.Time   `json:"time"`
 	DeliverBy charter.Time   `json:"deliver_by,omitempty"`
 	Memo      string         `json:"memo,omitempty"`
+	About     About          `json:"about,omitzero" required:"false" doc:"If it is a request, the mistaken payment that it asks back"`
 	State     string         `json:"state" enum:"pending,cancelling,imported,refunded"`
 	Held      bool           `json:"held,omitempty" doc:"It is pending, and when last heard was waiting for room under its destination's cap on inflow"`
 	Settled   charter.Time   `json:"settled,omitempty" doc:"When the source learned the outcome"`

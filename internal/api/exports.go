@@ -157,6 +157,8 @@ func (s *Server) export(e ledger.Export, held certificate.Intervals) client.Expo
 		Region: s.node.Charter().RegionName(e.Destination),
 		Time:   e.Made, DeliverBy: e.Record.DeliverBy, Settled: e.Settled,
 	}
+	out.About = gloss{Meaning: client.Meaning{Purpose: purposes[e.Record.Purpose]}}.
+		withMemo(s.node.Charter().Currency, &ledger.Posting{Amount: out.Amount, Memo: out.Memo}).About
 	// A purse's number is chosen where it is held.
 	if purpose := e.Record.Purpose; purpose != certificate.Purse && purpose != certificate.Grant {
 		out.Payee = s.format(charter.Address{Region: e.Destination, Account: e.Record.Payee})

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -48,8 +49,11 @@ func (g gloss) withMemo(currency charter.Currency, p *ledger.Posting) gloss {
 			g.Purpose, g.About = client.PurposeRequest, about
 		}
 	case client.PurposeRefund:
-		if _, answers := mistake.Return.Read(currency, p.Memo); answers {
+		if about, answers := mistake.Return.Read(currency, p.Memo); answers {
 			g.Purpose = client.PurposeReturn
+			if p.Kind == ledger.RefundReceived {
+				g.About = cmp.Or(g.About, about) // The books cannot say if it came under an earlier release.
+			}
 		}
 	}
 	return g
@@ -119,7 +123,7 @@ func (b *glosser) lookUp(p *ledger.Posting, plain gloss) gloss {
 	case p.Kind == ledger.Exported || p.Kind == ledger.Returned:
 		g = b.ofExport(p)
 	case p.Counterparty.Region == b.view.Region():
-		plain.About = b.refundedLocally(p)
+		plain.About = cmp.Or(b.refundedLocally(p), plain.About)
 	default:
 		g = b.ofImport(p)
 	}
@@ -169,8 +173,8 @@ func (b *glosser) ofCorrection(p *ledger.Posting) (g gloss) {
 	}
 	g.Purpose = purposeOf(e.Purpose, e.Home, payee)
 	g.Corrects = client.Correction{Export: client.ExportID{Source: payer.Region, Destination: payee.Region, Index: e.Index}, Counterparty: b.network.FormatAddress(other)}
-	if g.IsRefund() && !outward {
-		g.About.Payment = mistake.Name(client.ExportID{Source: payee.Region, Destination: there, Index: e.Ref}, 0)
+	if g.IsRefund() {
+		g.About.Payment = mistake.Name(client.ExportID{Source: payee.Region, Destination: payer.Region, Index: e.Ref}, 0)
 	}
 	return g
 }

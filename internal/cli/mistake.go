@@ -1,24 +1,17 @@
 package cli
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/order"
 )
 
-// A payer asks for a mistaken payment back by paying its payee the least amount, with a memo that names it. So a request
-// travels as any payment does, and needs no rule in the ledger. The pages' lib/mistakes.js writes and reads the same memos.
-const (
-	requestWords = "Paid by mistake. Please return "
-	returnWords  = "Returned as asked: "
-	// claimLife is how old a payment may be when it is asked back, and how long the request then stands.
-	claimLife = charter.Time(90 * 24 * time.Hour / time.Millisecond)
-)
+// claimLife is how old a payment may be when it is asked back, and how long the request then stands.
+const claimLife = charter.Time(90 * 24 * time.Hour / time.Millisecond)
 
 type mistakeCommand struct {
 	Ask    askBackCommand      `cmd:"" help:"Ask its payee to return a payment. The request is a payment of the least amount."`
@@ -26,27 +19,22 @@ type mistakeCommand struct {
 	Return giveBackCommand     `cmd:"" help:"Return one."`
 }
 
-// nameOfPayment is the same on both its sides.
-func (s *session) nameOfPayment(line client.Line) string {
-	reference := line.Order.String()
-	if line.Export != nil {
-		reference = line.Export.String()
-	}
-	return fmt.Sprintf("%s. Ref %s", s.money(max(line.Amount, -line.Amount)), reference)
-}
-
-// linesSince gives each line of a recent period to visit, newest first.
-func (s *session) linesSince(member *actor, period charter.Time, visit func(client.Line)) error {
+// paymentsSince returns the payments of a recent period, oldest first, and the region's time.
+func (s *session) paymentsSince(member *actor, period charter.Time) ([]*mistake.Payment, charter.Time, error) {
+	var lines []client.Line
 	now, err := member.Time(s.patience())
-	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(now.Time-period, 0)}
+	query := client.HistoryQuery{Limit: client.MaxPage, From: max(now.Time-period, 0)}
 	for page := (client.HistoryPage{More: true}); err == nil && page.More; {
 		page, err = member.History(s.patience(), member.account, query)
 		for _, line := range page.Lines {
-			query.Before, query.History = line.Seq, line.History
-			visit(line)
+			if line.Purpose == "" && slices.Contains([]string{client.KindPaid, client.KindReceived, client.KindImported}, line.Kind) {
+				return nil, 0, usagef("a node of an earlier release answered, which does not say what a line means. Nothing was sent.").hinting("try again once the region's nodes are upgraded")
+			}
+			query.After, query.History = line.Seq, line.History
+			lines = append(lines, line)
 		}
 	}
-	return err
+	return mistake.Payments(lines), now.Time, err
 }
 
 type askBackCommand struct {
@@ -55,62 +43,39 @@ type askBackCommand struct {
 }
 
 func (c askBackCommand) Run(s *session, payer *actor) error {
-	var payment client.Line
-	var later []client.Line
-	err := s.linesSince(payer, claimLife, func(line client.Line) {
-		if line.Cursor() == c.Line {
-			payment = line
-		} else if line.Seq > c.Line.Seq {
-			later = append(later, line)
-		}
-	})
+	payments, _, err := s.paymentsSince(payer, claimLife)
 	if err != nil {
 		return err
 	}
-	if err := s.checkCanBeAskedBack(payer, payment, c.Line); err != nil {
+	at := slices.IndexFunc(payments, func(payment *mistake.Payment) bool { return payment.Cursor() == c.Line && payment.Amount < 0 })
+	if at < 0 {
+		return usagef("line %s of the history is not a payment that was made in the last 90 days", c.Line).hinting(`"islandline history" numbers the lines`)
+	}
+	payment := payments[at]
+	if err := s.checkHasArrived(payer, payment.Line); err != nil {
 		return err
 	}
-	name := s.nameOfPayment(payment)
-	later = slices.DeleteFunc(later, func(line client.Line) bool { return line.Counterparty != payment.Counterparty })
-	if isReturned(payment, returnWords+name, later) {
+	if payment.Left <= 0 {
 		return usagef("that payment has been returned. Nothing was sent.")
 	}
-	if slices.ContainsFunc(later, func(line client.Line) bool { return line.Memo == requestWords+name && line.Amount < 0 }) && c.Spend.Order.ID == nil {
+	if len(payment.Asked) > 0 && c.Spend.Order.ID == nil {
 		return usagef("that payment has been asked back already. Nothing was sent.")
 	}
-	payee, err := s.charter.ParseAddress(payment.Counterparty)
+	payee, err := s.charter.ParseAddress(payment.Party)
 	if err != nil {
 		return err
 	}
-	return s.spend(payer, c.Spend, order.Pay{To: payee, Amount: 1, Memo: requestWords + name},
-		"Asked %s to return %s, by a payment of %s. Only they can return it.", payment.Counterparty, s.money(-payment.Amount), s.money(1))
+	return s.spend(payer, c.Spend, order.Pay{To: payee, Amount: mistake.LeastAmount, Memo: mistake.Request.Memo(s.charter.Currency, payment.Named)},
+		"Asked %s to return %s, by a payment of %s. Only they can return it.", payment.Party, s.money(payment.Left), s.money(mistake.LeastAmount))
 }
 
-// isReturned needs a refund with the memo of a return, and enough of them, since anyone can write a memo. A return is
-// of what earlier refunds left, and their lines need not say what they refund. So each counts unless it names another payment.
-func isReturned(payment client.Line, memo string, later []client.Line) bool {
-	left, claimed := -payment.Amount, false
-	for _, line := range later {
-		ofAnother := line.Refunds != 0 && line.Refunds != payment.Seq || line.Memo != memo && strings.HasPrefix(line.Memo, returnWords)
-		if line.Kind == client.KindRefundReceived && !ofAnother {
-			left, claimed = left-line.Amount, claimed || line.Memo == memo
-		}
-	}
-	return claimed && left <= 0
-}
-
-func (s *session) checkCanBeAskedBack(payer *actor, payment client.Line, at client.Cursor) error {
-	none := usagef("line %s of the history is not a payment that was made in the last 90 days", at).hinting(`"islandline history" numbers the lines`)
-	if payment.Kind == client.KindPaid {
+func (s *session) checkHasArrived(payer *actor, payment *client.Line) error {
+	if payment.Export == nil {
 		return nil
-	} else if payment.Kind != client.KindExported {
-		return none
 	}
 	switch export, err := payer.Export(s.patience(), payer.account, *payment.Export); {
 	case err != nil:
 		return err
-	case export.Purpose != "payment":
-		return none
 	case export.State == "refunded":
 		return usagef("that payment has come back. Nothing was sent.")
 	case export.State != "imported":
@@ -124,65 +89,21 @@ type returnRequest struct {
 	Payment client.Line    `json:"payment"`
 	Asked   charter.Time   `json:"asked"`
 	Left    charter.Amount `json:"left"`
+	party   string
+	named   client.About
 }
 
 // openRequests returns those that have not been met, newest first.
 func (s *session) openRequests(payee *actor) ([]returnRequest, error) {
 	var requests []returnRequest
-	asked := map[[2]string]charter.Time{}
-	refunded := map[uint64]charter.Amount{}
-	cameBack := map[client.ExportID]bool{}
-	sentTo := map[string][]client.Line{}
-	err := s.linesSince(payee, 2*claimLife, func(line client.Line) {
-		switch line.Kind {
-		case client.KindReturned:
-			cameBack[*line.Export] = true
-		case client.KindRefundSent:
-			refunded[line.Refunds] -= line.Amount
-		case client.KindExported:
-			if !cameBack[*line.Export] {
-				sentTo[line.Counterparty] = append(sentTo[line.Counterparty], line)
-			}
-		case client.KindReceived, client.KindImported:
-			request := [2]string{line.Counterparty, requestWords + s.nameOfPayment(line)}
-			if asked[request] != 0 {
-				requests = append(requests, returnRequest{Payment: line, Asked: asked[request]})
-			}
-			delete(asked, request)
-			if strings.HasPrefix(line.Memo, requestWords) {
-				asked[[2]string{line.Counterparty, line.Memo}] = line.Time
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	for i := range requests {
-		payment := requests[i].Payment
-		abroad, err := s.returnedAbroad(payee, payment, sentTo[payment.Counterparty])
-		if err != nil {
-			return nil, err
-		}
-		requests[i].Left = payment.Amount - refunded[payment.Seq] - abroad
-	}
-	return slices.DeleteFunc(requests, func(request returnRequest) bool { return request.Left <= 0 }), nil
-}
-
-// returnedAbroad sums those exports to a payment's payer that give it back. An export's line does not say what it refunds.
-func (s *session) returnedAbroad(payee *actor, payment client.Line, sent []client.Line) (sum charter.Amount, err error) {
-	for _, line := range sent {
-		if line.Seq < payment.Seq {
-			continue
-		}
-		export, err := payee.Export(s.patience(), payee.account, *line.Export)
-		if err != nil {
-			return 0, err
-		}
-		if export.Refunds == payment.Seq || line.Memo == returnWords+s.nameOfPayment(payment) {
-			sum -= line.Amount
+	payments, now, err := s.paymentsSince(payee, 2*claimLife)
+	for _, payment := range slices.Backward(payments) {
+		at := slices.IndexFunc(payment.Asked, func(asked charter.Time) bool { return asked-payment.Time <= claimLife && now-asked < claimLife })
+		if at >= 0 && payment.Amount > 0 && payment.Left > 0 {
+			requests = append(requests, returnRequest{*payment.Line, payment.Asked[at], payment.Left, payment.Party, payment.Named})
 		}
 	}
-	return sum, nil
+	return requests, err
 }
 
 type listRequestsCommand struct{}
@@ -199,7 +120,7 @@ func (listRequestsCommand) Run(s *session, payee *actor) error {
 	p.line("line\tpaid\tby\t\t%15s\tasked\tmemo", "to return")
 	for _, request := range open {
 		paid := request.Payment
-		p.line("%s\t%s\t%s\t%s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), paid.Counterparty, oneLine(paid.Name), s.charter.Currency.Number(request.Left), when(request.Asked), oneLine(paid.Memo))
+		p.line("%s\t%s\t%s\t%s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), request.party, oneLine(paid.Name), s.charter.Currency.Number(request.Left), when(request.Asked), oneLine(paid.Memo))
 	}
 	return s.report(open, "%s", &p)
 }
@@ -219,6 +140,6 @@ func (c giveBackCommand) Run(s *session, payee *actor) error {
 		return usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).hinting(`"islandline refund" returns any payment`)
 	}
 	payment, left := open[at].Payment, open[at].Left
-	return s.spend(payee, c.Spend, order.Refund{Posting: payment.Seq, Amount: left, Memo: returnWords + s.nameOfPayment(payment)},
-		"Returned %s to %s.", s.money(left), payment.Counterparty)
+	return s.spend(payee, c.Spend, order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.Memo(s.charter.Currency, open[at].named)},
+		"Returned %s to %s.", s.money(left), open[at].party)
 }

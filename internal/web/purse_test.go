@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -76,9 +75,6 @@ func TestAPurseIsSpentThoughHomeHasNotHeardOfItsIslandsRestore(t *testing.T) {
 }
 
 func TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced(t *testing.T) {
-	if knownbug.StillFails(t, "a-wallet-stays-in-doubt-once-its-purse-is-replaced", `the cancellation leaves the payment unknown, by not_entitled`) {
-		return
-	}
 	w := calm(t)
 	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
 	ada.loadPurse(w.holm, "40")

@@ -256,8 +256,8 @@ func TestATreasuryAsksForAPaymentBackAndReturnsOne(t *testing.T) {
 func TestTheMemoOfAReturnDoesNotMakeACentOne(t *testing.T) {
 	w := calm(t)
 	left := w.enrol(t, w.skerry, "Ann").await(`const { claimOn, returnMemo, standingIn } = await import("/lib/mistakes.js");
-		const payment = { seq: 1, kind: "paid", amount: -120, counterparty: "bo", order: "ab" }, claim = claimOn(payment);
-		const refund = (amount, memo) => ({ seq: 2, kind: "refund_received", amount, counterparty: "bo", memo });
+		const payment = { seq: 1, kind: "paid", purpose: "payment", amount: -120, counterparty: "bo", order: "ab" }, claim = claimOn(payment);
+		const refund = (amount, memo) => ({ seq: 2, kind: "refund_received", amount, counterparty: "bo", memo, purpose: memo ? "return" : "refund", about: { payment: "ab", amount: 120 } });
 		const left = (...refunds) => standingIn([payment, ...refunds], claim, "payer").left;
 		return [left(refund(1, returnMemo(claim))), left(refund(50), refund(70, returnMemo(claim)))].join()`)
 	if left != "119,0" {

@@ -19,10 +19,30 @@ export async function attempt(account, { id, address, bytes, cancellation, gener
   // The key that signed it may have been revoked since. Any expired order by the device's present key takes the id as well.
   if (reply.code === "not_entitled" && signerOf(bytes) !== key.id)
     reply = await send(await signOrder({ ...account, region: { ...region, generation } }, id, pay(account, 1), longExpired));
+  // A purse that has been replaced takes no order. From level 3 the new one shares its ids, and can use this one up for both.
+  const successor = reply.code === "not_entitled" && doing === "cancelling" && (await successorOf(address, (path) => ask(path, { key })));
+  if (successor instanceof Error) return successor;
+  if (successor) {
+    const purse = { ...account, number: successor, region: { ...region, generation } };
+    reply = await send(await signOrder(purse, id, pay(purse, 1), longExpired));
+  }
   if (!["id_conflict", "not_entitled"].includes(reply.code)) return reply;
   const receipt = await lookUp();
   if (!receipt.id) return reply;
   return doing === "sending" ? { ...receipt, foreign: true } : receipt;
+}
+
+/**
+ * Returns the number of the purse that has replaced one, if they share their ids, or the problem if the region cannot say now.
+ *
+ * @param {string} address
+ * @param {(path: string) => Promise<any>} read
+ */
+async function successorOf(address, read) {
+  const old = await read(`/v1/accounts/${address}`);
+  const [found, status] = old.home ? await Promise.all([read(`/v1/accounts?home=${old.home}`), read("/v1/status")]) : [];
+  const present = found?.addresses?.[0];
+  return [old, found, status].find(inconclusive) ?? (present && present !== address && status.level >= 3 && Number(present.split("-")[1]));
 }
 
 /** Whether, after this reply, something under the order's id may have been carried out unknown to us. */

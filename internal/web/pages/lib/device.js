@@ -68,7 +68,7 @@ export const whyRemoved = ({ mayBeForgotten }) =>
 /** For a device whose key may not read its account. */
 export function revoked(network, page, account) {
   return [
-    note("bad", whyRemoved(account), account.summary?.purses.length > 0 && " It keeps its key, which may still spend a travel purse."),
+    note("bad", whyRemoved(account), account.summary?.purses.length > 0 && " It keeps its key, which a travel purse accepts only until its island hears of this."),
     form(() => startAgain(network, page, account.key), h("button", "Set this device up again")),
   ];
 }

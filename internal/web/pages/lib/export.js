@@ -1,6 +1,7 @@
 // The screens that follow an export to its end.
 
 import { h, show } from "/lib/dom.js";
+import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, heading, note, verdict } from "/lib/parts.js";
@@ -19,8 +20,8 @@ export async function exportScreen(app, { address, id }, signal) {
   const actions = h("div.stack");
   let state;
   poll(signal, 1000, async () => {
-    const sent = await readExport(account, id).catch((problem) => {
-      show(status, !declined(problem) && known, note("wait", problem.message));
+    const sent = await readExport(account, id).catch(async (problem) => {
+      show(status, !declined(problem) && [known, !state && (await asLastSeen(account, id))], note("wait", problem.message));
       throw problem;
     });
     known = h("div.stack", journey(account, sent), particulars(sent));
@@ -29,7 +30,7 @@ export async function exportScreen(app, { address, id }, signal) {
     if (sent.state !== state) account.refresh().catch(console.debug);
     state = sent.state;
     const mayCancel = sent.state === "pending" && account.spends;
-    const mayAskBack = sent.state === "imported" && sent.purpose === "payment" && account.spends && app.home;
+    const mayAskBack = sent.state === "imported" && sent.purpose === "payment" && !sent.about && account.spends && app.home && sent.payee !== app.home.address;
     show(
       actions,
       mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"),
@@ -67,6 +68,15 @@ export async function cancelScreen(app, { address, id }, signal) {
 
 const readExport = (account, id) => account.ask(`/exports/${encodeURIComponent(id)}`);
 
+/** What a wallet has saved of an export's line. @param {any} account @param {string} id */
+async function asLastSeen({ recent }, id) {
+  await recent?.loaded;
+  const line = recent?.lines.findLast((line) => line.export === id);
+  if (!line) return undefined;
+  const sent = { id, memo: line.memo, region: line.counterparty.split("-")[0], payee: line.purpose === "load" ? undefined : line.counterparty };
+  return [h("div.centred", figure(Math.abs(line.amount))), particulars(sent), line.kind === "returned" && note("plain", "This device last saw that it had come back.")];
+}
+
 const particulars = (sent) =>
   facts(["To", sent.payee ?? `Your purse on ${capital(sent.region)}`], ["Memo", sent.memo], ["Reference", sent.id]);
 
@@ -89,7 +99,7 @@ function journey(account, sent) {
   }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));
   return [
-    verdict(tone, title, figure(sent.amount)),
+    verdict(tone, title, sent.about ? h("p", `Your request for the return of a payment of ${money.format(sent.about.amount)}. It costs ${money.format(sent.amount)}.`) : figure(sent.amount)),
     h(
       "ol.journey",
       step("past", `Left ${account.region.title}`, moment(sent.time)),

@@ -1,12 +1,12 @@
 // @ts-check
 // A payer asks for a mistaken payment back by paying its payee the least amount, with a memo that names it. So a request
-// travels as any payment does, and needs no rule in the ledger. Package cli writes and reads the same memos.
+// travels as any payment does, and needs no rule in the ledger. Package mistake writes the same memos, and only the API reads them.
 
 import * as money from "/lib/money.js";
-import { readLines } from "/lib/period.js";
+import { readLines, sum } from "/lib/period.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
-/** @typedef {{ party: string, amount: number, reference: string }} Claim A payment, as both its sides can name it. */
+/** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
 /** @typedef {{ payment: Line, isAsked: boolean, left: number }} Standing */
 
 export const leastAmount = 1;
@@ -20,38 +20,25 @@ export const requestMemo = (claim) => `Paid by mistake. Please return ${named(cl
 /** @param {Claim} claim */
 export const returnMemo = (claim) => `Returned as asked: ${named(claim)}`;
 
-const requestForm = /^Paid by mistake\. Please return ([\d.]+) [A-Z]+\. Ref ([\da-f-]+)$/;
+/** @param {Line} line */
+export const partyTo = (line) => line.corrects?.counterparty ?? line.counterparty ?? "";
+const referenceOf = (/** @type {Line} */ line) => line.corrects?.export ?? line.export ?? line.order ?? "";
+const cameIn = (/** @type {Line} */ { kind, amount }) => amount > 0 && kind !== "returned";
 
-const isReceived = (/** @type {Line} */ { kind }) => kind === "received" || kind === "imported";
+/** Whether a line is a payment that its payer can ask back. @param {Line} line */
+export const canBeAskedBack = ({ kind, purpose }) => purpose === "payment" && (kind === "paid" || kind === "exported");
 
-/** Whether a line is a payment that its payer can ask back. An export to account 0 with no memo may be to her own purse. @param {Line} line */
-export const canBeAskedBack = ({ kind, counterparty = "", memo = "" }) =>
-  (kind === "paid" || (kind === "exported" && (memo || !counterparty.includes("-0-")))) && !requestForm.test(memo) && !memo.startsWith("Returned as asked: ");
-
-/** @param {Line} line @returns {Claim} */
-export const claimOn = (line) => ({ party: line.counterparty ?? "", amount: Math.abs(line.amount), reference: line.export ?? line.order ?? "" });
-
-/** What a line asks of the account, if it is a request. Anyone can write such a memo. @param {Line} line @returns {Claim | undefined} */
-export function requestIn(line) {
-  const [, amount, reference] = requestForm.exec(line.memo ?? "") ?? [];
-  if (!reference || !isReceived(line)) return undefined;
-  return { party: line.counterparty ?? "", amount: Number(amount.replace(".", "")), reference };
+/** One order can pay a payee the same sum twice, so its other rows must be among the lines. @param {Line} line @param {Line[]} lines @returns {Claim} */
+export function claimOn(line, lines = []) {
+  const isEqual = (/** @type {Line} */ row) => row.order === line.order && row.counterparty === line.counterparty && row.amount === line.amount && row.kind === line.kind;
+  const later = referenceOf(line) === line.order && lines.filter((row) => row.seq > line.seq && isEqual(row)).length;
+  return { party: partyTo(line), amount: Math.abs(line.amount), reference: referenceOf(line) + (later ? `/${later}` : "") };
 }
 
-/** Whether a line gives a claim's payment back. @param {Line} line @param {Claim} claim */
-const settles = (line, claim) => line.counterparty === claim.party && line.memo === returnMemo(claim);
-
-/**
- * Whether a payer's refunds include a return, and are enough, since anyone can write a memo. A return is of what earlier
- * refunds left, and their lines need not say what they refund. So each counts unless it names another payment.
- *
- * @param {Line} payment
- * @param {Claim} claim
- * @param {Line[]} refunds
- */
-function isReturned(payment, claim, refunds) {
-  const own = refunds.filter((line) => (line.refunds ?? payment.seq) === payment.seq && (settles(line, claim) || !line.memo?.startsWith("Returned as asked: ")));
-  return own.some((line) => settles(line, claim)) && own.reduce((sum, { amount }) => sum + amount, 0) >= claim.amount;
+/** What a line asks of the account, if it is a request. Anyone can make one. @param {Line} line @returns {Claim | undefined} */
+export function requestIn(line) {
+  if (line.purpose !== "request" || !line.about || !cameIn(line)) return undefined;
+  return { party: partyTo(line), amount: line.about.amount ?? 0, reference: line.about.payment, asked: line.time };
 }
 
 /**
@@ -62,33 +49,18 @@ function isReturned(payment, claim, refunds) {
  * @param {"payer" | "payee"} side the account's
  * @returns {Standing | undefined}
  */
-export function standingIn(lines, claim, side) {
-  const theirs = lines.filter(({ counterparty }) => counterparty === claim.party);
-  const isOfSide = side === "payer" ? canBeAskedBack : isReceived;
-  const payment = theirs.findLast((line) => isOfSide(line) && claimOn(line).reference === claim.reference && claimOn(line).amount === claim.amount);
-  if (!payment) return undefined;
-  const later = theirs.filter(({ seq }) => seq > payment.seq);
-  const cameBack = new Set(later.filter(({ kind }) => kind === "returned").map((line) => line.export));
-  const isRefund = (/** @type {Line} */ { kind }) => (side === "payer" ? kind === "refund_received" : kind === "refund_sent" || kind === "exported");
-  const refunds = later.filter((line) => isRefund(line) && !cameBack.has(line.export) && (line.refunds === payment.seq || settles(line, claim)));
-  const isWhole = cameBack.has(payment.export) || (side === "payer" && isReturned(payment, claim, later.filter(isRefund)));
-  const left = isWhole ? 0 : refunds.reduce((left, { amount }) => left - Math.abs(amount), claim.amount);
-  return { payment, isAsked: later.some(({ memo, amount }) => memo === requestMemo(claim) && Math.sign(amount) === Math.sign(payment.amount)), left: Math.max(left, 0) };
+export function standingIn(lines, { party, amount, reference, asked = 0 }, side) {
+  const theirs = lines.filter((line) => partyTo(line) === party);
+  const isOfSide = (/** @type {Line} */ line) => (side === "payer" ? canBeAskedBack(line) : line.purpose === "payment" && cameIn(line));
+  const rows = theirs.filter((line) => isOfSide(line) && Math.abs(line.amount) === amount && reference.startsWith(referenceOf(line)));
+  const payment = rows.find((line) => claimOn(line, rows).reference === reference);
+  if (!payment || asked - payment.time > claimLife) return undefined;
+  const isAbout = (/** @type {Line} */ { about }) => about?.payment === reference && (about.amount ?? amount) === amount;
+  const refunds = theirs.filter((line) => ["refund", "return"].includes(line.purpose ?? "") && (line.refunds === payment.seq || isAbout(line)));
+  const reversals = theirs.filter((line) => line !== payment && (line.kind === "returned" || line.corrects) && referenceOf(line) === reference);
+  const isAsked = theirs.some((line) => line.purpose === "request" && isAbout(line) && Math.sign(line.amount) === Math.sign(payment.amount));
+  return { payment, isAsked, left: Math.max(Math.sign(payment.amount) * sum([payment, ...refunds, ...reversals]), 0) };
 }
 
-/**
- * Reads the lines in which a payment that was asked back at some time may be. An export's line does not say what it
- * refunds, so that is looked up for those to anyone who has asked.
- *
- * @param {any} account
- * @param {number} time
- * @param {AbortSignal} [signal]
- */
-export async function linesSince(account, time, signal) {
-  const { lines } = await readLines(account, { from: Math.max(time - claimLife, 1) }, signal);
-  const askers = new Set(lines.filter(requestIn).map(({ counterparty }) => counterparty));
-  for (const line of lines) {
-    if (line.kind === "exported" && askers.has(line.counterparty)) line.refunds = (await account.ask(`/exports/${line.export}`)).refunds;
-  }
-  return lines;
-}
+/** Reads the lines in which a payment that was asked back at some time may be. @param {any} account @param {number} time @param {AbortSignal} [signal] */
+export const linesSince = async (account, time, signal) => (await readLines(account, { from: Math.max(time - claimLife, 1) }, signal)).lines;

@@ -101,17 +101,22 @@ export const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLow
 /** Whether every word is in a line's memo, amount or counterparty, or in its other texts. @param {Line} line @param {string} [words] @param {...any} texts */
 export function matches(line, words = "", ...texts) {
   const all = fold([line.memo, line.counterparty, line.name, money.plain(line.amount), money.digits(line.amount), ...texts].join(" "));
-  return fold(words).split(/\s+/).every((word) => all.includes(word));
+  return fold(words).split(/\s+/).every((word) => all.includes(word) || word === money.plain(Math.abs(line.amount)).replace(".", ","));
 }
 
-/** @param {Search} search @param {(search: Search) => void} show */
-export const searchForm = ({ q, first, last }, show) =>
-  h(
-    "section.card",
-    form(
-      (/** @type {Search} */ fields) => boundsOf(fields) && show(fields),
-      field("Name, memo or amount (optional)", { name: "q", type: "search", value: q }),
-      h("div.pair", field("First day", { name: "first", type: "date", value: first }), field("Last day", { name: "last", type: "date", value: last })),
-      h("button", "Show"),
-    ),
+/** The results follow the form, but only while it says what they are for. @param {Search} search @param {(search: Search) => void} show @param {Node} [results] */
+export function searchForm(search, show, results) {
+  const { q, first, last } = search;
+  const asking = form(
+    (/** @type {Search} */ fields) => boundsOf(fields) && show(fields),
+    field("Name, memo or amount (optional)", { name: "q", type: "search", value: q }),
+    h("div.pair", field("First day", { name: "first", type: "date", value: first }), field("Last day", { name: "last", type: "date", value: last })),
+    h("button", "Show"),
   );
+  const below = h("div.screen", results);
+  asking.addEventListener("input", () => {
+    const isShown = [...new FormData(/** @type {HTMLFormElement} */ (asking))].every(([name, value]) => value === (search[/** @type {keyof Search} */ (name)] ?? ""));
+    below.replaceChildren((isShown && results) || h("p.aside", "Press Show to see these."));
+  });
+  return [h("section.card", asking), results && below];
+}

@@ -7,22 +7,46 @@ const finished = (request) =>
   });
 
 export class Shelf {
+  #name;
   #database;
 
   static async open(name) {
-    const request = indexedDB.open(name);
-    request.onupgradeneeded = () => request.result.createObjectStore("shelf");
     const shelf = new Shelf();
-    shelf.#database = await finished(request);
+    shelf.#name = name;
+    await shelf.#connect();
     return shelf;
   }
 
+  async #connect() {
+    const request = indexedDB.open(this.#name);
+    request.onupgradeneeded = () => request.result.createObjectStore("shelf");
+    this.#database = await finished(request);
+  }
+
+  /**
+   * A phone may close the connection of a page in the background. No transaction then begins, so another is opened.
+   *
+   * @param {IDBTransactionMode} mode
+   * @param {(store: IDBObjectStore) => Promise<any>} use
+   */
+  async #transact(mode, use) {
+    const begin = () => this.#database.transaction("shelf", mode, { durability: "strict" }).objectStore("shelf");
+    let store;
+    try {
+      store = begin();
+    } catch {
+      await this.#connect();
+      store = begin();
+    }
+    return use(store);
+  }
+
   get(name) {
-    return finished(this.#reader().get(name));
+    return this.#transact("readonly", (store) => finished(store.get(name)));
   }
 
   under(prefix) {
-    return finished(this.#reader().getAll(IDBKeyRange.bound(prefix, `${prefix}\uffff`)));
+    return this.#transact("readonly", (store) => finished(store.getAll(IDBKeyRange.bound(prefix, `${prefix}\uffff`))));
   }
 
   put(name, value) {
@@ -31,9 +55,8 @@ export class Shelf {
 
   /** Stores what change makes of the present value, or nothing for undefined. No other tab comes between the two. */
   update(name, change) {
-    return new Promise((resolve, reject) => {
-      const transaction = this.#database.transaction("shelf", "readwrite", { durability: "strict" });
-      const store = transaction.objectStore("shelf");
+    return this.#transact("readwrite", (store) => new Promise((resolve, reject) => {
+      const { transaction } = store;
       let value;
       store.get(name).onsuccess = ({ target }) => {
         value = change(target.result);
@@ -42,10 +65,6 @@ export class Shelf {
       };
       transaction.oncomplete = () => resolve(value);
       transaction.onabort = () => reject(new Error("This device could not save anything. Is its storage full?"));
-    });
-  }
-
-  #reader() {
-    return this.#database.transaction("shelf").objectStore("shelf");
+    }));
   }
 }

@@ -34,6 +34,7 @@ export function contact({ names, home, key, pin }, { address = "" }) {
     if (!fields.name.trim()) throw new Error("Give the contact a name.");
     await pin.check(fields.pin);
     const checked = known ? address : (await home.region.ask(`/v1/payees/${encodeURIComponent(fields.address.trim())}`, { key })).address;
+    if (!known && names.contact(checked)) throw new Error(`That address is already saved as ${names.contact(checked)}. Edit that contact to rename it.`);
     await names.write("contacts", [checked, fields.name]);
     replace("contacts");
   }

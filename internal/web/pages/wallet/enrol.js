@@ -36,8 +36,9 @@ const refusals = {
   invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
 };
 
-// A mail may have wrapped it, or put it between brackets.
-const readInvitation = (text = "") => /([a-z0-9]+)\.([0-9a-f]{64})\W*$/.exec(text.replace(/[\s\p{Cf}]/gu, "").toLowerCase()) ?? [];
+// A mail may have wrapped it, or put it between brackets. It may come with what "account invite" prints around it.
+const printedAround = /^.*islandline\s+enrol\s|Should it go astray.*/gs;
+const readInvitation = (text = "") => /([a-z0-9]+)\.([0-9a-f]{64})\W*$/.exec(text.replace(printedAround, "").replace(/[\s\p{Cf}]/gu, "").toLowerCase()) ?? [];
 
 export function enrol({ network }, { invitation }, signal) {
   async function accept(fields) {

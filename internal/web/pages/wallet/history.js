@@ -88,7 +88,7 @@ export function byDay(wallet, account, lines, badgeOfExport) {
   return days.map(({ name, rows }) => [h("h3", name), h("ul.card.rows", rows)]);
 }
 
-export const titleOf = ({ kind }) => kinds[kind]?.[1] ?? kind;
+export const titleOf = ({ kind, refunds = 0 }) => kinds[kind === "exported" && refunds ? "refund_sent" : kind]?.[1] ?? kind;
 
 /** The other party's name, if this device knows one. */
 export const nameOn = ({ names }, line) => names.contact(line.counterparty) ?? line.name ?? names.learnt(line.counterparty);
@@ -122,19 +122,22 @@ function lineRow(wallet, account, line, badgeOfExport) {
   );
 }
 
-// Account 0 is a treasury, but it also stands for a purse whose number its island has yet to choose.
-function counterparty({ counterparty = "", export: crossed }) {
+// Account 0 is a treasury, but it also stands for a purse whose number its island has yet to choose. A line that
+// an earlier release saved does not say which.
+function counterparty({ corrects, purpose, counterparty: booked = "", export: crossed }) {
+  const counterparty = corrects?.counterparty ?? booked;
   const [region, number] = counterparty.split("-");
   if (number !== "0") return counterparty;
-  return crossed ? capital(region) : `${capital(region)}'s treasury`;
+  if (purpose === "load") return `Purse on ${capital(region)}`;
+  return crossed && !purpose ? capital(region) : `${capital(region)}'s treasury`;
 }
 
 // "Arrived" is inferred from an export being neither pending nor returned, so both lists must be whole and of one instant.
-function exportBadge({ summary, lines }, line, onItsWay) {
+function exportBadge({ summary, lines, removed }, line, onItsWay) {
   if (lines.some((other) => other.kind === "returned" && other.export === line.export))
     return badge("plain", "returned");
   if (onItsWay.has(line.export)) return badge("wait", "on its way");
   const sure =
     summary.seq >= line.seq && summary.seq <= lines.at(-1).seq && summary.pending.length === summary.pending_count;
-  return sure && badge("good", "arrived");
+  return sure && !removed && badge("good", "arrived");
 }

@@ -2,6 +2,7 @@
 
 import { poll } from "/lib/wait.js";
 import { isDisowned, isNamedByHome, replacedPurse } from "/wallet/anchors.js";
+import { recalledAt } from "/wallet/purse-words.js";
 import { whereabouts } from "/wallet/whereabouts.js";
 
 const lookEvery = 3000;
@@ -75,7 +76,9 @@ export class Holdings extends EventTarget {
       isNewest: Boolean(account?.summary) && isNamedByHome(this.#wallet.home, account),
       isExact: Boolean(account?.moves.isLevel && !known?.id), // A receipt has an id, and says nothing of moves.
       moves: account?.moves.all ?? [],
-      pending: account ? this.#pendingOf(account) : [],
+      recalled: recalledAt(this.#wallet, region),
+      // A device that has been removed will never hear that they arrived.
+      pending: account && !account.removed ? this.#pendingOf(account) : [],
     };
   }
 
@@ -92,7 +95,7 @@ export class Holdings extends EventTarget {
     for (const { receipt, about, ...entry } of outbox.entries) {
       if (contact === "live" || entry.address !== address || !receipt?.export || !(receipt.time > summary?.seen)) continue;
       const { name } = network.region(Number(receipt.export.split("-")[1]));
-      pending.set(receipt.export, { id: receipt.export, region: name, amount: about.amount ?? summary.balance, state: "pending" });
+      pending.set(receipt.export, { id: receipt.export, region: name, amount: about.cost ?? about.amount ?? summary.balance, state: "pending" });
     }
     for (const move of moves.all) {
       if (move.state === "pending" && (move.wasListed || move.seq > summary.seq)) pending.set(move.id, move);

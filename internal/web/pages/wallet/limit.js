@@ -25,11 +25,17 @@ export const limitField = (daily) =>
     "The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day.",
   );
 
-/** @param {Limit} [limit] */
-export const limitFacts = (limit) => [
-  facts(["Daily limit", describe(limit?.daily ?? 0)], ["Left for now", limit && money.format(limit.left)]),
-  raiseNote(limit),
-];
+/** What is left changes with each payment from any device, so it is shown only if the island has just said. @param {any} account */
+export async function limitFacts(account) {
+  const isFresh = await account.refresh().then(() => true, console.debug);
+  if (!account.summary) return undefined;
+  /** @type {Limit | undefined} */
+  const limit = account.summary.limit;
+  return [
+    facts(["Daily limit", describe(limit?.daily ?? 0)], ["Left for now", isFresh && limit && money.format(limit.left)]),
+    !isFresh && note("wait", `That is as this device last saw it. Only ${account.region.title} knows what is left, and it has not said.`),
+  ];
+}
 
 /** A raise that the member did not ask for is a thief's, so her first screen shows it too. @param {Limit} [limit] */
 export function raiseNote(limit) {

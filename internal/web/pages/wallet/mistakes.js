@@ -3,7 +3,7 @@
 
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
-import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, partyTo, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
@@ -15,7 +15,8 @@ import { nameOn } from "/wallet/history.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
-/** @typedef {{ history?: string, seen: number, open: Line[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
+/** @typedef {Line & { left?: number }} Request With what is left to return. One that an earlier release saved has neither that nor a purpose. */
+/** @typedef {{ history?: string, seen: number, open: Request[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
 
 const shelfName = (/** @type {any} */ { address }) => `requests/${address}`;
 const claimIn = (/** @type {Line} */ request) => /** @type {Claim} */ (requestIn(request));
@@ -25,19 +26,19 @@ const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty 
 export function mistakeLink(account, line) {
   const { address, spends } = account;
   if (spends && requestIn(line)) return h("a.button", { href: link("give-back", { address, seq: line.seq, history: line.history }) }, "See the request");
-  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
+  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, seq: line.seq, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
 }
 
 /** The first screen's word of each request. It asks the region for nothing, unless the feed has left lines out. @param {any} wallet @param {AbortSignal} signal */
 export function requestNotes(wallet, signal) {
   const { home, network } = wallet;
   const element = h("div.stack", { role: "status" });
-  /** @param {Line} request */
+  /** @param {Request} request */
   const noteOf = (request) =>
     note(
       "wait",
       h("bdi", nameOn(wallet, request) ?? request.counterparty),
-      ` asks you to return ${money.format(claimIn(request).amount)}, paid by mistake. `,
+      ` asks you to return ${request.left ? money.format(request.left) : "money"}, paid by mistake. `,
       h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, "See the request"),
     );
   let isLooking = false;
@@ -51,11 +52,14 @@ export function requestNotes(wallet, signal) {
       while (home.contact === "live" && home.lines.length && !signal.aborted) {
         const { seq, history } = home.lines.at(-1);
         if (history !== known.history) known = { history, seen: 0, open: [] };
-        if (seq <= known.seen) break;
+        if (seq <= known.seen && known.open.every(({ purpose }) => purpose)) break;
         const hasGap = home.lines[0].seq > known.seen + 1 && !hasReadGap;
         const fresh = hasGap ? await linesUpTo(home, seq, known) : home.lines.filter((/** @type {Line} */ line) => line.seq > known.seen);
+        const open = await Promise.all(known.open.map((request) => (request.purpose ? request : lineAt(home, { seq: `${request.seq}`, history }))));
+        // A node of an earlier release does not say which lines are requests, so they are left for the next visit.
+        if ([...open, ...fresh].some(({ kind, purpose }) => !purpose && ["received", "imported"].includes(kind))) break;
         hasReadGap ||= hasGap;
-        known = { history, seen: seq, open: await stillOpen(home, known.open, fresh, signal) };
+        known = { history, seen: seq, open: await stillOpen(home, open, fresh, signal) };
         await network.shelf.put(shelfName(home), known);
       }
       show(element, home.spends && !home.removed && known.open.map(noteOf));
@@ -75,39 +79,53 @@ async function linesUpTo(account, seq, { seen, history }) {
   return lines.reverse();
 }
 
-/** Shows no request until the history bears it out, so that nobody is asked for money that she never had. @param {any} account @param {Line[]} open @param {Line[]} fresh @param {AbortSignal} signal */
+/** Shows no request until the history bears it out, so that nobody is asked for money that she never had. @param {any} account @param {Request[]} open @param {Line[]} fresh @param {AbortSignal} signal */
 async function stillOpen(account, open, fresh, signal) {
   const now = account.region.clock.now();
+  /** @type {Request[]} */
   const requests = [...open, ...fresh.filter(requestIn)].filter((request, i, all) => now - request.time < claimLife && all.findIndex((other) => isSame(other, request)) === i);
-  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => line.counterparty === request.counterparty);
-  if (!requests.length || !fresh.some(mayAnswer)) return requests;
+  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => partyTo(line) === request.counterparty);
+  if (!requests.length || (requests.every(({ left }) => left) && !fresh.some(mayAnswer))) return requests;
   const lines = await linesSince(account, requests[0].time, signal);
-  return requests.filter((request) => standingIn(lines, claimIn(request), "payee")?.left);
+  return requests.map((request) => ({ ...request, left: standingIn(lines, claimIn(request), "payee")?.left })).filter(({ left }) => left);
+}
+
+/** The most that can leave an account now, and what to do for more. @param {any} account */
+async function roomIn(account) {
+  await account.refresh();
+  const { balance, limit } = account.summary;
+  if (!limit || balance <= limit.left) return { room: balance, advice: `You have ${money.format(balance)} here, so more must come in first.` };
+  return { room: limit.left, advice: `Your daily limit has ${money.format(limit.left)} left. What you pay counts against it for up to 25 hours, and a registrar can raise it at once.` };
 }
 
 /** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
-export async function askBack(wallet, { address, party, amount, reference }, signal) {
+export async function askBack(wallet, { address, seq, party, amount, reference }, signal) {
   const account = await (wallet.owns(address) ? wallet.account(address) : wallet.home);
-  const claim = { party, amount: Number(amount), reference };
-  const standing = standingIn(await linesSince(account, await account.region.time(), signal), claim, "payer");
+  const lines = await linesSince(account, await account.region.time(), signal);
+  const row = lines.find((line) => line.seq === Number(seq) && line.order === reference);
+  const claim = row ? claimOn(row, lines) : { party, amount: Number(amount), reference };
+  const standing = standingIn(lines, claim, "payer");
   const title = heading("Ask for it back");
   if (!standing) return [title, note("plain", "Only a payment that you made in the last 90 days can be asked back here.")];
   const { payment, isAsked, left } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
   if (sent?.state === "pending") return [title, note("wait", "That payment is still on its way. ", h("a", { href: link("cancel", { address, id: sent.id }) }, "Ask to cancel it"))];
-  const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)]];
-  const about = { title: "Request to return", done: "Asked", amount: leastAmount, facts: [...details, ["Asked back", money.format(claim.amount)]] };
+  const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)], ["Refunded so far", left < claim.amount && money.format(claim.amount - left)]];
+  const { room, advice } = await roomIn(account);
+  if (room < leastAmount)
+    return [title, note("wait", `A request costs ${money.format(leastAmount)}. ${advice} Or ask the payee yourself: they can pay it back with no request.`), h("section.card", facts(...details))];
+  const about = { title: "Request to return", done: `Asked for ${money.format(left)} back`, cost: leastAmount, facts: [...details, ["The request costs", money.format(leastAmount)]] };
   const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
   return [
     title,
-    isAsked && note("wait", "You have asked already, and it has not been returned as asked. Any refund is in your history."),
+    isAsked && note("wait", `You have asked already, and ${money.format(left)} has not come back.`),
     h(
       "section.card",
       orderForm(
         wallet,
         { compose, consent: "I paid this by mistake", signal },
-        h("div.centred", figure(claim.amount)),
+        h("div.centred", figure(left)),
         facts(...details),
         h("p", `The payee decides: nobody else can take it from their account. Your request goes to them as a payment of ${money.format(leastAmount)}.`),
         h("button", isAsked ? "Ask again" : "Send the request"),
@@ -127,23 +145,26 @@ export async function giveBack(wallet, query, signal) {
   if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
   const { payment, left } = standing;
   if (!left) return [title, note("good", "You have returned that payment.")];
-  const details = [["From", nameOn(wallet, payment)], ["Address", payment.counterparty], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
-  const compose = () => [account, orders.refund(payment.seq, left, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount: left, facts: details, pin }];
+  const details = [["From", nameOn(wallet, payment)], ["Address", partyTo(payment)], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
+  const { room, advice } = await roomIn(account);
+  const amount = Math.min(left, room);
+  const compose = () => [account, orders.refund(payment.seq, amount, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount, facts: details, pin }];
   async function keep() {
     await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
     replace("");
   }
   return [
     title,
-    h(
+    amount < left && note("wait", `You can return ${amount ? money.format(amount) : "none"} of the ${money.format(left)} now. ${advice}`),
+    amount > 0 && h(
       "section.card",
       orderForm(
         wallet,
         { compose, consent: "I mean to give this money back", signal },
-        h("div.centred", figure(left)),
+        h("div.centred", figure(amount)),
         facts(...details),
         h("p", "They say that they paid this by mistake. It can go back only to the account that it came from. If it was due to you, keep it."),
-        h("button", "Return it"),
+        h("button", amount < left ? "Return that part" : "Return it"),
       ),
     ),
     form(keep, h("button.quiet", "Keep it")),

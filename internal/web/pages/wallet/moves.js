@@ -3,6 +3,7 @@
 // ledgers, by which the wallet tells whether two balances, read at different times, both hold it or both lack it.
 
 import { cursor, largestPage } from "/lib/account.js";
+import { lineAt } from "/lib/period.js";
 
 // A purse goes unread for a trip, or a split. Even daily top-ups for three months are fewer than this.
 const mostKept = 100;
@@ -14,13 +15,14 @@ const mostKept = 100;
  * @property {string} counterparty
  * @property {number} amount
  * @property {"received" | "pending" | "imported" | "refunded"} state all but the first are of a move that was sent
+ * @property {string} [purpose] of its line, unless an earlier release saved it
  * @property {number} seq of its line
  * @property {number} time of its line
  * @property {boolean} [wasListed] whether a summary has given it as pending. If not, it may have ended long ago
  * @property {number} [settled] when its sender heard that it had arrived
  */
 
-/** @typedef {{ seq: number, time: number, kind: string, amount: number, counterparty?: string, export: string, history?: string }} Line */
+/** @typedef {{ seq: number, time: number, kind: string, amount: number, counterparty?: string, export: string, purpose?: string, history?: string }} Line */
 
 /** The moves in one account's history, kept on the device. It reads on whenever the account has been read. */
 export class Moves extends EventTarget {
@@ -72,6 +74,7 @@ export class Moves extends EventTarget {
     try {
       if (!this.isLevel) await this.#readUpTo(summary);
       await this.#askOutcomes(summary);
+      await this.#askPurposes();
     } catch (problem) {
       console.debug(problem); // The next change tries again.
     }
@@ -103,13 +106,13 @@ export class Moves extends EventTarget {
   }
 
   /** @param {Line} line */
-  #note({ kind, counterparty = "", export: id, amount, seq, time }) {
+  #note({ kind, counterparty = "", export: id, amount, seq, time, purpose }) {
     const [region, number] = counterparty.split("-");
-    const isOwn = this.#wallet.owns(counterparty);
-    const move = { id, region, counterparty, amount: Math.abs(amount), seq, time };
+    const isOwn = purpose === "own" || this.#wallet.owns(counterparty);
+    const move = { id, region, counterparty, amount: Math.abs(amount), seq, time, purpose };
     if (kind === "moved_in" || (kind === "imported" && isOwn)) this.all.push({ ...move, state: "received" });
-    // A load names account 0. So does a payment to a treasury, which is dropped when its outcome is asked for.
-    if (kind === "exported" && (isOwn || number === "0")) this.all.push({ ...move, state: "pending" });
+    // A node of an earlier release gives no purpose. A payment to a treasury is then dropped when its outcome is asked for.
+    if (kind === "exported" && (isOwn || (purpose ? purpose === "load" : number === "0"))) this.all.push({ ...move, state: "pending" });
     const returned = kind === "returned" && this.all.find((move) => move.id === id);
     if (returned) returned.state = "refunded";
   }
@@ -124,6 +127,14 @@ export class Moves extends EventTarget {
       const { state, settled, payee } = await this.#account.ask(`/exports/${move.id}`);
       if (payee && !this.#wallet.owns(payee)) this.all = this.all.filter((other) => other !== move);
       else if (settled) Object.assign(move, { state, settled });
+      this.#save();
+    }
+  }
+
+  async #askPurposes() {
+    for (const move of this.all.filter(({ state, purpose }) => state === "received" && !purpose).reverse()) {
+      move.purpose = (await lineAt(this.#account, { seq: `${move.seq}`, history: this.#history })).purpose;
+      if (!move.purpose) return;
       this.#save();
     }
   }

@@ -3,6 +3,7 @@
 
 import { capital, moment } from "/lib/words.js";
 import { anchorAt, entryFor } from "/wallet/anchors.js";
+import { isHomecoming } from "/wallet/whereabouts.js";
 
 const day = 24 * 3600 * 1000;
 
@@ -43,9 +44,9 @@ export function whyUnread(wallet, { region, contact }) {
     return ["This device may no longer use it", "This device has been removed from the account, and may not use its purse."];
   if (!hasArrived && moves.at(-1)?.state === "refunded")
     return ["Its load came back", `The money that you sent to ${there} came back to your account.`];
-  if (!hasArrived && home.summary?.pending.some((/** @type {any} */ { id, held }) => held && id === moves.at(-1)?.id))
+  if (!hasArrived && !home.removed && home.summary?.pending.some((/** @type {any} */ { id, held }) => held && id === moves.at(-1)?.id))
     return ["Held by a cap", `The money has reached ${there}, which has a cap on what it takes from ${home.region.title}.`];
-  if (!hasArrived && moves.at(-1)?.state === "pending")
+  if (!hasArrived && !home.removed && moves.at(-1)?.state === "pending")
     return ["Waiting to hear", `The money has left ${home.region.title}, which has yet to hear that it reached ${there}.`];
   if (isSilent) return ["Out of reach from here", `${there} cannot be reached from here, and only it knows what a purse there holds.`];
   if (!wallet.purseRegions.includes(region)) return ["No purse there", `${there} has no purse for this device.`];
@@ -98,10 +99,18 @@ function readiness({ state, fenced, balance }) {
 export function leftInReplaced(wallet, { region, replaced }) {
   if (!replaced?.balance || replaced.anchor === anchorAt(wallet.home, region)) return undefined;
   const moves = movesWith(wallet, region);
-  const hasCome = moves.some((move) => move.counterparty === replaced.address && !replaced.sent.includes(move.id));
+  const hasCome = moves.some((move) => isHomecoming(move) && move.counterparty === replaced.address && !replaced.sent.includes(move.id));
   // Another device may have emptied it. Anything left would have come with the word that a later load had arrived.
   const wasEmpty = moves.some(({ time, settled = Infinity }) => time > replaced.time && settled + day < wallet.home.summary.seen);
   return hasCome || wasEmpty ? undefined : replaced;
+}
+
+/** When home was last told to ask for a purse, or 0. @param {any} wallet @param {any} region */
+export function recalledAt({ outbox, home }, region) {
+  /** @type {any[]} */
+  const entries = outbox.entries;
+  const recalls = entries.filter(({ about, state }) => about.recalls === region.name && state === "done");
+  return Math.max(entryFor(home, region)?.recalled ?? 0, ...recalls.map(({ receipt }) => receipt.time));
 }
 
 /**
@@ -111,14 +120,10 @@ export function leftInReplaced(wallet, { region, replaced }) {
  * @param {PurseWatch} watch
  */
 export function describeRecall(wallet, { region, account, contact }) {
-  /** @type {any[]} */
-  const entries = wallet.outbox.entries;
-  const recalls = entries.filter(({ about, state }) => about.recalls === region.name && state === "done");
-  const { recalled = 0 } = entryFor(wallet.home, region) ?? {};
-  const asked = Math.max(recalled, ...recalls.map(({ receipt }) => receipt.time));
+  const asked = recalledAt(wallet, region);
   const isEmpty = contact === "live" && account.summary.balance === 0;
   // A later load does not stop the recall, whose answer comes no later than the load's.
-  const isOver = movesWith(wallet, region).some(({ time, state }) => time > asked && (state === "received" || state === "imported"));
+  const isOver = movesWith(wallet, region).some((move) => move.time > asked && (isHomecoming(move) || move.state === "imported"));
   if (!asked || isEmpty || isOver) return undefined;
   return `Asked home ${moment(asked)}. Nothing has come yet`;
 }

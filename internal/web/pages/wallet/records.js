@@ -4,7 +4,7 @@
 import { saveCSV, statementRows } from "/lib/csv.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
-import { facts, figure, heading, note } from "/lib/parts.js";
+import { badge, facts, figure, heading, note } from "/lib/parts.js";
 import { balances, boundsOf, dateOf, lineAt, matches, mostLines, mostShown, readLines, searchForm, sum } from "/lib/period.js";
 import { inconclusive } from "/lib/problem.js";
 import { link, replace } from "/lib/router.js";
@@ -67,7 +67,28 @@ export async function search(wallet, { address, ...asked }, signal) {
   found(wallet, account, wanted, signal)
     .catch((problem) => note("wait", problem.message))
     .then((content) => results.replaceChildren(h("div.screen", content)));
-  return [heading("Search and statements"), searchForm(wanted, (fields) => replace("search", { ...fields, address, shown: "yes" })), results];
+  return [heading("Search and statements"), searchForm(wanted, (fields) => replace("search", { ...fields, address, shown: "yes" }), results)];
+}
+
+/** Says what a search leaves out. @param {any} wallet @param {any} account */
+async function notSearched(wallet, account) {
+  const others = [wallet.home.region, ...wallet.purseRegions].filter((region) => region !== account.region);
+  /** @param {any} region */
+  async function elsewhere(region) {
+    const other = region === wallet.home.region ? wallet.home : await wallet.knownPurse(region);
+    return h("p.aside", `${wallet.describe(region)} was not searched. `, other && h("a", { href: link("search", { address: other.address }) }, "Look there"));
+  }
+  return [await Promise.all(others.map(elsewhere)), h("p.aside", "A payee is found by name only if this device knows the name. The address always works.")];
+}
+
+/** Marks the payments abroad that did not arrive, or have not yet. One may come back after any period. @param {any} account @param {Line[]} shown @param {AbortSignal} signal */
+async function exportBadges(account, shown, signal) {
+  const first = shown.find(({ kind }) => kind === "exported");
+  if (!first) return undefined;
+  const pending = new Set((await account.ask("/exports")).exports.map((/** @type {{ id: string }} */ { id }) => id));
+  const { lines } = await readLines(account, { after: first.seq, history: first.history }, signal);
+  const returned = new Set(lines.filter(({ kind }) => kind === "returned").map((line) => line.export));
+  return (/** @type {Line} */ line) => (returned.has(line.export) ? badge("plain", "returned") : pending.has(line.export) && badge("wait", "waiting to hear"));
 }
 
 /** @param {any} wallet @param {any} account @param {import("/lib/period.js").Search} wanted @param {AbortSignal} signal */
@@ -75,6 +96,7 @@ async function found(wallet, account, wanted, signal) {
   const bounds = boundsOf(wanted);
   const { lines, whole } = await readLines(account, bounds, signal);
   const hits = lines.filter((line) => matches(line, wanted.q, titleOf(line), nameOn(wallet, line), wallet.names.learnt(line.counterparty)));
+  const shown = hits.slice(-mostShown);
   const moved = lines.filter((line) => line.amount);
   const { opening, closing } = await balances(account, bounds, lines);
   const file = `${account.address}-${wanted.first ?? "start"}-to-${wanted.last ?? "now"}.csv`;
@@ -94,6 +116,7 @@ async function found(wallet, account, wanted, signal) {
         h("button.quiet", { onclick: () => saveCSV(file, statementRows(moved, (line) => nameOn(wallet, line))) }, "Download as CSV"),
       ),
     h("p", { role: "status" }, `${plural(hits.length, "line")} found.`, hits.length > mostShown && ` These are the newest ${mostShown}.`),
-    h("section.stack.history", byDay(wallet, account, hits.slice(-mostShown))),
+    wanted.q && (await notSearched(wallet, account)),
+    h("section.stack.history", byDay(wallet, account, shown, await exportBadges(account, shown, signal))),
   ];
 }

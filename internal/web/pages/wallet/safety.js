@@ -6,11 +6,12 @@ import { h } from "/lib/dom.js";
 import { form, heading, note, verdict } from "/lib/parts.js";
 import { chosenPin, lockedOut, newPinFields } from "/lib/pin.js";
 import { keeping } from "/wallet/keeping.js";
-import { limitFacts, notYetInForce } from "/wallet/limit.js";
+import { limitFacts, notYetInForce, raiseNote } from "/wallet/limit.js";
 
 /** @param {any} wallet */
-export async function safety({ home, pin, network }) {
-  await home.refresh().catch(console.debug);
+export async function safety(wallet) {
+  const { home, pin, network } = wallet;
+  const limit = await limitFacts(home);
   const mayChange = home.spends && !pin.isLocked;
   return [
     heading("Safety"),
@@ -24,13 +25,26 @@ export async function safety({ home, pin, network }) {
     h(
       "section.card.stack",
       h("h2", "Daily limit"),
-      home.summary && limitFacts(home.summary.limit),
+      limit,
+      raiseNote(home.summary?.limit),
       await notYetInForce(network, home),
       h("p.aside", "It counts all that leaves the account, from any device. Money in a travel purse can be spent besides, so keep little there."),
       mayChange && h("a.button.quiet", { href: "#limit" }, home.summary?.limit ? "Change the limit" : "Set a limit"),
     ),
+    wallet.purseRegions.map((/** @type {any} */ region) => purseLimit(wallet, region)),
     await keeping(),
   ];
+}
+
+/** Each purse keeps its own count. The screen does not wait for its island. @param {any} wallet @param {any} region */
+function purseLimit(wallet, region) {
+  const card = h("section.card.stack", h("h2", wallet.describe(region)));
+  wallet
+    .purse(region)
+    .then((/** @type {any} */ purse) => purse && limitFacts(purse))
+    .catch(console.debug)
+    .then((/** @type {unknown} */ limit) => card.append(h("div.stack", limit ?? h("p.aside", `${region.title} has not said what is left of its limit.`))));
+  return card;
 }
 
 /** @param {any} wallet */

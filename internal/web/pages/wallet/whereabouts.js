@@ -20,6 +20,7 @@ const skew = 3600 * 1000;
  * @property {boolean} isLive
  * @property {boolean} isNewest whether it is the purse that home now has on that island
  * @property {boolean} isExact whether `moves` has been read just as far as the balance
+ * @property {number} [recalled] when home was last told to ask for the purse
  * @property {Move[]} moves
  * @property {Export[]} pending
  */
@@ -48,6 +49,9 @@ export function whereabouts(home, purses) {
 
 /** @param {Move} move */
 const isReceived = ({ state }) => state === "received";
+
+/** Whether a move emptied its purse, as a payment to home does not. @param {Move} move */
+export const isHomecoming = (move) => isReceived(move) && (move.purpose ?? "homecoming") === "homecoming";
 
 /** What an account gains by moves, as their other end has them. @param {Move[]} moves */
 const gain = (moves) => moves.reduce((sum, move) => sum + (isReceived(move) ? -move.amount : move.amount), 0);
@@ -82,19 +86,24 @@ function lackedBy({ region, time, isLive, isExact, moves, pending }, theirs) {
 
 /**
  * A purse goes home whole, so only later loads can be left in it. Of a load that was sent before the homecoming came,
- * only the sums can show whether it was later.
+ * only the sums can show whether it was later, or else that it followed the recall.
  *
  * @param {Reading} purse
  * @param {Move[]} since
  * @returns {Holding}
  */
-function inPurse({ balance }, since) {
+function inPurse({ balance, time: read, recalled = 0 }, since) {
   if (!since.length) return { balance, since };
-  const emptied = since.findLastIndex(isReceived) + 1;
-  if (!emptied) return { balance: (balance ?? 0) + gain(since), since };
+  const emptied = since.findLastIndex(isHomecoming) + 1;
+  if (!emptied) return { balance: Math.max(0, (balance ?? 0) + gain(since)), since };
   const left = (balance ?? 0) + gain(since.slice(0, emptied));
   const loads = since.slice(0, emptied).filter((move) => !isReceived(move));
   const afterwards = gain(since.slice(emptied));
   if (loads.some((_, first) => gain(loads.slice(first)) === left)) return { balance: left + afterwards, since };
-  return { balance: loads.every(({ amount }) => amount > left) ? afterwards : afterwards || undefined, since };
+  const [last, earlier] = since.filter(isHomecoming).reverse();
+  const stayed = recalled > (earlier?.time ?? read - skew) ? loads.filter(({ time }) => time > recalled) : [];
+  if (left && stayed.length && (balance || stayed.length < loads.length)) return { balance: gain(stayed) + afterwards, since };
+  // The purse may have been paid since it was read, so no sum rules a load out. Its first load cannot be later.
+  const mayBeLater = left && loads.slice(balance ? 0 : 1).some(({ amount, settled = Infinity }) => amount <= left || settled > last.time - skew);
+  return { balance: mayBeLater ? afterwards || undefined : afterwards, since };
 }

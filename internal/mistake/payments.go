@@ -1,0 +1,78 @@
+package mistake
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
+
+// A Payment is one that an account made or received, with what has followed it.
+type Payment struct {
+	*client.Line
+	Party string
+	Named client.About
+	Asked []charter.Time // of each request for it
+	Left  charter.Amount // what has not gone back
+}
+
+type claim struct {
+	party string
+	client.About
+}
+
+// Payments returns those among a run of an account's newest lines. Both are oldest first.
+func Payments(lines []client.Line) (payments []*Payment) {
+	bySeq, byExport, byClaim := map[uint64]*Payment{}, map[string]*Payment{}, map[claim]*Payment{}
+	equalRows := map[claim]int{}
+	for i := range slices.Backward(lines) {
+		line := &lines[i]
+		if line.Purpose != client.PurposePayment || line.Kind == client.KindReturned || line.Kind == client.KindCorrected && line.Amount <= 0 {
+			continue
+		}
+		row := claim{partyTo(line), client.About{Payment: referenceOf(line).String(), Amount: max(line.Amount, -line.Amount)}}
+		payment := &Payment{Line: line, Party: row.party, Left: row.Amount, Named: client.About{Payment: Name(referenceOf(line), equalRows[row]), Amount: row.Amount}}
+		if line.Export != nil || line.Kind == client.KindCorrected {
+			byExport[row.Payment] = payment
+		} else {
+			equalRows[row]++
+		}
+		bySeq[line.Seq], byClaim[claim{row.party, payment.Named}] = payment, payment
+		payments = append(payments, payment)
+	}
+	for i := range lines {
+		line := &lines[i]
+		payment := byClaim[claim{partyTo(line), line.About}]
+		if line.IsRefund() {
+			payment = cmp.Or(bySeq[line.Refunds], payment, byExport[line.About.Payment])
+		} else if line.Purpose == client.PurposePayment { // It may have come back, or been taken back.
+			payment = byExport[referenceOf(line).String()]
+		}
+		switch {
+		case payment == nil || payment.Seq == line.Seq:
+		case line.Purpose == client.PurposeRequest:
+			if line.Kind != client.KindReturned && line.Amount > 0 == (payment.Amount > 0) {
+				payment.Asked = append(payment.Asked, line.Time)
+			}
+		case payment.Amount > 0:
+			payment.Left += line.Amount
+		default:
+			payment.Left -= line.Amount
+		}
+	}
+	slices.Reverse(payments)
+	return payments
+}
+
+func partyTo(line *client.Line) string { return cmp.Or(line.Corrects.Counterparty, line.Counterparty) }
+
+func referenceOf(line *client.Line) fmt.Stringer {
+	if line.Kind == client.KindCorrected {
+		return line.Corrects.Export
+	} else if line.Export != nil {
+		return line.Export
+	}
+	return line.Order
+}
