@@ -1091,3 +1091,4 @@ Nobody else has checked these.
 - `web.TestTheConsoleShowsFortyRegionsABacklogAnAlarmAndADeadNode` wanted a time for imports that awaited a boat. It now wants none there, and still wants one with a link.
 - `web.TestTheConsoleShowsEveryRegionsLastKnownHealth` wanted "Now". It now wants an age in seconds, and the region not out of reach.
 - `cli.TestScripts/desk` wanted exit 0 from an inheritance that a later freeze leaves frozen. It now wants 1, and the freeze still stands.
+- `api.TestAPaymentIsAppliedOnceAndSeenThroughEveryNode`, `api.FuzzAFeedWritesALineJustAsTheHistoryDoes` and `web.TestTheMemoOfAReturnDoesNotMakeACentOne` spell lines out, which now have their meaning too.

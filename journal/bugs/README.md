@@ -485,6 +485,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
 - [The TypeScript client called a paid id refused](typescript-called-a-paid-id-refused.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
+- [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
+- [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
+- [The wallet showed old figures and misleading words](the-wallet-showed-old-figures-and-misleading-words.md)
 - [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
 - [A title with hyphens was taken for an address](a-title-with-hyphens-was-taken-for-an-address.md)
@@ -510,7 +513,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
-- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
@@ -518,6 +520,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -660,6 +663,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
 - [Two branches of a charter gave the next id to different regions](two-branches-gave-the-next-id-to-different-regions.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
+- [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)

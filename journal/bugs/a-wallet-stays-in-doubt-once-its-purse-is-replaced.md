@@ -1,7 +1,7 @@
 # A wallet stays in doubt once its purse is replaced
 
 - Kind: crash or hang
-- State: open
+- State: fixed
 - Test: `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced`
 
 ## How it showed
@@ -12,10 +12,10 @@ A model acting as a tester found it. A purse's payment never arrived, and the pu
 
 Only a receipt ends a doubt, and a retired purse rejects the cancellation.
 
-## What was tried
+## How it was fixed
 
-Only on paper. A missing receipt proves nothing, since a retired purse can become current again. From level 3 the new purse shares the old one's ids, so a cancellation signed for it would do.
+From level 3 the new purse shares the old one's ids, so the wallet signs the cancellation for that. A missing receipt would prove nothing, since a retired purse can become current again.
 
-## Known issue
+## What it cost
 
-No money is lost. Once the deadline has passed, ask the payee whether it arrived.
+In a region below level 3 the doubt lasts until it activates.
