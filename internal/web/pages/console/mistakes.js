@@ -57,7 +57,7 @@ function paymentList(account, lines) {
     h(
       "li.row",
       h("span.what", h("b", memoText(line.memo ?? "Payment"), " ", fate(line)), h("small", `${moment(line.time)} · ${line.counterparty}`)),
-      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && h("a", { href: link("ask-back", claimOn(line)) }, "Ask back")),
+      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && h("a", { href: link("ask-back", claimOn(line, payments)) }, "Ask back")),
     );
   const list = h("ul.card.rows");
   const draw = (words = "") => list.replaceChildren(...payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
