@@ -197,3 +197,14 @@ func TestTheConsoleMakesOnePaymentOnceBeforeLevel3(t *testing.T) {
 	treasurer.see("Paid 7.00")
 	ann.holds(14_00)
 }
+
+func TestAskBackOpensTheRowThatWasChosenAmongEqualOnes(t *testing.T) {
+	w := rough(t) // Another test's run would make its plan stale.
+	ann, treasurer := w.openAccount(t, "Ann"), w.console(t, "skerry-treasurer")
+	w.run(t, "payroll", "--as", "skerry-treasurer", "--yes", "--run", ann.address, spreadsheet(t, fmt.Sprintf("%s,4,Creels\n%[1]s,4,Floats\n", ann.address)))
+	treasurer.press("Treasury")
+	treasurer.await(`return [...document.querySelectorAll(".row")].find((row) => row.innerText.includes("Creels")).querySelector("a").click() ?? true`)
+	treasurer.see("Send the request", ann.address)
+	treasurer.lacks("Floats")
+	treasurer.see("Creels")
+}
