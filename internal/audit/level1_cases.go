@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -29,13 +30,6 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 			voided[at] = bounded(voided[at] + refund.Amount)
 		}
 	}
-	reopened := map[sale]bool{}
-	for _, c := range corrected {
-		name, _ := j.paymentOf(c.Peer, c.Outward, c.Export)
-		if d := j.all[ledger.CaseKey{Account: c.Party, Peer: c.Peer, Payment: name}]; d != nil && c.Plain && c.Remedy.TakesBack() && !d.closed {
-			reopened[d.sale] = true
-		}
-	}
 	for _, d := range j.inOrder() {
 		if !d.OfPayee() {
 			continue
@@ -43,11 +37,9 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 		d.spared = past.level1.spared[payment{d.Account, d.Peer, d.Payment.Number, d.Payment.Mark}]
 		d.voided = min(voided[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}], d.refunded)
 		d.refunded -= d.voided
-		if past.level1.settled[d.sale] {
-			if reopened[d.sale] && !d.stands {
-				j.open(d, order.Waive, d.amount, UnprovedAdjustment, "a correction of level 1 gave back the other payment of its sale, and this one has been undone since: settle it by hand")
-			}
-			d.closed = true
+		if passed := past.level1.settled[d.sale]; len(passed) > 0 {
+			j.addPassedOn(d, passed)
+			d.closed, d.taken = d.closed || d.stands, 0 // The purse's payment stands for the sale, so there is nothing to honour.
 		}
 	}
 	sentHome := j.sentHomeByCorrections(corrected)
@@ -55,6 +47,26 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 		j.addForgedMoney(id, uncharged, sentHome[id], past.account(id).purse.histories)
 	}
 	return ctx.Err()
+}
+
+// addPassedOn has a purse owe what it was given of a payment, for as long as that does not stand. This is a deal of
+// its own, under a number that no line has, so that it leaves the payee no more to refund of the purse's payment.
+func (j *judge) addPassedOn(of *deal, passed []passedOn) {
+	for _, p := range passed {
+		if p.credit != (payment{of.Account, of.Peer, of.Payment.Number, of.Payment.Mark}) {
+			continue
+		}
+		name := charter.PaymentName{Source: j.region, Number: forgedMoney - p.line}
+		d := j.of(ledger.CaseKey{Account: of.Account, Peer: j.region, Payment: name}, p.purse)
+		if !d.touched {
+			d.touched, d.record = true, j.view.Case(d.CaseKey)
+			d.sent, d.closed = d.record.Paid, d.record.Waived > 0
+		}
+		d.waits = cmp.Or(d.waits, j.waits(of))
+		if !of.stands && !of.closed {
+			d.sent = bounded(d.sent + p.amount)
+		}
+	}
 }
 
 // sentHomeByCorrections sums, for each purse, the exports to its home for which it has a correction in place of a line.

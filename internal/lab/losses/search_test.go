@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
-
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 var (
@@ -59,6 +57,7 @@ func TestSearchPaymentsIntoAPurse(t *testing.T)          { search(t, "gifts") }
 func TestSearchLyingPeers(t *testing.T)                  { search(t, "lies") }
 func TestSearchRegionsThatSwitchApart(t *testing.T)      { search(t, "switch") }
 func TestSearchCorrectionsOfTheLastRelease(t *testing.T) { search(t, "legacy") }
+func TestSearchAfterLevel1GaveASaleBack(t *testing.T)    { search(t, "returned") }
 func TestSearchLossesBeforeTheSwitch(t *testing.T)       { search(t, "upgrade") }
 
 func TestStoriesThatOnceWentWrongEndWell(t *testing.T) {
@@ -83,11 +82,4 @@ func endsWell(t *testing.T, story string, trace io.Writer) {
 	if end := f.play(words[1:], false, trace); end.clause != "" {
 		t.Errorf("%s\n\t%s %s", story, end.clause, end.detail)
 	}
-}
-
-func TestASaleThatLevel1CorrectedIsChargedAfterASecondLoss(t *testing.T) {
-	if knownbug.StillFails(t, "a-sale-corrected-at-level-1-is-free-after-a-second-loss", "the traders have not gained what Ada has lost") {
-		return
-	}
-	endsWell(t, "legacy settle rollback:2 purse runbook thief:1 runbook", nil)
 }
