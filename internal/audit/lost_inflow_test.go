@@ -93,3 +93,32 @@ func TestUnderANewCapAnExportFromBeforeTheRestoreMakesRoom(t *testing.T) {
 	d.Settle()
 	d.ends(130, 20, 150)
 }
+
+func TestTheChartersCapThatALostHistoryFilledIsNotFilledAgain(t *testing.T) {
+	for name, reopen := range map[string]func(*disaster, *ledgertest.Region){"before its corrections": (*disaster).reopen, "after them": (*disaster).correct} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+			backup := d.holm.Books.Clone()
+			d.crosses(20, 20)
+			d.announce(d.restore(d.holm, backup)[0])
+			reopen(d, d.holm)
+			d.holm.Restart(d.holm.Books)
+			d.ben.Pay(d.cai, 11)
+			d.ben.Pay(d.cai, 10)
+			d.Settle()
+			d.finish()
+			d.crosses(30)
+			d.announce(d.SetInflowCap(30))
+			d.crosses(41)
+		})
+	}
+}
+
+func TestARenewedCapNeedNotWaitForTheCorrections(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+	d.announce(d.restore(d.holm, d.holm.Books)[0])
+	d.reopen(d.holm)
+	d.crosses(0, 30)
+	d.announce(d.SetInflowCap(30))
+	d.crosses(30)
+}

@@ -72,7 +72,7 @@ func TestAnUpgradedNetworkKeepsItsPairsCapsBesideTheCharters(t *testing.T) {
 func TestALiftStatesEveryCap(t *testing.T) {
 	const none = -1
 	for _, caps := range []struct{ backedUp, behindTheFence, stated, want, room charter.Amount }{
-		{0, none, 0, 30, 30}, {80, none, 0, 30, 30}, {0, none, 50, 50, 0}, {10, none, 50, 50, 0}, {80, 20, 80, 20, 20}, {0, 60, 0, 60, 60}, {0, 60, 40, 40, 40},
+		{0, none, 0, 30, 30}, {80, none, 0, 30, 0}, {0, none, 50, 50, 0}, {10, none, 50, 50, 0}, {80, 20, 80, 20, 20}, {0, 60, 0, 60, 60}, {0, 60, 40, 40, 40},
 	} {
 		d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
 		d.holm.AsTrustees(order.SetCap{Source: d.skerry.ID, Cap: caps.backedUp})
@@ -89,6 +89,7 @@ func TestALiftStatesEveryCap(t *testing.T) {
 		if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != caps.want {
 			t.Errorf("with the caps %+v, Holm has one of %d", caps, from.Cap)
 		}
+		d.holm.MarkReconciled()
 		d.crosses(caps.room, slices.Repeat([]charter.Amount{10}, 10)...)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
-	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,23 +27,6 @@ func TestAForgottenExportIsNotPaidAgainUnderItsOldID(t *testing.T) {
 	d.Settle()
 	if paid := d.cai.Balance() - 100; paid != 20 {
 		t.Errorf("Cai was paid %d", paid)
-	}
-}
-
-func TestTheChartersCapThatALostHistoryFilledIsNotFilledAgain(t *testing.T) {
-	if knownbug.StillFails(t, "a-restore-doubles-the-charters-cap", `Holm took 60 under a cap of 30`) {
-		return
-	}
-	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
-	backup := d.holm.Books.Clone()
-	d.crosses(30, 30)
-	d.announce(d.restore(d.holm, backup)[0])
-	d.holm.AsTrustees(order.Reconcile{Fence: d.holm.Fence().Number})
-	d.ben.Pay(d.cai, 30)
-	d.Settle()
-	d.correct(d.holm)
-	if taken := d.cai.Balance() - 100; taken != 30 {
-		t.Errorf("Holm took %d under a cap of 30", taken)
 	}
 }
 

@@ -64,7 +64,7 @@ func (l *Ledger) beginCap(from *peer, own charter.Amount) {
 		l.books.Delete(networkCappedTable, key(uint64(from.Region)))
 	}
 	from.Inflow = 0
-	from.capFilled = false
+	from.capFilled, from.Uncounted = false, false
 	from.sweep = sweep{all: from.leastWaiting != 0}
 	l.changed(from)
 }
@@ -100,10 +100,11 @@ func (l *Ledger) stateCaps(o *order.Order, lift order.Reconcile) {
 			ordered = last.Body.(order.SetCap).Cap
 		}
 		own := order.TighterCap(lift.CapOn(p.Region), ordered)
-		if own != 0 || l.view.OwnCap(p.Peer) != 0 {
-			l.beginCap(p, own)
+		if own == 0 && l.view.OwnCap(p.Peer) == 0 {
+			continue
 		}
-		if own != 0 && ordered == 0 {
+		l.beginCap(p, own)
+		if ordered == 0 && (own != 0 || l.Level() >= charter.Level3) {
 			p.fillCap()
 		}
 	}

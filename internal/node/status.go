@@ -135,7 +135,10 @@ func (n *Node) alarms(disk datadir.Space) (alarms []Alarm) {
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
 		}
 		for _, peer := range view.Peers() {
-			if peer.Waiting > 0 {
+			if peer.Waiting > 0 && peer.Uncounted {
+				raise("cap_reached", "imports from %s wait until the trustees have booked the corrections with it, or renewed the cap: %d so far",
+					held.RegionName(peer.Region), peer.Waiting)
+			} else if peer.Waiting > 0 {
 				raise("cap_reached", "imports from %s wait for room under its cap: %d so far", held.RegionName(peer.Region), peer.Waiting)
 			} else if peer.NearCap() {
 				raise("cap_near", "net inflow from %s is %s of a cap of %s",

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
 
@@ -47,6 +48,11 @@ const (
 
 // drawing founds regions that draw their accounts' numbers, as real ones do. The others give a forgotten number again at once.
 func drawing(regions int) *ledgertest.Network { return ledgertest.NewDrawing(regions, 0) }
+
+// capped founds regions under a cap on inflow, as real ones are.
+func capped(limit charter.Amount) func(int) *ledgertest.Network {
+	return func(regions int) *ledgertest.Network { return ledgertest.NewCapped(regions, limit) }
+}
 
 var families = []*family{
 	{
@@ -129,6 +135,16 @@ var families = []*family{
 		name: "caps", found: ledgertest.New, regions: 2, opening: abroad,
 		few:  "cap:2 uncap:2 pay load ask settle backup reopened:1 reopened:2 thief:1",
 		more: "cap:1 cap:2 uncap:1 pay pay purse load load ask whole part cancel withdraw spend:1 rollback:1 rollback:2 thief:2" + twoLosses,
+	},
+	{
+		name: "inflow", found: capped(tightCharterCap), regions: 2, opening: abroad + " load settle", // That fills the cap.
+		few:  "load settle backup reopened:2 older:2 correct:2",
+		more: "load load settle withdraw control:1 exports:1 control:2 boat:1 land restore:2 lift:2 restart:1 restart:2 cure:1 half:2 runbook",
+	},
+	{
+		name: "held", found: capped(charter.MaxAmount), regions: 3, opening: abroad,
+		few:  "pay purse whole load ask settle reopened:1 reopened:2 reopened:3",
+		more: "pay purse part cancel withdraw home allow swap spend:3 gift:3 rollback:3 thief:3" + twoForks + threeLosses,
 	},
 	{
 		name: "late", found: ledgertest.New, regions: 3, opening: abroad + " split",

@@ -13,6 +13,7 @@ import (
 
 // judge panics with the first clause that a recovered network breaks.
 func (w *world) judge() {
+	w.judgeInflow()
 	w.liftBar()
 	w.judgeMoney()
 	w.judgeSale()
@@ -26,6 +27,17 @@ func (w *world) judge() {
 	}
 	w.judgeMoney()
 	w.judgeBooks()
+}
+
+// judgeInflow demands that all histories together took no more than a tight cap. The trustees then make room for what waits.
+func (w *world) judgeInflow() {
+	if w.Charter.InflowCap != tightCharterCap {
+		return
+	}
+	purses, _ := w.purses()
+	demand(w.position(purses...) <= tightCharterCap, "caps: more came in than the charter allows", w.position(purses...))
+	w.announce(w.region(holder), w.SetInflowCap(charter.MaxAmount))
+	w.settle()
 }
 
 // position is what some accounts hold, less what they owe.

@@ -49,6 +49,8 @@ func TestSearchFreezesOfReplacedPurses(t *testing.T)     { search(t, "barred") }
 func TestSearchPursesNewerThanTheBackup(t *testing.T)    { search(t, "newcomer") }
 func TestSearchAllowances(t *testing.T)                  { search(t, "allowance") }
 func TestSearchCaps(t *testing.T)                        { search(t, "caps") }
+func TestSearchTheChartersCap(t *testing.T)              { search(t, "inflow") }
+func TestSearchImportsHeldAfterALoss(t *testing.T)       { search(t, "held") }
 func TestSearchLateAmendments(t *testing.T)              { search(t, "late") }
 func TestSearchTheftsFromPurses(t *testing.T)            { search(t, "theft") }
 func TestSearchAThiefWhoComesFirst(t *testing.T)         { search(t, "ambush") }

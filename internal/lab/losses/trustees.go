@@ -15,6 +15,8 @@ import (
 const (
 	// tightCap lets one later load through, and no sale.
 	tightCap charter.Amount = 10
+	// tightCharterCap has room for her first load and one more.
+	tightCharterCap = firstLoad + laterLoad
 	// mostRounds is more than a tired operator should be asked for.
 	mostRounds = 10
 )
@@ -27,7 +29,7 @@ func (w *world) book(r *ledgertest.Region, body order.Body) {
 
 func (w *world) setCap(r *ledgertest.Region, limit charter.Amount) bool {
 	source := home + holder - r.ID
-	if peer, _ := r.View.Peer(source); peer.Cap == limit && w.fate(r.ID).cap == limit {
+	if peer, _ := r.View.Peer(source); r.View.OwnCap(peer) == limit && w.fate(r.ID).cap == limit {
 		return false
 	}
 	w.fate(r.ID).cap = limit
@@ -41,7 +43,7 @@ func (w *world) liftFence(r *ledgertest.Region) bool {
 	}
 	w.book(r, order.Reconcile{Fence: r.Fence().Number})
 	if peer, found := r.View.Peer(home + holder - r.ID); found && r.Switched() {
-		demand(peer.Cap == w.fate(r.ID).cap, "caps: a restored region has another than the trustees set", r.ID, peer.Cap)
+		demand(r.View.OwnCap(peer) == w.fate(r.ID).cap, "caps: a restored region has another than the trustees set", r.ID, peer.Cap)
 	}
 	return true
 }
