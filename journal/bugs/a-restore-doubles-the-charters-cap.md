@@ -1,8 +1,8 @@
-# A restore can double the charter's cap on inflow
+# A restore could double the charter's cap on inflow
 
 - Kind: security
-- State: open
-- Test: `audit.TestTheChartersCapThatALostHistoryFilledIsNotFilledAgain`
+- State: fixed
+- Test: `audit.TestTheChartersCapThatALostHistoryFilledIsNotFilledAgain`, `audit.TestARenewedCapNeedNotWaitForTheCorrections`, `audit.TestALiftStatesEveryCap`, `losses.TestSearchTheChartersCap`
 
 ## How it showed
 
@@ -10,12 +10,18 @@ A model acting as a tester found it. Under a cap of 100.00 a region took 100.00,
 
 ## What caused it
 
-The count under the charter's cap stands as the backup has it, until the corrections come.
+The count under the charter's cap stood as the backup had it. We thought that it was right once the corrections were booked, but no correction counted either.
+A lift that returned a pair from its own cap to the charter's also began a count afresh.
 
-## What was tried
+## How it was fixed
 
-Nothing was built. [To count that cap as full](../caps.md), as a pair's own is, would stop all inflow until the trustees renewed it. To hold a peer's imports until its trade is reconciled would close it, at the cost of that wait after every restore.
+From level 3, a restart after a loss leaves the charter's cap no room until the pair is reconciled. What corrections credit meanwhile counts against it.
+A pair that a lift returns to the charter's cap counts as full. The loss search has a clause for the cap, and a family in which imports are held after every loss.
 
-## Known issue
+[To count every cap as full](../caps.md) would have stopped all inflow until the trustees renewed it.
 
-Book the corrections before the fence is lifted, and the count is right.
+## What it cost
+
+After a restore or a fork, a peer's payments wait until its corrections are booked, or the trustees renew the cap. `cap_reached` says so.
+Forgotten payments the other way make no room, since that would rest on the peer's word. So the count may be too high until the next renewal.
+A rollback that nobody has noticed yet still takes a second cap, as does a region below level 3.
