@@ -8,14 +8,14 @@ import (
 )
 
 // An Uncollectable is what a peer says that a purse owes, beyond all that these books saw come back from it,
-// and beyond its loads too if it has had its last. Home never pays that, or a captured peer could empty its accounts.
+// or sent to it if that is more, or both together if it has had its last load. Home never pays that, or a captured peer could empty its accounts.
 type Uncollectable struct {
 	Home   charter.AccountID `json:"home"`
 	Purse  charter.Address   `json:"purse"`
 	Amount charter.Amount    `json:"amount"`
 }
 
-// judgeDebts has home pay what a peer says that its purses owe, out of what each has sent back.
+// judgeDebts has home pay what a peer says that its purses owe, out of what each has sent back, and then of its loads.
 func (j *judge) judgeDebts(peer charter.RegionID) {
 	debts := func(page *filedPage) []certificate.Debt { return page.Debts }
 	for _, debt := range listedIn(j.plan.compared[peer].theirs.imports, debts, func(d certificate.Debt) charter.AccountID { return d.Home }) {
@@ -36,6 +36,9 @@ func (j *judge) judgeDebts(peer charter.RegionID) {
 		case cameBack <= d.sent && !j.takesLoads(peer, debt):
 			due = max(min(owed, cameBack+j.loaded[key]-d.sent), 0)
 			kind, why = UnprovedAdjustment, why+"; her next load goes to a new purse, and will not repay it"
+		case cameBack <= d.sent && !j.isLoading(peer, debt.Home): // One loss lets each load be spent once more.
+			due = max(min(owed, j.loaded[key]-d.sent), 0)
+			kind, why = UnprovedAdjustment, why+"; she may have spent a load twice"
 		default:
 			due = max(min(owed, cameBack-d.sent), 0)
 		}

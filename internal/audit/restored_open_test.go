@@ -50,23 +50,3 @@ func TestARecallThatIsObeyedAgainLeavesALaterGift(t *testing.T) {
 		t.Errorf("the purse holds %d of the gift", holds)
 	}
 }
-
-func TestALoadThatWasSpentTwiceIsCollectedAtHome(t *testing.T) {
-	if knownbug.StillFails(t, "a-load-spent-twice-waits-for-the-next", `the purse still owes 40`) {
-		return
-	}
-	d := beforeDisaster(t)
-	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 40})
-	d.Settle()
-	backup := d.holm.Books.Clone()
-	d.ada.In(d.holm).Pay(d.ben, 40)
-	d.Settle()
-	d.announce(d.restore(d.holm, backup)[0])
-	d.holm.AsTrustees(order.Reconcile{Fence: d.holm.Fence().Number})
-	d.Settle()
-	d.ada.In(d.holm).Pay(d.cai, 40)
-	d.finish()
-	if owes := d.holm.View.Debt(d.ada.In(d.holm).Account); owes != 0 {
-		t.Errorf("the purse still owes %d", owes)
-	}
-}

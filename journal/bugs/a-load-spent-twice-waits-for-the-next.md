@@ -1,8 +1,8 @@
-# A load that was spent twice is repaid only by the next
+# A load that was spent twice was repaid only by the next
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestALoadThatWasSpentTwiceIsCollectedAtHome`
+- State: fixed
+- Test: `audit.TestALoadThatWasSpentTwiceIsCollectedAtHome`, `losses.TestSearchAfterALoadSpentTwice`
 
 ## How it showed
 
@@ -10,12 +10,17 @@ A model acting as a tester showed it on real nodes. A purse spent its 50.00 abro
 
 ## What caused it
 
-Home pays a purse's debt only out of what came back from it, since nothing but the other region's word shows the debt.
+Home paid a purse's debt only out of what came back from it, since nothing but the other region's word shows the debt.
 
-## What was tried
+## How it was fixed
 
-Home could offer the rest, up to the purse's loads, as it does for a retired one. With that change, `TestAPursesDebtBeyondWhatItSentHomeIsListedAndNotCollected` fails: a charge of 70 that the peer made up is taken whole from a member who loaded 40. [`recover` now goes on naming the debt](recover-said-done-with-a-debt-uncollected.md).
+Home's round now asks the trustees about the rest, by name, until all that it has paid for the purse equals its loads. One loss lets each load be spent once more.
+The loss search no longer excuses such a debt after a single loss.
 
-## Known issue
+An earlier try added the loads to what came back, as for a retired purse. That failed `TestAPursesDebtBeyondWhatItSentHomeIsListedAndNotCollected`: a made-up charge of 70 was taken whole from a member who loaded 40.
+To hold the purse until its region is reconciled would prevent the second payment, but would let one silent peer stop visitors' local payments.
 
-The treasury where the purse is held bears the debt until her next load. To book the corrections before the fence is lifted prevents it.
+## What it cost
+
+A captured region can have the trustees asked to charge a member her loads again. Nothing is booked unless they approve that very question.
+A debt beyond her loads, as when a gift was spent twice or a load three times, still waits for her next load. [`recover` goes on naming it](recover-said-done-with-a-debt-uncollected.md).

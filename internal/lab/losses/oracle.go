@@ -93,8 +93,8 @@ func (w *world) judgeMoney() {
 		return !w.remembers(t) || t.verb == "allow" && w.fate(home).lost
 	})
 	owed := w.debts(purses...)
-	// If she spent one load twice, her next must repay that. It does so only if it goes to the same purse.
-	awaitsLoad := w.splurged() && owed == w.debt(w.purse()) && w.account(w.purse()).Anchor != charter.Anchor{} && !w.account(w.purse()).Retired
+	// If she spent one load in three histories, her next must repay the last. It does so only if it goes to the same purse.
+	awaitsLoad := w.splurged() && w.fate(holder).setbacks > 1 && owed == w.debt(w.purse()) && w.account(w.purse()).Anchor != charter.Anchor{} && !w.account(w.purse()).Retired
 	demand(owed == 0 || (unrecorded || awaitsLoad) && owed <= earned, "money: her purse's debt is not collected", owed)
 	demand(w.debts(w.ada, w.cai, w.savings)+w.debts(w.stalls...) == 0, "money: a member who can pay is left in debt")
 
