@@ -178,7 +178,7 @@ func (r roundPage) describeElsewhere(p *page) {
 		p.line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.regionName(home))
 	}
 	for _, debt := range r.Uncollectable {
-		p.line("NOT COLLECTED: the purse of %s in %s owes %s more than it has sent home. It repays out of whatever it is given next, and if a new purse takes its place, a later round asks for the debt. The treasurer there can forgive the debt by paying %s that much.",
+		p.line("NOT COLLECTED: the purse of %s in %s owes %s more than its home may be charged. It repays out of whatever it is given next, and if a new purse takes its place, a later round asks for the debt. The treasurer there can forgive the debt by paying %s that much.",
 			r.charter.FormatAddress(charter.Address{Region: r.region.ID, Account: debt.Home}), r.regionName(debt.Purse.Region), r.money(debt.Amount), r.charter.FormatAddress(debt.Purse))
 	}
 	for _, other := range r.Plan.Others {

@@ -88,9 +88,12 @@ func TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid(t *testing.T) {
 	entry.Generation++
 	restart := east.Network.Sign(east.Nodes[1].Charter().Next(charter.Amendment{Region: &entry}).Draft())
 	nodetest.Eventually(t, "the restart", func(ctx context.Context) bool { return east.Any().Notice(ctx, restart) == nil })
+	nodetest.Eventually(t, "node 1 to hear of it", func(context.Context) bool { return east.Nodes[1].Charter().Number == 2 })
+	renewal := east.Network.Sign(east.Nodes[1].Charter().Next(charter.Amendment{InflowCap: charter.MaxAmount}).Draft())
+	nodetest.Eventually(t, "room under the cap", func(ctx context.Context) bool { return east.Any().Notice(ctx, renewal) == nil })
 	window(true, middle, east)
 	window(true, west, middle)
-	west.awaitAmendment(2)
+	west.awaitAmendment(3)
 
 	west.export(east.ID, 10, noMemo)
 	east.awaitBalance(purse + 10)

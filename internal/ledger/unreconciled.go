@@ -39,8 +39,9 @@ func (l *Ledger) mayMarkReconciled(pairs []order.Pair) Refusal {
 func (l *Ledger) markReconciled(pair order.Pair) {
 	if l.view.Unreconciled(pair.Peer) {
 		l.books.Delete(unreconciledTable, key(uint64(pair.Peer)))
-		with := l.peer(pair.Peer)
-		with.unsaved = with.unsaved || with.Uncounted
-		with.unreconciled, with.Uncounted = false, false
+		l.peer(pair.Peer).unreconciled = false
+	}
+	if with := l.peer(pair.Peer); with.Uncounted {
+		with.Uncounted, with.unsaved = false, true
 	}
 }

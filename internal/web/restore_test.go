@@ -162,7 +162,7 @@ func TestThePagesBelieveNothingThatARestoreForgot(t *testing.T) {
 	restore.arrived.Wait()
 	fence := w.restoreSkerry(t, "backup")
 	w.decree(t, "amend", "skerry", "--restart", "--fence", fence, "--destroyed")
-	w.decree(t, "reconcile", "skerry", "--fence", fence)
+	w.decree(t, "reconcile", "skerry", "--fence", fence, "--reconciled", "holm")
 }
 
 func aRefundPaysNobodyElse(t *testing.T, w *world, backup, restore func()) {

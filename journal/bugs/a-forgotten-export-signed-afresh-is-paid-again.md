@@ -14,7 +14,10 @@ An export does not carry its order's id, so the correction cannot tell the resto
 
 ## What was tried
 
-The old signature is refused for ever, and the command line and the Go client sign no id afresh that may have been forgotten. A till's sale that is paid twice goes back, since its export names the sale. To name every order so would change the export's format, and has not been tried.
+The old signature is refused for ever, and the command line and the Go client sign no id afresh that may have been forgotten. A till's sale that is paid twice goes back, since its export names the sale. To name every order so would change the export's format, and has not been built.
+
+On paper, to hold exports until the corrections are booked is not enough: the test signs afresh after them. A fix needs that wait, and also a hash of the id in each export, confirmation and correction.
+To refuse any payment like a corrected one would refuse next week's rent too.
 
 ## Known issue
 

@@ -16,6 +16,8 @@ The region has forgotten that it obeyed, and [a sweep](../recall-register.md) sp
 
 Only on paper. A homecoming could carry its recall's stamp, so that its correction marks the recall as obeyed. But a purse that was empty sends none. And if the purse had also paid locally, that payment is void, and its money must go home after all.
 
+Also on paper: a correction could count a gift as a load, of a trip that its export's date names. But a purse keeps eight trips, so eight gifts would merge the recalled load into a later one, and leave it abroad.
+
 ## Known issue
 
 No money is lost. The member has it at home, and can load the purse again.

@@ -18,6 +18,7 @@ To take over every revocation would let a thief of home's checkpoint keys found 
 
 One fix was built and undone: take over a revocation whose signer home names among her revoked keys. It passed this bug's test, and failed `ledger.TestALoadNeverLandsInAPurseThatNoKeyCanOpen`.
 A key that she has revoked at home may be the stolen one, whose thief revoked hers at the purse. Her own key was then barred from every later purse. The purse sees the same orders in both stories.
+On paper, to take over nothing that would bar every founder meets both tests. But home's list of revoked keys rests on its checkpoint keys, so their thief could name his own key there, and bar one of hers for good.
 Left to try: tell home of each revocation at a purse, so that one place orders them.
 
 ## Known issue
