@@ -17,7 +17,7 @@ where there was no cap, [a cap that a restore forgets](bugs/a-restore-forgets-a-
 A pair's own cap takes its place. An order for a cap of 0 used to leave none, and now leaves the charter's.
 
 After a restore or a fork, a pair's own cap counts as full. To do the same with the charter's would stop the region's trade with all 39 others until the trustees gave the same
-room again, which they would always do. So that count stands as the books have it. Each loss can therefore let in one more cap from each peer.
+room again, which they would always do. So at level 2 that count stands as the books have it, and each loss can let in one more cap from each peer. Level 3 [waits for the corrections, and counts them](bugs/a-restore-doubles-the-charters-cap.md).
 
 The deep audit must know where each count began. An amendment has a place among the treasury's orders, but none among the imports. A line of zero in the treasury's
 history would have given one, but every reader of histories would have had to learn of it. The ledger keeps a row for each peer and renewal instead.

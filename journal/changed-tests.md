@@ -1092,3 +1092,10 @@ Nobody else has checked these.
 - `web.TestTheConsoleShowsEveryRegionsLastKnownHealth` wanted "Now". It now wants an age in seconds, and the region not out of reach.
 - `cli.TestScripts/desk` wanted exit 0 from an inheritance that a later freeze leaves frozen. It now wants 1, and the freeze still stands.
 - `api.TestAPaymentIsAppliedOnceAndSeenThroughEveryNode`, `api.FuzzAFeedWritesALineJustAsTheHistoryDoes` and `web.TestTheMemoOfAReturnDoesNotMakeACentOne` spell lines out, which now have their meaning too.
+
+## Imports that wait for the corrections
+
+These took imports after a restart with nothing reconciled, which [doubled the cap](bugs/a-restore-doubles-the-charters-cap.md). **Nobody else has checked them.**
+
+- `audit.TestALiftStatesEveryCap` reconciles first. A pair that the lift returns to the charter's cap now has no room, where it had 30.
+- `cli.oldbackup.txtar`, `cli.rival_regions.txtar` and `web.TestThePagesBelieveNothingThatARestoreForgot` reconcile, and `courier.TestARelayCarriesCargoAgainOnceAThiefsStatementIsVoid` renews the cap. All want the same balances as before.

@@ -19,10 +19,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
-- [A load that was spent twice is repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
-- [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 - [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
@@ -39,6 +37,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A sale that level 1 corrected could be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
+- [A load that was spent twice was repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -678,7 +678,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
-- [A restore can double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
 
@@ -688,6 +687,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
