@@ -9,25 +9,25 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 )
 
-// siblingsOf returns what History.Rivals does, if the path is of a history in a follower's copy.
-func siblingsOf(path string, passOver func(backup.History) bool) (rivals []backup.History, best *backup.History, err error) {
+// siblingsOf returns the history at a path and its Rivals, if that is in a follower's copy.
+func siblingsOf(path string, passOver func(backup.History) bool) (named backup.History, rivals []backup.History, best *backup.History, err error) {
 	if path, err = filepath.Abs(path); err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil || !strings.HasPrefix(filepath.Base(path), backup.HistoryPrefix) {
-		return nil, nil, nil // Whoever opens it finds what is wrong.
+		return named, nil, nil, nil // Whoever opens it finds what is wrong.
 	}
 	histories, err := backupDir(filepath.Dir(path)).Histories()
 	at := slices.IndexFunc(histories, func(h backup.History) bool { return h.Path == path })
 	if at < 0 || len(histories) == 1 {
-		return nil, nil, err
+		return named, nil, nil, err
 	}
-	named := histories[at]
+	named = histories[at]
 	if passOver != nil {
 		histories = slices.DeleteFunc(histories, passOver)
 	}
 	rivals, best = named.Rivals(histories)
-	return rivals, best, nil
+	return named, rivals, best, nil
 }
 
 // mentionSiblings tells, once in a run, of any history beside the named one that may hold more.
@@ -36,7 +36,7 @@ func (s *session) mentionSiblings(path string, passOver func(backup.History) boo
 		return
 	}
 	s.toldOfSiblings = true
-	if rivals, _, err := siblingsOf(path, passOver); err != nil {
+	if _, rivals, _, err := siblingsOf(path, passOver); err != nil {
 		fmt.Fprintf(s.stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
 	} else if len(rivals) > 0 {
 		fmt.Fprintf(s.stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
@@ -45,10 +45,14 @@ func (s *session) mentionSiblings(path string, passOver func(backup.History) boo
 
 // checkSiblings comes before the restore of a region. It refuses a history that another has superseded.
 func (s *session) checkSiblings(path string, passOver func(backup.History) bool) error {
-	rivals, best, _ := siblingsOf(path, passOver)
+	named, rivals, best, _ := siblingsOf(path, passOver)
 	if best == nil {
 		s.mentionSiblings(path, passOver)
 		return nil
+	}
+	if best.Lineage() != named.Lineage() { // Its notes do not say what it was restored from.
+		return failf("%s follows a later restore than %s, and each may hold payments that the other lacks. These are newer:\n%s", best.Path, path, describeHistories(rivals)).
+			hinting("if the region reopened after that restore, name %s. If it never reopened and you are starting again, or that cannot be restored, stop the follower, move that history out of the copy, and keep it", best.Path)
 	}
 	return failf("%s reaches entry %d of lineage %v, which %s lacks. These are newer or longer:\n%s", best.Path, best.Reached.Index, best.Lineage(), path, describeHistories(rivals)).
 		hinting("name %s. If it cannot be restored, or the trustees have chosen against it, move it out of the copy, and keep it", best.Path)

@@ -170,7 +170,7 @@ func TestTheDailyJobsAreDoneAmongAllTheMembersDuringASplit(t *testing.T) {
 
 	operator := w.console(t, "skerry-operator")
 	w.measure(operator, "the operator's view", func() {
-		operator.seeRegions("Skerry Now Now 5 of 5", "Voe Never")
+		operator.seeRegions(`^Skerry \d+ s ago \d+ s ago 5 of 5 (?!Out of reach|Asking)`, "Voe Never")
 	})
 	operator.open("about:blank")
 

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 156 | 8 | 5 |
-| Wrong answers | 256 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 146 | 7 | 0 |
-| Security | 88 | 4 | 0 |
+| Money or keys lost, doubled or taken | 166 | 6 | 6 |
+| Wrong answers | 287 | 3 | 1 |
+| Crashes, hangs, and what stays stuck | 151 | 6 | 0 |
+| Security | 88 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -22,9 +22,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
+- [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
-- [A payroll that the last release saved under `--id` can be paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
-- [An account and its travel purse can each pay the same payroll](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
@@ -236,6 +235,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [An export passed a relay's lost cancel that no statement counted](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
+- [A declined payment previewed as plain "Due"](a-declined-payment-previewed-as-plain-due.md)
 - [A device never learnt of a restore if an old machine answered its second question](a-device-never-learnt-of-a-restore-if-an-old-machine-answered.md)
 - [A device that had not read its rights said "Not confirmed yet" for ever](a-device-that-had-not-read-its-rights-left-an-order-in-doubt.md)
 - [A disputed node answered again once it was put back on the previous release](a-disputed-node-answered-once-put-back.md)
@@ -243,6 +243,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [A drive's files of notices collided by prefix](a-drives-notices-collided-by-prefix.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
+- [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
@@ -268,6 +269,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cap that was set during an unload let held exports pass their cancels](a-new-cap-let-held-exports-pass-their-cancels.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
+- [After a rollback, a page kept lost lines whose numbers had been taken](a-page-kept-lines-whose-numbers-were-taken.md)
 - [A payment was refunded twice across a restore](a-payment-was-refunded-twice-across-a-restore.md)
 - [A payroll that is approved during a direct run of the same file is paid twice](a-payroll-approved-during-a-direct-run-is-paid-twice.md)
 - [A payroll's row was paid again, though nobody had said so](a-payroll-row-was-paid-again-unasked.md)
@@ -298,9 +300,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
+- [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
+- [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
@@ -316,6 +320,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
+- [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
@@ -330,20 +335,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An account that registrars had thawed was frozen again by a stop](a-thawed-account-was-frozen-again-by-a-stop.md)
 - [A theft from a purse was not listed](a-theft-from-a-purse-was-not-listed.md)
 - [A theft from a purse was not repaid if it was found after the switch](a-theft-that-was-found-after-the-switch-was-not-repaid.md)
+- [A till asked again for a code that had been called off](a-till-asked-again-for-a-code-that-was-called-off.md)
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
 - [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
-- [After a rollback, a page kept lost lines whose numbers had been taken](a-page-kept-lines-whose-numbers-were-taken.md)
-- [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
-- [Past sales showed only the refunds of the chosen days](past-sales-showed-old-refunds.md)
-- [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
-- [Paid named the buyer who had been refunded](paid-named-the-refunded-buyer.md)
-- [A till asked again for a code that had been called off](a-till-asked-again-for-a-code-that-was-called-off.md)
-- [Sales whose money had arrived still counted as awaiting a boat](arrived-sales-still-awaited-a-boat.md)
-- [On a phone, Paid was above the screen](paid-was-above-the-screen.md)
-- [A till lost the item of a typed payment, or gave no hint of it](a-typed-payment-was-hard-to-match.md)
+- [A title with hyphens was taken for an address](a-title-with-hyphens-was-taken-for-an-address.md)
 - [A trader could refund more of a sale than he had kept](a-trader-could-refund-more-of-a-sale-than-he-kept.md)
+- [A treasury's allowance stopped at a migration](a-treasurys-allowance-stopped-at-a-migration.md)
 - [With two terminals, a trustee signed two rival amendments, or wiped out a signature](a-trustee-signed-two-rival-amendments.md)
+- [A till lost the item of a typed payment, or gave no hint of it](a-typed-payment-was-hard-to-match.md)
 - [A load that waited for the follower left a cancel behind](a-waiting-load-left-a-cancel-behind.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
 - [A webhook left a standing payment forgotten](a-webhook-left-a-standing-payment-forgotten.md)
@@ -363,8 +363,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An export could pass its cancel when a relay changed leader](an-export-passed-its-cancel-at-a-relays-new-leader.md)
 - [An export passed its own cancel after the peer had skipped both](an-export-passed-its-skipped-cancel.md)
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
+- [An heir was told "inherited", and could not pay](an-heir-was-told-inherited-and-could-not-pay.md)
 - [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
+- [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
 - [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
@@ -375,6 +377,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A corrected row whose memo named no period was paid twice](an-undated-corrected-row-was-paid-twice.md)
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 - [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
+- [Sales whose money had arrived still counted as awaiting a boat](arrived-sales-still-awaited-a-boat.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
 - [The audit and the console vouched for books that a restore had lost](audit-vouched-for-lost-books.md)
@@ -423,14 +426,17 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An open wallet said that its island took no payments after the fence was lifted](open-wallet-missed-the-lift-of-a-fence.md)
 - [Options were ignored in silence](options-were-ignored-in-silence.md)
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
+- [Paid named the buyer who had been refunded](paid-named-the-refunded-buyer.md)
+- [On a phone, Paid was above the screen](paid-was-above-the-screen.md)
+- [Past sales showed only the refunds of the chosen days](past-sales-showed-old-refunds.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [Payments still came in after `links pause` had returned](payments-came-in-after-a-pause.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
-- [A declined payment previewed as plain "Due"](a-declined-payment-previewed-as-plain-due.md)
-- [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
+- [Phones were filed as member numbers, and not found by their last digits](phones-were-misfiled-and-not-found.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
+- [`recover` advised a history that lacked copied payments](recover-advised-a-history-that-lacked-payments.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
 - [`recover` left out the other regions' rounds](recover-left-out-the-other-regions-rounds.md)
 - [`recover` passed over a later backup that it could not open](recover-passed-over-a-backup-that-it-could-not-open.md)
@@ -460,9 +466,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A tab said "Nothing was paid" of a sale that another had paid](tab-denied-a-paid-sale.md)
 - [A tab said "Nothing was paid" of a payment that its duplicate had made](tab-denied-its-duplicates-payment.md)
 - [The deep audit called an owner's order forged, because of a load that her purse had ignored](the-audit-blamed-an-owner-for-an-ignored-load.md)
+- [The console hid a wage that came back](the-console-hid-a-wage-that-came-back.md)
+- [The console miscounted alarms, and gave old figures as new](the-console-miscounted-alarms-and-ages.md)
+- [The console's single payment needed level 3](the-consoles-single-payment-needed-level-3.md)
 - [The deep audit called a member's own payment forged](the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
+- [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
@@ -471,8 +481,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
+- [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
 - [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
+- [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
+- [The wallet showed old figures and misleading words](the-wallet-showed-old-figures-and-misleading-words.md)
+- [`init region`, `verify` and `account open` each broke their word](three-commands-broke-their-word.md)
 - [A till said "Refunded" of a sale that stood paid](till-called-a-paid-sale-refunded.md)
 - [A till took an earlier correction for its sale's](till-took-an-earlier-correction-for-its-sales.md)
 - [A till said "Waiting for payment" of a paid sale](till-waited-for-a-paid-sale.md)
@@ -485,22 +499,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two treasurers who ran one payroll at once paid it twice](two-treasurers-paid-one-payroll-twice.md)
 - [The TypeScript client called a paid id refused](typescript-called-a-paid-id-refused.md)
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
-- [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
-- [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
-- [The wallet showed old figures and misleading words](the-wallet-showed-old-figures-and-misleading-words.md)
 - [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
-- [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
-- [A title with hyphens was taken for an address](a-title-with-hyphens-was-taken-for-an-address.md)
-- [A treasury's allowance stopped at a migration](a-treasurys-allowance-stopped-at-a-migration.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
-- [An heir was told "inherited", and could not pay](an-heir-was-told-inherited-and-could-not-pay.md)
-- [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
-- [`init region`, `verify` and `account open` each broke their word](three-commands-broke-their-word.md)
-- [Phones were filed as member numbers, and not found by their last digits](phones-were-misfiled-and-not-found.md)
-- [The console hid a wage that came back](the-console-hid-a-wage-that-came-back.md)
-- [The console miscounted alarms, and gave old figures as new](the-console-miscounted-alarms-and-ages.md)
-- [The console's single payment needed level 3](the-consoles-single-payment-needed-level-3.md)
-- [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
@@ -520,7 +520,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -579,6 +578,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
+- [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
+- [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never healed on a slow link](an-emptied-node-never-healed-on-a-slow-link.md)
@@ -663,7 +664,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
 - [Two branches of a charter gave the next id to different regions](two-branches-gave-the-next-id-to-different-regions.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
-- [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
