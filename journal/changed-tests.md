@@ -1074,6 +1074,7 @@ Their author changed these, and **nobody else has checked them.**
 Each failed on cores shared with several other test processes. **Nobody else has checked them.**
 
 - `web.TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade` left an order of two minutes' life pending through an upgrade, and a slower upgrade had the wallet call it off by itself. The order now lives an hour.
+- The same test twice waited in vain for the new service worker. The likely cause is that the wallet's polls of Holm pass through the old worker, and one woke it as it stopped. With such a request every 25 ms, none of four new workers had taken over after 50 s, though three were installed. The test now holds those requests until the takeover, and four of four passed. A member who meets this keeps the old pages a few minutes longer.
 - `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.
 - `web.TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine` wanted "Waiting for payment" while it held the history back. A feed that breaks in the flood rightly leaves the till saying that it cannot see payments. The test now takes that too, but only if the page has opened another feed. With a break forced, the old test failed and the new one passed.
 - `api.TestSendDoesNotPayAgainWhatALostHistoryPaid` wanted a refusal from one call, which is rightly `unknown` if one attempt goes unanswered. It now wants the first definite answer to be that refusal.

@@ -100,6 +100,13 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
 	console.see("Region's level 3", "Network's level 1")
 
+	// A request to Holm passes through the old worker. One that wakes it as it stops makes Chromium keep it for five minutes.
+	ada.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			const isForeign = new URL(url, location).origin !== location.origin;
+			while (isForeign && (await caches.keys()).join() !== "` + web.Edition() + `") await new Promise((resolve) => setTimeout(resolve, 20));
+			return real(url, options);
+		} }`)
 	ada.open(ada.origin + "/wallet")
 	ada.await(`return (await caches.keys()).join() === %s`, web.Edition())
 	ada.reload()
