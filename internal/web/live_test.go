@@ -90,6 +90,14 @@ func TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine(t *testing.T) 
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	flood := w.flood(bram, *credits)
 	till := bram.till()
+	// Standbys open at random moments, and one that opened in the flood could not say that it skips only imports.
+	till.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			while (window.historyHeld !== false && url.includes("/live?standby")) await new Promise((resolve) => setTimeout(resolve, 20));
+			return real(url, options);
+		} }`)
+	till.reload()
+	till.see("Live", "Takings")
 	till.spy()
 	sell := func(item string) {
 		till.fill("Amount", "1")
