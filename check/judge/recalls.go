@@ -16,26 +16,29 @@ import (
 // A request from home leaves just the loads that were made after it, and explains only one line.
 func (j *judge) homecomings(purse *account) {
 	requests := j.recalls(purse)
+	restored := slices.ContainsFunc(j.Ledgers, func(l *record.Ledger) bool { // A third region's restore excuses nothing.
+		return l.Restore != nil && (l.Region == purse.Address.Region || l.Region == purse.home.Region)
+	})
 	explained := pairing{fits: map[*line][]int{}, taken: map[int]*line{}}
 	for i, l := range purse.lines {
 		if l.Kind != client.KindExported || l.other != purse.home {
 			continue
 		}
 		// What a new generation has stranded is sent again by itself, and alone.
-		again := l.Order == (order.ID{}) && purse.strandedBefore(i) == -l.Amount && j.wasRestored()
+		again := l.Order == (order.ID{}) && purse.strandedBefore(i) == -l.Amount && restored
 		explained.fits[l] = j.requestsThatFit(l, requests)
 		var right bool
 		switch {
 		case l.Order != (order.ID{}), j.wasRetiredBy(purse, i):
 			right = l.Balance == 0
-		case j.wasRestored(): // A new generation asks again, with no order, and repeats older requests.
+		case restored: // A new generation asks again, with no order, and repeats older requests.
 			right = l.Balance == 0 || len(explained.fits[l]) > 0
 		default:
 			right = explained.add(l, map[int]bool{})
 		}
 		j.demand(promise.Purses, right || again, "purse %s went home at line %d and kept %d, which no request of its own explains", j.name(purse.Address), l.Seq, l.Balance)
 	}
-	if !j.Settled || j.wasRestored() {
+	if !j.Settled || restored {
 		return
 	}
 	for _, request := range requests {

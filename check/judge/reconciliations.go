@@ -15,6 +15,7 @@ import (
 func (j *judge) reconciled(b *books) {
 	byHand := map[order.ID]map[order.Correction]int{}
 	for _, a := range b.accounts {
+		j.adjusted(a)
 		for _, l := range a.lines {
 			signed := j.reconciliations[l.Order]
 			if signed == nil {
@@ -74,6 +75,45 @@ func adjusts(a order.Adjustment, l *line) bool {
 	return isParty(l.account.Address) && isParty(l.other) && max(l.Amount, -l.Amount) <= max(a.Amount, -a.Amount)
 }
 
+// adjusted holds the sum of a member's lines under each order of adjustments to what the trustees signed.
+// She gains and loses no more than that, and is charged less only if it leaves her nothing.
+func (j *judge) adjusted(a *account) {
+	if a.Address.Account == charter.Treasury {
+		return // Its lines mirror the members', and [judge.supply] adds them up.
+	}
+	byOrder := map[*order.Signed][]*line{}
+	for _, l := range a.lines {
+		if signed := j.reconciliations[l.Order]; signed != nil && len(signed.Body.(order.Reconcile).Adjustments) > 0 {
+			byOrder[signed] = append(byOrder[signed], l)
+		}
+	}
+	for signed, lines := range byOrder {
+		var charged, given charter.Amount
+		for _, l := range lines {
+			charged, given = charged+max(-l.Amount, 0), given+max(l.Amount, 0)
+		}
+		owes, mayGet := signedFor(a.Address, signed.Body.(order.Reconcile).Adjustments)
+		emptied := slices.ContainsFunc(lines, func(l *line) bool { return l.Balance == 0 || l.Balance == l.Amount })
+		j.demand(promise.Adjustments, given <= mayGet && (charged == owes || charged < owes && emptied),
+			"adjustments %v charge %s %d and give it at most %d, but it was charged %d and given %d", signed.ID, j.name(a.Address), owes, mayGet, charged, given)
+	}
+}
+
+// signedFor sums what some adjustments of her region charge a member, and what they may pay or lend her.
+func signedFor(member charter.Address, adjustments []order.Adjustment) (owes, mayGet charter.Amount) {
+	for _, a := range adjustments {
+		amount := max(a.Amount, -a.Amount)
+		switch {
+		case a.Kind == order.Claim || a.Kind == order.Waive:
+		case a.Amount > 0 && a.Account == member.Account, a.Amount < 0 && a.Kind == order.Settle && a.Other == member:
+			owes, mayGet = owes+amount, mayGet+a.Advance
+		case a.Account == member.Account, a.Kind == order.Settle && a.Other == member:
+			mayGet += amount
+		}
+	}
+	return owes, mayGet
+}
+
 // isAdjustment reports whether the trustees sent an export.
 func (j *judge) isAdjustment(e *export) bool {
 	return e != nil && len(e.debits) == 1 && j.reconciliations[e.debits[0].Order] != nil
@@ -89,7 +129,7 @@ func (j *judge) collections(a *account, exports map[client.ExportID]*export) {
 		case l.Kind == client.KindReturned && l.other.Account == charter.Treasury: // a load
 			left[l.Export.Destination] += l.Amount
 		case l.Kind == client.KindCorrected && l.Amount > 0: // It may be a homecoming.
-			if id, named := l.correctedExport(); named {
+			if id, named := l.correctedExport(); named && !j.isAnothersPayment(id, a) {
 				left[id.Source] += l.Amount
 			}
 		case l.Kind == client.KindExported && j.isAdjustment(exports[*l.Export]):
@@ -99,4 +139,19 @@ func (j *judge) collections(a *account, exports map[client.ExportID]*export) {
 			}
 		}
 	}
+}
+
+// isAnothersPayment reports whether any books show that an export came from neither a member nor a purse of hers.
+func (j *judge) isAnothersPayment(id client.ExportID, member *account) bool {
+	for _, b := range j.books {
+		if b == nil || b.Region != id.Source {
+			continue
+		}
+		for _, payer := range b.accounts {
+			if slices.ContainsFunc(payer.lines, func(l *line) bool { return l.Kind == client.KindExported && *l.Export == id }) {
+				return payer.Address != member.Address && payer.home != member.Address
+			}
+		}
+	}
+	return false
 }

@@ -50,7 +50,8 @@ type Build string
 // The builds.
 const (
 	Current  Build = ""
-	Previous Build = "-previous" // the release before
+	Previous Build = "-previous" // the release before, of level 2
+	Level1   Build = "-level1"   // the release before that
 	Odd      Build = "-odd"      // takes ids that begin with OddMark for those of sales
 )
 
@@ -152,7 +153,7 @@ func (n *Network) Found() {
 	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
 	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
-	if n.build != Previous {
+	if n.build != Level1 {
 		draft = append(draft, "--inflow-cap", cmp.Or(n.plan.InflowCap, InflowCap))
 	}
 	if n.plan.TreasuryLimit != "" {
@@ -351,7 +352,7 @@ func (n *Network) ReadCharter() {
 
 // newKey makes a person's key, and puts its public half in the roll.
 func (n *Network) newKey(name, roll string) *charter.Secret {
-	if n.build == Previous {
+	if n.build == Level1 {
 		n.Do("key", "new", name)
 	} else {
 		n.Do("key", "new", "--no-passphrase", name)

@@ -121,12 +121,18 @@ func (t *trial) drawWages(firm crowd.Member) (rows []string, errands []*record.E
 	for i := range local + abroad {
 		island := t.Regions()[min(i/local, 1)]
 		payee, amount := crowd.Pick(t.Rand, t.crowd.Towns[island.ID].Rich[40:]), charter.Amount(1+t.IntN(900))
-		memo := []byte("job ")
-		for range 12 {
-			memo = append(memo, crowd.Pick(t.Rand, []byte("bcdfghjklmnpqrstvwxz")))
-		}
+		memo := t.drawJob()
 		rows = append(rows, fmt.Sprintf("%s,%s,%s", t.written(payee), decimal(amount), memo))
-		errands = append(errands, t.newErrand(promise.PayrollFiles, firm, payee, amount, string(memo)))
+		errands = append(errands, t.newErrand(promise.PayrollFiles, firm, payee, amount, memo))
 	}
 	return rows, errands
+}
+
+// drawJob makes a memo that no other row has, and that looks like no sum.
+func (t *trial) drawJob() string {
+	memo := []byte("job ")
+	for range 12 {
+		memo = append(memo, crowd.Pick(t.Rand, []byte("bcdfghjklmnpqrstvwxz")))
+	}
+	return string(memo)
 }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/check/crowd"
@@ -19,17 +20,22 @@ import (
 
 // This file plays a mobile operator, who calls the USSD gateway.
 
-const phonePIN = "7391"
+const (
+	phonePIN = "7391"
+	// mostShown is how many characters one USSD message holds.
+	mostShown = 182
+)
 
 type gateway struct {
 	*service
-	url string
+	url    string
+	record *record.Record
 }
 
 func (t *trial) openGateway(number int) *gateway {
 	desk := t.NewDesk()
 	running := serve(desk, "ussd", "serve", "--no-passphrase", "--listen", t.SpareAddress(number), "--within", "1s")
-	return &gateway{running, fmt.Sprintf("http://%s/%s", t.SpareAddress(number), awaitFile(desk.Path("ussd/token")))}
+	return &gateway{running, fmt.Sprintf("http://%s/%s", t.SpareAddress(number), awaitFile(desk.Path("ussd/token"))), t.Record}
 }
 
 type plainPhone struct {
@@ -70,6 +76,8 @@ func (p *plainPhone) post(callback url.Values, patience time.Duration) string {
 	defer response.Body.Close()
 	body, _ := io.ReadAll(response.Body) // Half a screen says no more than the whole.
 	screen := string(body)
+	_, shown, _ := strings.Cut(screen, " ") // after CON or END
+	p.gateway.record.Expect(promise.Screens, utf8.RuneCountInString(shown) <= mostShown, "a screen is too long for a phone: %q", screen)
 	if found := phoneOutcome.FindStringSubmatch(screen); found != nil {
 		switch errand := p.errands[found[2]]; {
 		case errand == nil:

@@ -12,9 +12,10 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// upgrade takes a network of the previous release to this one, while everyone trades and nodes fail.
+// upgrade takes a network of an earlier release to this one, while everyone trades and nodes fail.
 func upgrade(t *trial) {
 	early, late := t.Regions()[0], t.Regions()[1]
+	old := early.Machines()[0].Build
 	t.crowd.Visit(early).SendTravellers(late)
 	t.crowd.Visit(late).SendTravellers(early)
 	t.trade(150)
@@ -23,30 +24,36 @@ func upgrade(t *trial) {
 		t.install(m, rig.Current, promise.Upgrades)
 	}
 	t.amidst(early, "two releases run side by side", promise.Upgrades, t.killSome, t.emptySome, t.killAll)
-	t.install(machines[0], rig.Previous, promise.Upgrades)
+	t.install(machines[0], old, promise.Upgrades)
 	for _, m := range machines[3:] {
 		t.install(m, rig.Current, promise.Upgrades)
 	}
 	result := t.Run("upgrade", "activate", "--yes", "--region", early.Name, "--timeout", "3s")
 	t.Record.Expect(promise.Upgrades, result.Exit != 0, "activation, with one node on the previous release: %v", result)
 	t.install(machines[0], rig.Current, promise.Upgrades)
-	t.activate(early)
+	t.activate(early, old)
 
-	draft := []string{"upgrade", "switch", "--inflow-cap", rig.InflowCap, "-o", t.Path("switch"), "--timeout", "3s", early.Name + ".activation"}
+	draft := []string{"upgrade", "switch", "-o", t.Path("switch"), "--timeout", "3s"}
+	if old == rig.Level1 {
+		draft = append(draft, "--inflow-cap", rig.InflowCap)
+	}
+	draft = append(draft, early.Name+".activation")
 	result = t.Run(draft...)
 	t.Record.Expect(promise.Switch, result.Exit != 0, "the switch, before %s has activated: %v", late.Name, result)
 	t.amidst(early, "it trades with a region of the previous release", promise.Switch, t.killSome, t.payAcross, func(*rig.Region) { t.payAcross(late) })
 	for _, m := range t.shuffled(late) {
 		t.install(m, rig.Current, promise.Upgrades)
 	}
-	t.activate(late)
+	t.activate(late, old)
 
 	t.Do(append(draft, late.Name+".activation")...)
 	t.Sign(t.Path("switch"))
 	heal := t.cutLinks(late)
 	t.wait(1, 2)
 	atSea := t.load(late)
-	t.Record.Switched = t.Record.Now()
+	if old == rig.Level1 { // No later switch may retire a purse.
+		t.Record.Switched = t.Record.Now()
+	}
 	t.Do("submit", t.Path("switch"), "--region", early.Name)
 	t.ReadCharter()
 	t.amidst(early, "only it has heard of the switch", promise.Switch, t.killSome)
@@ -84,17 +91,27 @@ func (t *trial) amidst(r *rig.Region, state string, promised int, steps ...func(
 	})
 }
 
-// activate demands that an order of level 2 is taken afterwards, and not before.
-func (t *trial) activate(r *rig.Region) {
+// activate demands that an order of each level that the old build lacks is taken afterwards, and not before.
+func (t *trial) activate(r *rig.Region, old rig.Build) {
 	v := t.crowd.Visit(r)
-	limit := v.Sign(v.Town.Rich[100], order.SetLimit{Daily: crowd.Supply})
-	for _, m := range r.Machines() {
-		answer := v.Once(limit, m, crowd.Patience)
-		t.Record.Expect(promise.Upgrades, !answer.Decided(), "before activation, %s told an order of level 2 %s %s", m.Name, answer.Answer, answer.Code)
+	member := v.Town.Rich[100]
+	phone := crowd.Member{Address: member.Address, Secret: charter.NewSecret()}
+	v.Must(v.Sign(member, order.AddKey{Key: phone.Secret.Key()}))
+	newer := []*crowd.Sent{v.Sign(phone, order.ConfineKey{Key: phone.Secret.Key()})}
+	if old == rig.Level1 {
+		newer = append(newer, v.Sign(member, order.SetLimit{Daily: crowd.Supply}))
+	}
+	for _, s := range newer {
+		for _, m := range r.Machines() {
+			answer := v.Once(s, m, crowd.Patience)
+			t.Record.Expect(promise.Upgrades, !answer.Decided(), "before activation, %s told %v %s %s", m.Name, s.Body.Kind(), answer.Answer, answer.Code)
+		}
 	}
 	t.amidst(r, "it is activated", promise.Upgrades, func(*rig.Region) { t.Do("upgrade", "activate", "--yes", "--region", r.Name) })
-	answer := v.Insist(limit)
-	t.Record.Expect(promise.Upgrades, answer.Answer == record.Applied, "after activation, an order of level 2 was told %s %s", answer.Answer, answer.Code)
+	for _, s := range newer {
+		answer := v.Insist(s)
+		t.Record.Expect(promise.Upgrades, answer.Answer == record.Applied, "after activation, %v was told %s %s", s.Body.Kind(), answer.Answer, answer.Code)
+	}
 }
 
 // payAcross demands that a payment from one of two regions settles.
