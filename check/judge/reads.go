@@ -67,7 +67,7 @@ func (j *judge) agrees(a *account, r *record.Read, seq uint64) bool {
 		return false
 	}
 	for i, got := range r.Newest {
-		if i >= int(seq) || !sameLine(got, *a.lines[int(seq)-1-i].Line) {
+		if i >= int(seq) || !sameLine(got, *a.lines[int(seq)-1-i].Line, j.mayRunOlder(r.Ledger, r.Start)) {
 			j.wrong(r.Call, rolledBack, "a read of %s showed %+v, which is not at that place in its history", j.name(r.Account), got)
 			return false
 		}
@@ -83,8 +83,17 @@ func (j *judge) agrees(a *account, r *record.Read, seq uint64) bool {
 	return true
 }
 
+// mayRunOlder reports whether a region that is being upgraded had yet to be activated.
+func (j *judge) mayRunOlder(ledger record.LedgerID, at record.Time) bool {
+	return slices.ContainsFunc(j.Faults, func(f *record.Fault) bool { return f.Ledger == ledger && f.What == record.Activation && at < f.Start })
+}
+
 // sameLine ignores the history's name, which a restart changes for old lines too.
-func sameLine(a, b client.Line) bool {
+// A node of an older release may leave out the whole of what the first line means.
+func sameLine(a, b client.Line, mayBeOlder bool) bool {
+	if mayBeOlder && a.Meaning == (client.Meaning{}) {
+		a.Meaning = b.Meaning
+	}
 	if a.Export != nil && b.Export != nil && *a.Export == *b.Export {
 		a.Export = b.Export
 	}
@@ -193,7 +202,7 @@ func (j *judge) feeds(b *books) {
 			continue
 		}
 		for i, got := range feed.Lines {
-			if i >= len(a.lines) || !sameLine(got, *a.lines[i].Line) {
+			if i >= len(a.lines) || !sameLine(got, *a.lines[i].Line, j.mayRunOlder(b.id, feed.Times[i])) {
 				j.broke(of(promise.Feeds), "the feed of %s brought %+v as its line %d, at %.3fs", j.name(feed.Account), got, i+1, feed.Times[i].Seconds())
 				break
 			}

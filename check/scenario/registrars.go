@@ -39,12 +39,10 @@ func registrars(t *trial) {
 
 	next := v.Open(1, 0)[0].Address.Account
 	t.Record.Expect(promise.SavedFiles, int(next-first) == len(roll), "a file of %d members opened %d accounts", len(roll), next-first)
-	for account := first; account < next; account++ {
-		roll = slices.DeleteFunc(roll, func(key *charter.Secret) bool {
-			return t.mayRead(crowd.Member{Address: charter.Address{Region: r.ID, Account: account}, Secret: key})
-		})
+	for i, key := range roll {
+		member := crowd.Member{Address: charter.Address{Region: r.ID, Account: first + charter.AccountID(i)}, Secret: key}
+		t.Record.Expect(promise.SavedFiles, t.mayRead(member), "member %d of a file does not have %s", i, t.written(member))
 	}
-	t.Record.Expect(promise.SavedFiles, len(roll) == 0, "%d members of a file have no account", len(roll))
 }
 
 // mayRead asks until a node answers one way or the other.

@@ -107,7 +107,7 @@ func (t *trial) activate(r *rig.Region, old rig.Build) {
 			t.Record.Expect(promise.Upgrades, !answer.Decided(), "before activation, %s told %v %s %s", m.Name, s.Body.Kind(), answer.Answer, answer.Code)
 		}
 	}
-	t.amidst(r, "it is activated", promise.Upgrades, func(*rig.Region) { t.Do("upgrade", "activate", "--yes", "--region", r.Name) })
+	t.amidst(r, record.Activation, promise.Upgrades, func(*rig.Region) { t.Do("upgrade", "activate", "--yes", "--region", r.Name) })
 	for _, s := range newer {
 		answer := v.Insist(s)
 		t.Record.Expect(promise.Upgrades, answer.Answer == record.Applied, "after activation, %v was told %s %s", s.Body.Kind(), answer.Answer, answer.Code)
