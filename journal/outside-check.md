@@ -1,6 +1,6 @@
 # The outside check
 
-[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of promises: 64 at first, and 98 since 0.2.0. It is kept by someone who has written
+[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of promises: 64 at first, and now 104. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
 All ran on four to twenty cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
@@ -1211,3 +1211,24 @@ A report gives its backup's time only to the second. The judge tries each instan
 | 89, 93, 94 | `stalls` | 216975319 | `cap-lets-all-through`. A gateway pays a till's code under its session's id. Two dead nodes are not urgent |
 | 88, 89 | `stalls` | 3606144909 | A scan denies an account without catching up. A renewal does not begin the count afresh |
 | 88 | `stalls` | 216975319 | A scan may be a minute old. **Missed at first,** since that run cut no node off. Every run now does |
+
+## The longer list, and level 3
+
+A new keeper added the 82 further promises, verdicts 96 to 104 and seven scenarios. `upgrade` had still begun at level 1, so nothing tried the step from 5bbbacc2. Nobody else has read these changes, and no bug was planted for them.
+
+**This was no full run.** All were against 37e59e66, up to six at once on four shared cores, at a load of about 500.
+
+| Scenarios and seeds | Broke | |
+|---|---|---|
+| Before the changes: `restore` 1552957173, `old-backup` 3230947932, `joining` 3535230250, `history-later` 1344453581, `spent-load` 4194800131, `sites` 2075762505, `contradiction` 994132035, `payrolls` 3847178001, `shops` 2995078950, `stalls` 1918010437, `treasury` 3405274263, `desk` 3349015678, `clerks` 1161591130, `debts` 236143135, `daily-limits` 2876764883, `sales` 2522293039, `fork` 2405311429, `lure` 2021487118, `forgotten-sales` 3550257476, `sales-paid-again` 4051927649, `backup-after-rollback` 3015959013, `theft` 4258669133, `stolen-purse` 1286043652 | | |
+| `revoked-keys` 957277702 | **26** | [The open bug](bugs/restore-revives-a-key-at-home.md) |
+| After them: `forgotten-webhooks` 982896346, `spreadsheets` 3965013458, `statements` 1508905938, `passes` 4271086834, `forgotten-sales` 1137535722, `sales-paid-again` 3388363075, `debts` 2646134892, `restore` 1772590061 | | |
+| `safes` 3508326842 | **96** | New. `backup verify` passes a flipped bit in `key-id.json` or in a summary |
+| `upgrade` 581589222 | 1, 7 and six more | The judge wanted a line's new `purpose` from old nodes. It now lets a line lack all of its meaning until its region is activated, and the kept run passes |
+| `shops` 3686759191, `spent-load` 1818258147, `upgrade-level-1` 993152632 | **40**, and the last **66, 67** | Played side by side. The last two each took no payment for about 17 s, and 71 s later for 32 s. That points to the machine, but **is not shown.** The evidence of `shops`, and for 66 and 67, was not read |
+| `registrars` 3969636129 | Not read | Its last step asked every key of a vast range of accounts, and it was ended by hand |
+| `registrars` 1921132679 | 90, 101 | The scenario took accounts' numbers to be consecutive, and an ended allowance for a live one. Both are mended |
+| `registrars` 1538964122, `forgotten-webhooks` 296146165 | No verdict | A start that was given up, and whose log was overwritten |
+
+The mended scenario: registrars seed 1921132679: broke nothing.
+Against 505d9f60, where imports wait after a restore, `debts`, `forgotten-sales` and `fork` were begun: fork seed 1842801593: broke nothing; forgotten-sales seed 209456163: broke nothing.

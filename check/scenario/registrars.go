@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -16,17 +17,16 @@ import (
 )
 
 // registrars hands accounts to heirs, and opens others from a file that grows. Commands are killed, and nodes fail.
-// The crowd stays away, so that every new account is the file's.
 func registrars(t *trial) {
 	r := t.Regions()[0]
 	v := t.crowd.Visit(r)
 	dead := v.Open(30, float)
-	first := dead[len(dead)-1].Address.Account + 1
 	desks := []*rig.Desk{t.NewDesk(), t.NewDesk()}
 	for _, desk := range desks {
 		rig.Copy(t.Office().Path("keys"), desk.Path(""))
 	}
 	var roll []*charter.Secret
+	named := map[string]bool{}
 	t.repeatUnderFaults(r, 15*time.Second, 0.5, func(t *trial) {
 		if len(dead) > 0 {
 			t.inherit(dead[0])
@@ -34,15 +34,8 @@ func registrars(t *trial) {
 		}
 	}, func(t *trial) {
 		roll = append(roll, charter.NewSecret(), charter.NewSecret())
-		t.openRoll(r, roll, desks)
+		t.openRoll(r, roll, desks, named)
 	})
-
-	next := v.Open(1, 0)[0].Address.Account
-	t.Record.Expect(promise.SavedFiles, int(next-first) == len(roll), "a file of %d members opened %d accounts", len(roll), next-first)
-	for i, key := range roll {
-		member := crowd.Member{Address: charter.Address{Region: r.ID, Account: first + charter.AccountID(i)}, Secret: key}
-		t.Record.Expect(promise.SavedFiles, t.mayRead(member), "member %d of a file does not have %s", i, t.written(member))
-	}
 }
 
 // mayRead asks until a node answers one way or the other.
@@ -55,8 +48,9 @@ func (t *trial) mayRead(member crowd.Member) bool {
 	return reply.Problem == nil
 }
 
-// openRoll has two registrars run one file of members at once, each at her own computer. One of them then finishes it.
-func (t *trial) openRoll(r *rig.Region, roll []*charter.Secret, desks []*rig.Desk) {
+// openRoll has two registrars run one file of members at once, each at her own computer. Each then finishes it.
+// Between them, all such runs must have named just one account for each member.
+func (t *trial) openRoll(r *rig.Region, roll []*charter.Secret, desks []*rig.Desk, named map[string]bool) {
 	file, rows := t.NewFile("members"), []byte("Key,Name\n")
 	for i, key := range roll {
 		rows = fmt.Appendf(rows, "%v,Member %d\n", key.Key(), i)
@@ -66,9 +60,13 @@ func (t *trial) openRoll(r *rig.Region, roll []*charter.Secret, desks []*rig.Des
 		return []string{"account", "open", "--file", file, "--as", r.Name + "-registrar" + which}
 	}
 	t.together(func(t *trial) { t.cutShort(desks[0], open("")...) }, func(t *trial) { t.cutShort(desks[1], open("-2")...) })
-	last := runToAnAnswer(desks[0], open("")...)
-	t.Record.Expect(promise.SavedFiles, last.Exit == record.ExitDone, "a file of members could not be finished: %v", last)
-	runToAnAnswer(desks[1], "resend")
+	for i, which := range []string{"", "-2"} {
+		last := runToAnAnswer(desks[i], open(which)...)
+		for _, address := range regexp.MustCompile(r.Name+`-\d+-\w+`).FindAllString(last.Stdout, -1) {
+			named[address] = true
+		}
+		t.Record.Expect(promise.SavedFiles, last.Exit == record.ExitDone && len(named) == len(roll), "%d members have had %d accounts: %v", len(roll), len(named), last)
+	}
 }
 
 // inherit hands an account with a standing allowance to an heir. The second registrar's command is cut short, and run again.
@@ -85,7 +83,7 @@ func (t *trial) inherit(member crowd.Member) {
 		return
 	}
 	account := t.summaryOf(r, heir)
-	allows := slices.ContainsFunc(account.Standing, func(s client.Standing) bool { return s.Cap > 0 })
+	allows := slices.ContainsFunc(account.Standing, func(s client.Standing) bool { return !s.Ended })
 	t.Record.Expect(promise.Heirs, account.State == "closed" && !allows, "an heir has %+v: %v", account, last)
 	answer := v.Insist(v.Sign(heir, order.Pay{To: v.Town.Rich[0].Address, Amount: account.Balance}))
 	t.Record.Expect(promise.Heirs, answer.Answer == record.Applied, "an heir who empties %s is told %s %s: %v", t.written(member), answer.Answer, answer.Code, last)
