@@ -1125,3 +1125,6 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 | The tie's lag, and the migration's ports (54addb90) | As strict about `recopy`, and its scene is now certain. It no longer wants "entries behind" in `status` |
 | The lone caller (ba9cdb89) | As strict. Only the set-up changed |
 | The TypeScript proxy stays fenced (d23643d5) | As strict. The demand is the same, and now rests on no speed |
+## Volumes that a timer closes
+
+`cli.follower_refill.txtar` and `cli.follower_refill_part.txtar` made one backup after twelve enrolments, and needed one and two closed volumes in it. The leader closes at most one every 250 ms, so the count followed the machine's speed. Each now waits until the backup has its volume, as `nightly.txtar` does. No check has changed. **Nobody else has checked them.**
