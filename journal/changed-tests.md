@@ -1128,3 +1128,6 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 ## Volumes that a timer closes
 
 `cli.follower_refill.txtar` and `cli.follower_refill_part.txtar` made one backup after twelve enrolments, and needed one and two closed volumes in it. The leader closes at most one every 250 ms, so the count followed the machine's speed. Each now waits until the backup has its volume, as `nightly.txtar` does. No check has changed. **Nobody else has checked them.**
+## Confined keys stay in purses
+
+- `audit.TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse` replaces a test that a confined key leaves the purses, which [it no longer does](gateway-keys.md#purses). It is weaker: that the key revokes no other there is now expected to fail, in `audit.TestAConfinedKeyIsConfinedAtAPurseToo`. **Nobody else has checked it.**

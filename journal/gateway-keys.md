@@ -12,12 +12,17 @@ The USSD gateway held each linked member's key in the clear, with all of a devic
 
 Any other order by a confined key is rejected, not refused. A refusal is written, and a revocation that seems good passes the budgets, so a thief could have written without bound.
 
-A purse is not told that a key is confined, since that would change the format of loads and visitor changes, and wait for the switch. It is told that the key is gone, which every level obeys.
-A purse must have a key, so an account with no other still lists the confined one. No key of a purse can add a key or change a limit. There it can still pay once a registrar has ended the limit.
-
 The order does not wait for the backup follower, or a phone could not be linked while that is away. It passes the fence instead, and the gateway, which is restarted after a restore, gives it again.
-If the trustees' corrections come first, a purse's word that the key is gone revokes it at home. That errs on the safe side.
-A purse cannot tell confinement from revocation, so its word does not revoke a key that home knows to be confined. Only the backup follower keeps such a key's revocation, as for a member with no purse.
+
+## Purses
+
+| Option | Verdict |
+|---|---|
+| Tell purses that the key is gone | Built, and removed. It needed no new format, but a purse's word is how a restored home learns of revocations. A restore [revived a revoked phone](bugs/a-restore-revives-a-revoked-plain-phone.md), and [revoked a good one](bugs/a-restore-revokes-a-plain-phone-that-nobody-revoked.md). Both were foreseen, and wrongly thought bearable |
+| Mark the key in loads and visitor changes | Not built. It is the whole cure, but changes two formats, and must wait until the peer runs level 3 |
+| List it like any other | Kept. No key of a purse can add a key or change a limit. It keeps [a device's other rights there](bugs/a-purse-does-not-know-that-a-key-is-confined.md), as at level 2 |
+
+A stop that would take the last key that is not confined freezes the account until it is recovered.
 
 ## Encryption
 

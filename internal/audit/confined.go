@@ -10,7 +10,6 @@ import (
 func (d *deep) confineKey(r *ruling, confine order.ConfineKey, signers []charter.Key) {
 	d.forbid(r, r.by.purse != nil || r.Account == charter.Treasury, "the account may not choose its own keys")
 	d.forbid(r, !slices.Contains(r.by.keys, confine.Key) || !slices.Contains(signers, confine.Key), "a key confines only itself")
-	r.by.passBriefings()
 	if !r.by.isConfined(confine.Key) {
 		r.by.confined = append(r.by.confined, confine.Key)
 	}
@@ -18,18 +17,13 @@ func (d *deep) confineKey(r *ruling, confine order.ConfineKey, signers []charter
 
 func (a *account) isConfined(key charter.Key) bool { return slices.Contains(a.confined, key) }
 
-// checkConfined lets confined keys alone do nothing but pay under a limit.
-func (d *deep) checkConfined(r *ruling, signers []charter.Key) {
-	manages := func(key charter.Key) bool { return slices.Contains(r.by.keys, key) && !r.by.isConfined(key) }
-	if len(r.by.confined) > 0 && r.Body.Kind() != order.KindConfineKey && !slices.ContainsFunc(signers, manages) {
-		d.forbid(r, r.Body.Kind() != order.KindPay || r.by.limit.At(r.receipt.Time) == 0, "its key may only pay, and only under a daily limit")
-	}
+func (a *account) manages(key charter.Key) bool {
+	return slices.Contains(a.keys, key) && !a.isConfined(key)
 }
 
-// travellingKeys returns those that the account's purses are given: confined ones only if it has no other.
-func (a *account) travellingKeys() []charter.Key {
-	if free := slices.DeleteFunc(slices.Clone(a.keys), a.isConfined); len(free) > 0 {
-		return free
+// checkConfined lets confined keys alone do nothing but pay under a limit.
+func (d *deep) checkConfined(r *ruling, signers []charter.Key) {
+	if len(r.by.confined) > 0 && r.Body.Kind() != order.KindConfineKey && !slices.ContainsFunc(signers, r.by.manages) {
+		d.forbid(r, r.Body.Kind() != order.KindPay || r.by.limit.At(r.receipt.Time) == 0, "its key may only pay, and only under a daily limit")
 	}
-	return slices.Clone(a.keys)
 }

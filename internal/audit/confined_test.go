@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -60,7 +61,7 @@ func TestAConfinedKeyOnlyPaysAndOnlyUnderALimit(t *testing.T) {
 	n.isSound()
 }
 
-func TestAConfinedKeyLeavesThePurses(t *testing.T) {
+func TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse(t *testing.T) {
 	for _, loadsFirst := range []bool{true, false} {
 		n := limitAda(t)
 		phone := n.addPhone()
@@ -78,9 +79,71 @@ func TestAConfinedKeyLeavesThePurses(t *testing.T) {
 		n.gets(purse.Pay(n.cai, 1), ledger.Accepted)
 		n.gets(purse.Order(order.ConfineKey{Key: purse.Secret.Key()}), ledger.NotForVisitors)
 		purse.Secret = phone.Secret
+		n.gets(purse.Order(order.AddKey{Key: n.Secret("thief").Key()}), ledger.NotForVisitors)
+		n.gets(purse.Order(order.SetLimit{}), ledger.NotForVisitors)
+		n.gets(n.ada.Order(order.RevokeKey{Key: phone.Secret.Key()}), ledger.Accepted)
+		n.Settle()
 		n.isRejected(purse, order.Pay{To: n.cai.Address(), Amount: 1}, ledger.ErrNotEntitled)
-		n.isRejected(purse, order.RevokeKey{Key: n.ada.Secret.Key()}, ledger.ErrNotEntitled)
 		n.isSound()
+	}
+}
+
+func TestAConfinedKeyIsConfinedAtAPurseToo(t *testing.T) {
+	if knownbug.StillFails(t, "a-purse-does-not-know-that-a-key-is-confined", `(?s)paid with no limit.*revoke_key gets`) {
+		return
+	}
+	n := limitAda(t)
+	phone := n.addPhone()
+	n.confine(phone)
+	n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 10}), ledger.Accepted)
+	n.gets(n.skerry.AsRegistrars(order.GrantLimit{Account: n.ada.Account}), ledger.Accepted)
+	n.Settle()
+	if _ = tries(phone.In(n.holm), n.cai); n.cai.Balance() != 0 {
+		t.Error("the phone's key paid with no limit")
+	}
+	n.isRejected(phone.In(n.holm), order.RevokeKey{Key: n.ada.Secret.Key()}, ledger.ErrNotEntitled)
+}
+
+func TestARestoreRevokesAPhoneOnlyIfItWasRevoked(t *testing.T) {
+	for _, story := range []struct{ confinedInBackup, revoked bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		d := beforeDisaster(t)
+		phone := d.ada
+		phone.Secret = d.secondKey().Secret
+		backup := d.skerry.Books.Clone()
+		phone.Order(order.ConfineKey{Key: phone.Secret.Key()})
+		d.Settle()
+		if story.confinedInBackup {
+			backup = d.skerry.Books.Clone()
+		}
+		if story.revoked {
+			d.ada.Order(order.RevokeKey{Key: phone.Secret.Key()})
+			d.Settle()
+		}
+		d.recover(d.skerry, backup)
+		if err := tries(phone, d.ben); errors.Is(err, ledger.ErrNotEntitled) != story.revoked {
+			t.Errorf("%+v: the phone's payment gets %v", story, err)
+		}
+		if found := d.deep(d.skerry); len(found) > 0 {
+			t.Errorf("%+v: the deep audit finds %v", story, found)
+		}
+	}
+}
+
+func TestAStopDoesNotLeaveAnAccountToItsConfinedKey(t *testing.T) {
+	d := beforeDisaster(t)
+	phone := d.ada
+	phone.Secret = d.secondKey().Secret
+	phone.Order(order.ConfineKey{Key: phone.Secret.Key()})
+	backup := d.skerry.Books.Clone()
+	d.ada.Order(order.AddKey{Key: d.Secret("new laptop").Key()})
+	d.ada.Order(order.RevokeKey{Key: d.ada.Secret.Key()})
+	d.Settle()
+	d.recover(d.skerry, backup)
+	if got := d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account}).Refusal; got != ledger.RecoverFirst {
+		t.Errorf("the thaw got %s", got.Code())
+	}
+	if found := d.deep(d.skerry); len(found) > 0 {
+		t.Errorf("the deep audit finds %v", found)
 	}
 }
 

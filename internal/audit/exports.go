@@ -62,7 +62,7 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		due.Ref = e.Record.Ref
 		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount)
 	default:
-		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.travellingKeys()}
+		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
 		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, d.dayOfTopUp(p.Time))
 	}
 	due.Payer = p.Account

@@ -76,7 +76,7 @@ func (d *deep) mayCommit(r *ruling) {
 func (d *deep) loadPurse(r *ruling, load order.LoadPurse) {
 	d.mayCommit(r)
 	r.by.noteLoad(load.Region)
-	d.export(r, load.Region, certificate.Export{Amount: load.Amount, Purpose: certificate.Purse, Keys: r.by.travellingKeys()})
+	d.export(r, load.Region, certificate.Export{Amount: load.Amount, Purpose: certificate.Purse, Keys: r.by.keys})
 }
 
 func (d *deep) sendHome(r *ruling, send order.SendHome) {

@@ -107,8 +107,9 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 		return
 	}
 	a.passBriefings()
-	taken := slices.DeleteFunc(a.travellingKeys(), func(key charter.Key) bool { return !stop.Revokes(key) })
-	leavesNone := len(taken) == len(a.travellingKeys())
+	taken := slices.DeleteFunc(slices.Clone(a.keys), func(key charter.Key) bool { return !stop.Revokes(key) })
+	left := slices.DeleteFunc(slices.Clone(a.keys), stop.Revokes)
+	leavesNone := len(left) == 0 || slices.ContainsFunc(taken, a.manages) && !slices.ContainsFunc(left, a.manages)
 	for _, key := range taken {
 		if !leavesNone {
 			a.revoke(key)

@@ -40,7 +40,7 @@ func (a *account) briefingOf(peer charter.RegionID) *briefing {
 
 func (a *account) is(told certificate.VisitorChange) bool {
 	sameLimit := told.Anchor.IsZero() || told.Limit == a.limit
-	return sameLimit && sameKeys(told.Keys, a.travellingKeys()) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
+	return sameLimit && sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
 }
 
 // hasRevoked reports whether some keys are all revoked, and lack none that could spend. Once the
@@ -95,7 +95,7 @@ func (d *deep) brief(peer charter.RegionID, change toldAt) {
 // noteLoad matters if the region is told nothing more, and so goes on believing the load.
 func (a *account) noteLoad(peer charter.RegionID) {
 	if a.briefingOf(peer) == nil {
-		load := certificate.VisitorChange{Keys: a.travellingKeys(), Revoked: slices.Collect(maps.Keys(a.revoked))}
+		load := certificate.VisitorChange{Keys: slices.Clone(a.keys), Revoked: slices.Collect(maps.Keys(a.revoked))}
 		a.briefings = append(a.briefings, &briefing{peer: peer, last: load})
 	}
 	a.notePurse(peer)

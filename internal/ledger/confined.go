@@ -8,7 +8,8 @@ import (
 )
 
 // A confined key is one that a gateway holds for a member. Whoever steals it can take no more than each day's
-// limit, and can do nothing that outlasts its revocation.
+// limit at home, and can do nothing there that outlasts its revocation. A purse is given it as any other key,
+// since a restore takes a key that a purse has lost for one that was revoked. No key of a purse can add a key or set a limit.
 
 func (k AccountKey) isConfined() bool { return k.Confined }
 
@@ -25,13 +26,18 @@ func (a *Account) mayOrder(key charter.Key, body order.Body) bool {
 
 func (a *Account) manages(key charter.Key) bool { return a.spends(key) && !a.key(key).Confined }
 
+// cannotSpare reports whether some of the spending keys are all of them, or include the last that is not confined.
+func (a *Account) cannotSpare(keys ...charter.Key) bool {
+	left := slices.DeleteFunc(a.spendingKeys(), func(key charter.Key) bool { return slices.Contains(keys, key) })
+	return len(left) == 0 || slices.ContainsFunc(keys, a.manages) && !slices.ContainsFunc(left, a.manages)
+}
+
 // confineKey works in a frozen account too, since it only takes rights away.
 func (l *Ledger) confineKey(o *order.Order, confine order.ConfineKey) Refusal {
 	account, refusal := l.limitable(o.Account)
 	if refusal == Accepted && account.manages(confine.Key) {
 		account.key(confine.Key).Confined = true
 		l.saveAccount(account)
-		l.tellPurses(account)
 	}
 	return refusal
 }

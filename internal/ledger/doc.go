@@ -420,8 +420,7 @@
 // Each load carries the home account's spending keys, and names the revoked ones. Each later key
 // change, freeze or thaw is sent as a visitor change, which holds the whole state. A change at
 // control index i has rank i+1. A load has rank `keys_as_of`, and says "not frozen". The purse
-// adopts any state that ranks at least as high as its own. A confined key is left out, unless the
-// account has no other.
+// adopts any state that ranks at least as high as its own. It is not told that a key is confined.
 //
 // A key that was revoked, at home or at the purse, stays revoked, unless a thief (see "Stolen
 // keys") revoked it. A key that is merely missing from home's first record after a loss of history

@@ -676,6 +676,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
@@ -769,6 +770,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A small entry read every root that a statement had vouched for](small-entries-read-every-vouched-root.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
+- [A restore revives a revoked plain phone](a-restore-revives-a-revoked-plain-phone.md)
+- [A restore revokes a plain phone that nobody revoked](a-restore-revokes-a-plain-phone-that-nobody-revoked.md)
 - [The gateway's thief could take over every linked account](the-gateways-thief-could-take-over-every-account.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)

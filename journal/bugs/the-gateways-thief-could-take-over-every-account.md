@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestAConfinedKeyOnlyPaysAndOnlyUnderALimit`, `audit.TestAConfinedKeyLeavesThePurses`, `ussd.TestAnEarlierReleasesFileIsEncryptedWhole`, `ussd.TestAKeyThatWasLinkedBelowLevel3IsConfinedThoughItsPhoneNeverDials`, `ussd.TestAnOrderOnItsWayAsTheLimitEndsIsNotPaid`
+- Test: `audit.TestAConfinedKeyOnlyPaysAndOnlyUnderALimit`, `audit.TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse`, `ussd.TestAnEarlierReleasesFileIsEncryptedWhole`, `ussd.TestAKeyThatWasLinkedBelowLevel3IsConfinedThoughItsPhoneNeverDials`, `ussd.TestAnOrderOnItsWayAsTheLimitEndsIsNotPaid`
 
 ## How it showed
 

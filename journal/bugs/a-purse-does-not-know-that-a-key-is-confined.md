@@ -1,0 +1,18 @@
+# A purse does not know that a key is confined
+
+- Kind: security
+- State: open
+- Test: `audit.TestAConfinedKeyIsConfinedAtAPurseToo`
+
+## How it showed
+
+The developer, a model, saw it while mending [a restore](a-restore-revives-a-revoked-plain-phone.md). At a member's purse, the gateway's thief can do what any of her devices can: spend each day's limit, or all of it if she has none, send it home, and revoke her other keys there.
+If her home is then restored, it believes that revocation, and freezes the account if she has no other key. He can add no key and change no limit.
+
+## What caused it
+
+Loads and visitor changes list keys, and say nothing of their rights.
+
+## What was tried
+
+[Leaving the key out of the list](../gateway-keys.md#purses), which broke restores in two ways. Marking it in both records would cure it, and was not built.
