@@ -89,11 +89,29 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 		return "", mistake(alreadyAnswered)
 	}
 	// Another key, so that a thumb that knows the way does not pay twice.
-	if last := c.Last; last.isRecent() && (last.Paid || last.Forgotten) && last.To == next.To && last.Amount == amount {
-		next.Yes, next.Unsure = "9", last.Forgotten
+	if repeats, err := c.repeatsLast(next); err != nil {
+		return "", err
+	} else if repeats {
+		next.Yes, next.Unsure = "9", c.Last.Forgotten
 	}
 	c.Offer, c.dialled.Spent = next, true
 	return next.question(), c.save()
+}
+
+// repeatsLast reports whether an offer is like a recent payment that the payee may still have, in whole or in part.
+func (c *call) repeatsLast(next *offer) (bool, error) {
+	last := c.Last
+	if !last.isRecent() || last.To != next.To || last.Amount != next.Amount {
+		return false, nil
+	} else if !last.Paid {
+		return last.Forgotten, nil
+	}
+	receipt, err := c.ledger.Order(c.ctx, c.own.Account, last.ID)
+	if err != nil {
+		return false, err
+	}
+	refunded, err := c.refundsOf(receipt)
+	return refunded < last.Amount, err
 }
 
 // checkLimit comes before each sending too, since below level 3 the ledger lets any key spend all of an account that has no limit.
@@ -185,9 +203,7 @@ func (c *call) saleID(code sale.Sale) (order.ID, error) {
 
 // usedCode says what has become of a sale's payment. An account has only one, even if its money came back.
 func (c *call) usedCode(receipt client.Receipt, price charter.Amount) error {
-	payment := receipt.ID.String()
 	if receipt.Export != nil {
-		payment = receipt.Export.String()
 		switch sent, err := c.ledger.Export(c.ctx, c.own.Account, *receipt.Export); {
 		case err != nil:
 			return err
@@ -197,7 +213,7 @@ func (c *call) usedCode(receipt client.Receipt, price charter.Amount) error {
 			return mistake("You have already sent the money for that code. It is not known to have arrived. It was not sent again.")
 		}
 	}
-	if refunded, err := c.refundsOf(payment, receipt.Time); err != nil {
+	if refunded, err := c.refundsOf(receipt); err != nil {
 		return err
 	} else if refunded >= price {
 		return mistake("The shop has refunded your payment of that code. Ask for a new code. Nothing was paid now.")
@@ -205,8 +221,12 @@ func (c *call) usedCode(receipt client.Receipt, price charter.Amount) error {
 	return mistake("You have already paid that code. It was not paid again.")
 }
 
-func (c *call) refundsOf(payment string, made charter.Time) (sum charter.Amount, err error) {
-	query := client.HistoryQuery{From: made, Limit: client.MaxPage}
+func (c *call) refundsOf(receipt client.Receipt) (sum charter.Amount, err error) {
+	payment := receipt.ID.String()
+	if receipt.Export != nil {
+		payment = receipt.Export.String()
+	}
+	query := client.HistoryQuery{From: receipt.Time, Limit: client.MaxPage}
 	for {
 		page, err := c.ledger.History(c.ctx, c.own.Account, query)
 		for _, line := range page.Lines {

@@ -154,14 +154,6 @@ func (c *call) review() error {
 	} else if c.Last == nil || !c.Last.Paid || !c.Last.isRecent() && c.Last.Session != c.dialled.ID {
 		return nil
 	}
-	signed, err := order.Parse(c.Last.Signed)
-	if err != nil {
-		return err
-	}
-	pay, _ := signed.Body.(order.Pay)
-	if pay.To.Region == c.own.Region && signed.Generation == c.Charter.Region(c.own.Region).Generation {
-		return nil
-	}
 	receipt, err := c.ledger.Order(c.ctx, c.own.Account, c.Last.ID)
 	if client.CodeOf(err) == client.CodeNotFound || receipt.Refusal != "" {
 		return c.forgotten()

@@ -76,3 +76,15 @@ func TestARefundedSaleIsNotCalledPaidAndEachLineSaysWhatItIs(t *testing.T) {
 [^
 ]* \+2.50 refund: `)
 }
+
+func TestANewCodeRepeatsNoPaymentThatWasRefundedInFull(t *testing.T) {
+	m := newMember(t)
+	newCode := func() string {
+		return sale.Sale{To: m.shop, Amount: 5_00, Reference: sale.NewReference()}.Code(m.Charter)
+	}
+	m.dial("2580", "2", newCode(), "5", "1").sees("^END Paid")
+	for _, want := range []string{"JUST PAID", "^CON Pay 5.00"} {
+		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), order.Refund{Posting: 1, Amount: 2_50}))(t)
+		m.dial("2580", "2", newCode(), "5").sees(want)
+	}
+}

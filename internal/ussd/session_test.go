@@ -124,3 +124,11 @@ func TestAfterARestoreOnlyWhatTheLedgerHasIsCalledPaid(t *testing.T) {
 	m.dial("2580", "3").sees("Ask the office")
 	m.offer("5").sees("^CON You MAY HAVE PAID 5.00")
 }
+
+func TestAGatewayThatHasNotHeardOfARestoreDoesNotCallAForgottenPaymentPaid(t *testing.T) {
+	m := newMember(t)
+	m.offer("5").types("1").sees("^END Paid")
+	defer m.through(func(l ussd.Ledger) ussd.Ledger { return forgetful{l} })()
+	m.dial("2580").sees("Last: Ask the office")
+	m.offer("5").sees("^CON You MAY HAVE PAID 5.00")
+}

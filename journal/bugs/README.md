@@ -219,6 +219,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A refunded sale's new code was called just paid](a-refunded-sales-new-code-was-called-just-paid.md)
+- [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
