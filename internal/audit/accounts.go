@@ -186,9 +186,9 @@ func (a *account) matchesRow() bool {
 	var keys, readers []charter.Key
 	for _, held := range a.row.Keys {
 		switch {
-		case held.Revoked:
 		case held.Confined != a.isConfined(held.Key):
 			return false
+		case held.Revoked:
 		case held.ReadOnly:
 			readers = append(readers, held.Key)
 		default:

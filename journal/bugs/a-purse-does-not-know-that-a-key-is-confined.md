@@ -16,3 +16,7 @@ Loads and visitor changes list keys, and say nothing of their rights.
 ## What was tried
 
 [Leaving the key out of the list](../gateway-keys.md#purses), which broke restores in two ways. Marking it in both records would cure it, and was not built.
+
+## Known issue
+
+The USSD gateway's thief can spend a member's travel purse as any of her devices can, and revoke her other keys there. Revoke the phone's key at home, and call the purse home.
