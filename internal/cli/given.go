@@ -68,7 +68,7 @@ func (s *session) tellOfIgnored() {
 
 // actIn is for a command whose argument names its region.
 func (s *session) actIn(region string) error {
-	if s.given.has("region") && s.Region != region {
+	if s.given.has("region") && !strings.EqualFold(s.Region, region) {
 		return usagef("that is in %s, and --region says %s. Nothing was done.", region, s.Region)
 	}
 	s.Region = region

@@ -77,8 +77,8 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 		return s.forgetSuperseded(by, signed, box, flags.ID != nil)
 	})
-	if err == nil && flags.ID != nil && !receipt.Replayed {
-		return receipt, s.forgetSuperseded(by, signed, s.readOutbox(), false)
+	if err == nil && (flags.ID == nil || !receipt.Replayed) {
+		return receipt, s.forgetSaved(s.readOutbox().supersededBy(signed), signed)
 	}
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
 		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))

@@ -28,7 +28,8 @@ func supersedes(later, earlier *order.Signed) bool {
 		added, adds := later.Body.(order.AddKey)
 		return adds && added.Key == was.Key || later.Body == order.RevokeKey{Key: was.Key}
 	case order.SetLimit:
-		return later.Body.Kind() == was.Kind()
+		now, same := later.Body.(order.SetLimit)
+		return same && !isRaise(was.Daily, now.Daily) // A raise waits a day, and the lower limit must hold meanwhile.
 	case order.GrantLimit:
 		now, same := later.Body.(order.GrantLimit)
 		return same && now.Account == was.Account
@@ -42,20 +43,46 @@ func supersedes(later, earlier *order.Signed) bool {
 	return false
 }
 
+// protects reports whether an order may keep money from a thief.
+func protects(body order.Body) bool {
+	switch was := body.(type) {
+	case order.Freeze:
+		return was.Frozen
+	case order.SetLimit:
+		return was.Daily != 0
+	case order.GrantLimit:
+		return was.Daily != 0
+	case order.RevokeKey, order.Recover, order.EndStanding:
+		return true
+	}
+	return false
+}
+
+func isRaise(from, to charter.Amount) bool { return from != 0 && (to == 0 || to > from) }
+
 func setsAllowance(body order.Body, there charter.RegionID) bool {
 	set, sets := body.(order.Standing)
 	return sets && set.Region == there || body == order.EndStanding{Region: there}
 }
 
-// forgetSuperseded takes out of the outbox what would undo an order if it were resent. It comes before
-// the order is sent, whose own answer may be lost too. A retry ends nothing, since it may be the older.
+// supersededBy returns the saved orders that would undo a later one if they were resent.
+func (box outbox) supersededBy(later *order.Signed) []*order.Signed {
+	return slices.DeleteFunc(slices.Clone(box.abandoned), func(saved *order.Signed) bool { return !supersedes(later, saved) })
+}
+
+// forgetSuperseded comes before an order is sent, whose own answer may be lost too. A retry ends nothing,
+// since it may be the older. A saved protection stays until the receipt, since the order may be refused.
 func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
-	ended := slices.DeleteFunc(slices.Clone(box.abandoned), func(saved *order.Signed) bool { return !supersedes(later, saved) })
+	ended := slices.DeleteFunc(box.supersededBy(later), func(saved *order.Signed) bool { return protects(saved.Body) })
 	if len(ended) > 0 && mayBeRetry {
 		if isRetry, err := s.isDecided(by, later.ID); isRetry || err != nil {
 			return nil // If the key may not ask, as a registrar's may not, the receipt will tell.
 		}
 	}
+	return s.forgetSaved(ended, later)
+}
+
+func (s *session) forgetSaved(ended []*order.Signed, later *order.Signed) error {
 	for _, signed := range ended {
 		if signed.ID == later.ID { // It is that very order, from a purse that has been replaced.
 			continue

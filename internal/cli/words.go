@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sort"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -25,7 +26,7 @@ func (s *session) parseRegion(name string) (*charter.Region, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
-	if name == s.Region {
+	if strings.EqualFold(name, s.Region) {
 		s.given.heed("region")
 	}
 	region := s.charter.RegionNamed(name)

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 166 | 6 | 6 |
+| Money or keys lost, doubled or taken | 168 | 4 | 6 |
 | Wrong answers | 287 | 3 | 1 |
 | Crashes, hangs, and what stays stuck | 151 | 6 | 0 |
-| Security | 88 | 5 | 1 |
+| Security | 90 | 4 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -21,8 +21,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
-- [`excuse` can lose a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
-- [A sale that level 1 corrected can be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
@@ -36,8 +34,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A sale that level 1 corrected could be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
-- [A load that was spent twice was repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -63,6 +59,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
+- [A load that was spent twice was repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
 - [A lost end of the follower's log passed for a torn one](a-lost-end-of-the-followers-log-passed-for-a-torn-one.md)
@@ -110,6 +107,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Recovery ended while the refund of a sale that was paid twice was at sea](a-round-was-final-while-a-duplicates-refund-was-at-sea.md)
 - [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
+- [A sale that level 1 corrected could be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
 - [A sale that another peer's credit returned to a robbed purse was repaid too](a-sale-that-another-peers-credit-returned-was-repaid-too.md)
 - [A sale could be paid again after a migration](a-sale-was-paid-again-after-a-migration.md)
 - [A thief's payment went back to a purse, and was repaid too](a-sale-went-back-to-a-purse-and-was-repaid-too.md)
@@ -690,7 +688,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
@@ -713,10 +710,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
+- [A refused order dropped a saved revocation](a-refused-order-dropped-a-saved-revocation.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
 - [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
+- [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
 - [A revived purse escaped a freeze](a-revived-purse-escaped-a-freeze.md)
