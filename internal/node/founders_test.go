@@ -212,3 +212,20 @@ func TestASuccessorInAnAddedRegionKeepsItsBooksThoughGivenTheOtherBranch(t *test
 		t.Errorf("a payment from the empty treasury got %+v", answer)
 	}
 }
+
+// Its first entry may be the leader's own work, which no order has preceded.
+func TestARegionThatIsAddedAfterARestartStarts(t *testing.T) {
+	network := nodetest.Network(t, 1)
+	genuine := newBranch(network)
+	restarted := *network.Charter.Region(1)
+	restarted.Generation++
+	genuine.enact(t, charter.Amendment{Region: &restarted})
+	genuine.enact(t, charter.Amendment{Region: new(secondRegion(t, network))})
+	region := nodetest.Found(t, network, 2, genuine.amendments...)
+	for _, n := range region.Nodes {
+		nodetest.Eventually(t, "the work that the restart left", func(context.Context) (done bool) {
+			_ = n.Store.Read(func(l *ledger.Ledger) { done = !l.Releasable() })
+			return done
+		})
+	}
+}

@@ -66,7 +66,7 @@ func (im *Imports) holds(condition func(*ledger.Ledger) bool) (holds bool) {
 
 // proposeRelease sees one step through, and returns what came of it before any exhibit was brought.
 func (im *Imports) proposeRelease(ctx context.Context, proposal []byte) (first any, err error) {
-	if first, err = im.log.Propose(ctx, proposal, consensus.Bulk); err == nil {
+	if first, err = im.log.Propose(ctx, im.replica.WithEntropy(proposal), consensus.Bulk); err == nil {
 		// The volume that lets an export in may also let its cancel be answered.
 		_, err = im.proposeAgainAfter(ctx, importJob(im.replica.Region(), 1), proposal, first, im.AnswerLeftParts)
 	}
