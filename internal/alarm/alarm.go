@@ -44,7 +44,7 @@ var advised = map[string]advice{
 
 	"backup_follower_behind": {today, "Read `journalctl -u islandline-follower` on the follower's machine."},
 	"backup_overdue":         {today, "Run `islandline backup make` now, and then read `journalctl -u islandline-backup`."},
-	"cap_reached":            {today, "Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
+	"cap_reached":            {today, "After a restore, book the corrections first. Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
 	"clock_wrong":            {today, "Set the clock of the node that is named."},
 	"follower_copy_damaged":  {today, "Make a backup now. Then read `journalctl -u islandline-follower` on the follower's machine, and check its drive."},
 	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},

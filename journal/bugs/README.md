@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 168 | 4 | 6 |
-| Wrong answers | 287 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 151 | 6 | 0 |
-| Security | 90 | 4 | 1 |
+| Wrong answers | 289 | 3 | 1 |
+| Crashes, hangs, and what stays stuck | 152 | 6 | 0 |
+| Security | 92 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -217,8 +217,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A refunded sale's new code was called just paid](a-refunded-sales-new-code-was-called-just-paid.md)
-- [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -297,6 +295,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund was charged though its payment went back to the payer](a-refund-was-charged-though-its-payment-went-back.md)
 - [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
+- [A refunded sale's new code was called just paid](a-refunded-sales-new-code-was-called-just-paid.md)
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
@@ -320,6 +319,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
+- [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
@@ -559,6 +559,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
+- [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
 - [A relay's load deleted the source's sound exports from a drive](a-relay-deleted-the-sources-sound-exports.md)
@@ -676,8 +677,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
@@ -718,6 +719,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
 - [A restore forgot the caps set since its backup, though other regions had heard from it since](a-restore-forgets-newer-caps.md)
+- [A restore revives a revoked plain phone](a-restore-revives-a-revoked-plain-phone.md)
+- [A restore revokes a plain phone that nobody revoked](a-restore-revokes-a-plain-phone-that-nobody-revoked.md)
 - [A revived purse escaped a freeze](a-revived-purse-escaped-a-freeze.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
@@ -771,8 +774,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A small entry read every root that a statement had vouched for](small-entries-read-every-vouched-root.md)
 - [Statements give any stranger the amount of a lone payment](statements-give-away-a-lone-amount.md)
 - [A stranger held a gigabyte of a node with requests that nobody counted](stranger-held-uncounted-streams.md)
-- [A restore revives a revoked plain phone](a-restore-revives-a-revoked-plain-phone.md)
-- [A restore revokes a plain phone that nobody revoked](a-restore-revokes-a-plain-phone-that-nobody-revoked.md)
 - [The gateway's thief could take over every linked account](the-gateways-thief-could-take-over-every-account.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)
