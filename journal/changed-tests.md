@@ -1131,3 +1131,4 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 ## Confined keys stay in purses
 
 - `audit.TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse` replaces a test that a confined key leaves the purses, which [it no longer does](gateway-keys.md#purses). It is weaker: that the key revokes no other there is now expected to fail, in `audit.TestAConfinedKeyIsConfinedAtAPurseToo`. **Nobody else has checked it.**
+- `web.TestAFirstClosingAfterMidnightHasTheEveningsSales` lets one midnight pass, not two, since a first closing begins with the previous day. It wants the same totals.

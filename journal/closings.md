@@ -12,4 +12,4 @@ Each sale must be in just one of a device's closings. A restore or a rollback gi
 
 A digest is 48 bits. Only the newest closing keeps them all, for the account's last 50,000 closed lines. A loss of more than that falls back on number and time.
 
-A first closing began at midnight, which left out the evening of a trader who shut late. Beginning on the day that the till was set up was rejected: devices in use have no record of that day, and earlier sales would still be in no closing. So it begins with the account, and the screen says so.
+A first closing began at midnight, which left out the evening of a trader who shut late. Beginning on the day that the till was set up was rejected: devices in use have no record of that day, and earlier sales would still be in no closing. Beginning with the account made a second device count every day that the first had closed. So it begins with the previous day, and the screen says so. It keeps digests of the earlier lines too, since a restore may reach back beyond its beginning.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
 )
 
 // snapshotSkerry copies the nodes' homes, and returns a function that puts the copies back.
@@ -88,17 +89,44 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		till.press("Download")
 		till.see("A restore has forgotten")
 	})
+	t.Run("refund forms and requests after a rollback", func(t *testing.T) {
+		ada, bram, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Dag")
+		paysByMistake := func(payer member) {
+			id := order.NewID()
+			must(payer.ledger.Send(t.Context(), payer.account, id, order.Pay{To: must(w.Charter.ParseAddress(bram.address))(t), Amount: 5_00}))(t)
+			w.pays(payer, bram, 1, "Paid by mistake. Please return 5.00 KSD. Ref "+id.String())
+		}
+		till := bram.till()
+		rollBack := w.snapshotSkerry(t)
+		paysByMistake(ada)
+		till.press("Refund")
+		till.see("Was paid", ada.address)
+		bram.see("Ada asks you to return")
+		bram.press("See the request")
+		bram.see("Paid you", ada.address)
+		rollBack()
+		paysByMistake(dag)
+		for button, page := range map[string]tab{"Give the refund": till, "Return it": bram.tab} {
+			page.press(button)
+			page.see("no longer has that payment")
+		}
+		dag.has(94_99)
+		bram.open(bram.origin + "/wallet")
+		bram.see("Dag asks you to return")
+		bram.lacks("Ada asks")
+	})
 	t.Run("after wrong clocks and a restore", func(t *testing.T) {
 		ada, bram, cai := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.holm, "Cai")
 		till := bram.till()
 		w.pays(ada, bram, 1_00, "tar")
+		till.closeDay(bram.origin, "1 payment 1.00", "Closing 1")
 		w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
 		cai.review(bram.address, "7", "wool")
 		cai.press("Pay 7.00")
 		cai.see("Arrived")
 		w.restartWithClocks(t, w.skerry, 400*24*time.Hour)
 		w.pays(ada, bram, 3_00, "oars")
-		till.closeDay(bram.origin, "Closing balance 111.00", "Closing 1")
+		till.closeDay(bram.origin, "Closing balance 111.00", "Closing 2")
 		ada.open("about:blank")
 		w.restartWithClocks(t, w.skerry, 0)
 		fence := w.restoreSkerry(t, "backup")
@@ -107,13 +135,17 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		ada.review(bram.address, "5", "rope")
 		ada.press("Pay 5.00")
 		ada.see("Paid 5.00")
-		till.closeDay(bram.origin, "1 payment 5.00", "Closing 2")
+		till.closeDay(bram.origin, "1 payment 5.00", "Closing 3")
 
 		w.correctSkerry(t)
 		till.press("Back to the till")
 		till.see("3 payments: 13.00", cai.address)
 		till.pressFirst("Refund")
 		till.see("Was paid 7.00", "Address "+cai.address)
+
+		// The wool was closed before it was forgotten.
+		till.closeDay(bram.origin, "0 payments 0.00", "Closing 4")
+		till.downloadAddsUpTo(0)
 	})
 }
 
@@ -141,7 +173,20 @@ func TestAFirstClosingAfterMidnightHasTheEveningsSales(t *testing.T) {
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	till := bram.till()
 	w.pays(ada, bram, 12_40, "herring")
-	till.daysPass()
+	till.endDay(bram)
+	till.reload()
 	till.closeDay(bram.origin, "1 payment 12.40", "Closing 1")
 	till.closeDay(bram.origin, "0 payments 0.00", "Closing 2")
+}
+
+func TestAFirstClosingLeavesOutTheDaysBeforeYesterday(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	w.pays(ada, bram, 12_40, "herring")
+	till.daysPass()
+	till.reload()
+	till.closeDay(bram.origin, "0 payments 0.00", "Closing 1")
+	w.pays(ada, bram, 2_00, "bun")
+	till.closeDay(bram.origin, "1 payment 2.00", "Closing 2")
 }

@@ -321,6 +321,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
 - [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
+- [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
+- [Past sales showed one day's totals under other dates](past-sales-stood-under-other-dates.md)
+- [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
+- [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)
+- [A device's first closing counted every earlier day](a-first-closing-counted-every-earlier-day.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)

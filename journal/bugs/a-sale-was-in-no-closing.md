@@ -15,8 +15,8 @@ A first closing began at midnight. After a restore, a line counted as closed if 
 
 ## How it was fixed
 
-A first closing begins with the account. A closing keeps a digest of each line, and the next begins after the newest line that still matches. See [the decision](../closings.md).
+A first closing begins with the previous day. A closing keeps a digest of each line, and the next begins after the newest line that still matches. See [the decision](../closings.md).
 
 ## What it cost
 
-The first closing of an old account has all its sales, or no totals if there are over 50,000 lines. A device keeps up to 50,000 digests. The closing that follows one of an earlier release still goes by number and date.
+A device keeps up to 50,000 digests. The closing that follows one of an earlier release still goes by number and date.

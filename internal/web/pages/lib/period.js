@@ -3,6 +3,7 @@
 
 import { cursor, largestPage } from "/lib/account.js";
 import { h } from "/lib/dom.js";
+import { identityOf } from "/lib/lines.js";
 import * as money from "/lib/money.js";
 import { field, form } from "/lib/parts.js";
 
@@ -68,6 +69,19 @@ export async function lineAt(account, { seq, history }) {
 
 /** @param {any} account @param {Bounds} bounds @returns {Promise<Line | undefined>} */
 export const lastLine = async (account, bounds) => (await ask(account, { ...bounds, limit: 1 })).lines[0];
+
+/**
+ * A refund names its payment by number. A pin stops it after a restore, but a rollback keeps the generation, so the line is read again.
+ *
+ * @param {any} account
+ * @param {Line} line
+ * @param {{ generation: number }} pin under which the line was read, and the refund will be signed
+ */
+export async function mustStillStand(account, line, pin) {
+  const [present, { generation }] = await account.region.pin(async () => lastLine(account, { before: line.seq + 1, history: (await account.ask("")).history }));
+  if (generation === pin.generation && !(present && identityOf(present) === identityOf(line)))
+    throw new Error("The ledger no longer has that payment. Nothing has been sent.");
+}
 
 /** The balances before and after the lines of a period, which may have none. @param {any} account @param {Bounds} bounds @param {Line[]} lines */
 export async function balances(account, { until, before, history }, lines) {

@@ -5,12 +5,15 @@
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { form, heading, note } from "/lib/parts.js";
-import { lastLine, mostLines, mostShown } from "/lib/period.js";
+import { lastLine, mostLines, mostShown, readLines } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { count, moment } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { cutOf, digestOf, digestsUpTo } from "/till/cut.js";
 import { readReport, totalsList } from "/till/report.js";
+import { partyOf } from "/till/trade.js";
+
+/** @typedef {import("/lib/period.js").Line} Line */
 
 /**
  * @typedef {object} Closing
@@ -18,6 +21,8 @@ import { readReport, totalsList } from "/till/report.js";
  * @property {number} since
  * @property {number} time
  * @property {number[]} [digests] of the account's newest lines, which end with its own last
+ * @property {string[]} [crossings] the newest sales from abroad that this closing or an earlier one counted
+ * @property {number[]} [repeats] the seqs of its corrections that brought back such a sale
  * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
  */
 
@@ -28,7 +33,13 @@ const shelfName = ({ day }) => `closings/${day.account.address}`;
 const closingsOf = async (till) => (await till.network.shelf.get(shelfName(till))) ?? [];
 
 /** Only the newest closing needs more than its last line's digest. @param {Closing} closing */
-const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1) });
+const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1), crossings: undefined });
+
+/** What a sale from abroad shares with the correction that credits it again after a restore. @param {Line} line */
+function crossingOf(line) {
+  const id = line.corrects?.export ?? line.export;
+  return id ? [id, partyOf(line), line.amount].join() : "";
+}
 
 /** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
 export async function closeDay(till, _, signal) {
@@ -37,15 +48,21 @@ export async function closeDay(till, _, signal) {
   const last = earlier.at(-1);
   const { seq, history } = await day.account.ask("");
   const now = day.account.region.clock.now();
-  const after = last ? await cutOf(day.account, last, history) : 0;
+  const since = last?.time ?? new Date(now).setHours(-24, 0, 0, 0); // A stall may shut after midnight.
+  const after = last ? await cutOf(day.account, last, history) : ((await lastLine(day.account, { until: since, before: seq + 1, history }))?.seq ?? 0);
   const bounds = { after, before: seq + 1, history };
-  const { totals, whole, lines } = await readReport(day, bounds, signal);
-  const since = last?.time ?? (await lastLine(day.account, { before: 2, history }))?.time ?? now;
+  const counted = new Set(last?.crossings);
+  const isRepeat = (/** @type {Line} */ line) => Boolean(line.corrects) && counted.has(crossingOf(line));
+  const { totals, whole, lines, sales } = await readReport(day, bounds, signal, isRepeat);
   const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
     const inherited = last && whole ? digestsUpTo(last, after) : [];
-    const digests = inherited.concat(await Promise.all(lines.map(digestOf))).slice(-mostLines);
-    const closed = { bounds, since, time, digests, totals: whole ? totals : undefined };
+    // A restore may reach back beyond the beginning of a first closing.
+    const before = last || !after || !whole ? [] : (await readLines(day.account, { before: after + 1, history }, signal)).lines;
+    const digests = inherited.concat(await Promise.all([...before, ...lines].map(digestOf))).slice(-mostLines);
+    const crossings = [...counted, ...sales.map(crossingOf).filter(Boolean)].slice(-mostLines);
+    const repeats = lines.filter(isRepeat).map((line) => line.seq);
+    const closed = { bounds, since, time, digests, crossings, repeats, totals: whole ? totals : undefined };
     const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all.map(superseded), closed] : all);
     await network.shelf.update(shelfName(till), add); // If another tab was first, its closing is the one to show.
     replace("closing", { number: earlier.length + 1 });
@@ -56,7 +73,7 @@ export async function closeDay(till, _, signal) {
   return [
     heading("Close the day"),
     last && after < last.bounds.before - 1 && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
-    !last && h("p.aside", "The first closing on a device has all the account's sales so far."),
+    !last && h("p.aside", "The first closing on a device has yesterday's sales too, even if another device has closed them."),
     h(
       "section.card.stack",
       h("h2", `Since ${moment(since)}`),
@@ -74,7 +91,7 @@ export async function closing(till, { number }) {
   const { bounds, since, time, totals } = closed;
   async function save() {
     const { history } = await till.day.account.ask("");
-    const report = await readReport(till.day, { ...bounds, history });
+    const report = await readReport(till.day, { ...bounds, history }, undefined, ({ seq }) => Boolean(closed.repeats?.includes(seq)));
     // A closing of an earlier release has no digests.
     const stands = closed.digests
       ? (await cutOf(till.day.account, closed, history)) === bounds.before - 1

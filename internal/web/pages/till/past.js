@@ -18,7 +18,7 @@ export async function pastSales({ day }, asked, signal) {
   found(day, wanted, signal)
     .catch((problem) => note("wait", problem.message))
     .then((content) => results.replaceChildren(h("div.screen", content)));
-  return [heading("Past sales"), searchForm(wanted, (fields) => replace("past", { ...fields, shown: "yes" })), results];
+  return [heading("Past sales"), searchForm(wanted, (fields) => replace("past", { ...fields, shown: "yes" }), results)];
 }
 
 /** @param {any} day @param {import("/lib/period.js").Search} wanted @param {AbortSignal} signal */

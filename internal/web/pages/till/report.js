@@ -16,8 +16,9 @@ import { needsAsking, saleRefundedBy } from "/till/trade.js";
  * @param {any} day
  * @param {import("/lib/period.js").Bounds} bounds
  * @param {AbortSignal} [signal]
+ * @param {(line: Line) => boolean} [isRepeat] whether a line brings back a sale that has been counted before
  */
-export async function readReport(day, bounds, signal) {
+export async function readReport(day, bounds, signal, isRepeat) {
   const { account, items } = day;
   const { lines, whole } = await readLines(account, bounds, signal);
   await items.recall(lines);
@@ -27,7 +28,7 @@ export async function readReport(day, bounds, signal) {
     signal?.throwIfAborted();
     asked.set(line, await saleRefundedBy(account, line));
   }
-  const isSale = (/** @type {Line} */ line) => day.isSale(line);
+  const isSale = (/** @type {Line} */ line) => day.isSale(line) && !isRepeat?.(line);
   const refundOf = (/** @type {Line} */ line) => asked.get(line) ?? line.refunds ?? 0;
   const sales = lines.filter(isSale);
   const refunds = lines.filter(refundOf);

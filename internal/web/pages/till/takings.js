@@ -3,7 +3,7 @@ import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
-import { lineAt, mostShown } from "/lib/period.js";
+import { lineAt, mostShown, mustStillStand } from "/lib/period.js";
 import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
@@ -109,8 +109,9 @@ export async function refund(till, query, signal) {
     ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
     ["Memo", till.day.items.memoOf(line)],
   ];
-  function compose(fields) {
+  async function compose(fields) {
     const amount = money.parse(fields.amount);
+    await mustStillStand(account, line, pin);
     return [
       account,
       orders.refund(line.seq, amount, line.memo),

@@ -3,12 +3,13 @@
 
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
+import { identityOf } from "/lib/lines.js";
 import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, partyTo, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note } from "/lib/parts.js";
-import { lineAt } from "/lib/period.js";
+import { lastLine, lineAt, mustStillStand } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
@@ -16,7 +17,7 @@ import { nameOn } from "/wallet/history.js";
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
 /** @typedef {Line & { left?: number }} Request With what is left to return. One that an earlier release saved has neither that nor a purpose. */
-/** @typedef {{ history?: string, seen: number, open: Request[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
+/** @typedef {{ history?: string, seen: number, identity?: string, open: Request[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
 
 const shelfName = (/** @type {any} */ { address }) => `requests/${address}`;
 const claimIn = (/** @type {Line} */ request) => /** @type {Claim} */ (requestIn(request));
@@ -50,16 +51,20 @@ export function requestNotes(wallet, signal) {
       /** @type {Requests} */
       let known = (await network.shelf.get(shelfName(home))) ?? { seen: 0, open: [] };
       while (home.contact === "live" && home.lines.length && !signal.aborted) {
-        const { seq, history } = home.lines.at(-1);
-        if (history !== known.history) known = { history, seen: 0, open: [] };
+        const newest = home.lines.at(-1);
+        const { seq, history } = newest;
+        if (history !== known.history || (await isRolledBack(home, known, !hasReadGap || seq < known.seen))) {
+          known = { history, seen: 0, open: [] };
+          hasReadGap = false;
+        }
         if (seq <= known.seen && known.open.every(({ purpose }) => purpose)) break;
         const hasGap = home.lines[0].seq > known.seen + 1 && !hasReadGap;
-        const fresh = hasGap ? await linesUpTo(home, seq, known) : home.lines.filter((/** @type {Line} */ line) => line.seq > known.seen);
+        const fresh = hasGap ? await linesUpTo(home, seq, known) : home.lines.filter((/** @type {Line} */ line) => line.seq > known.seen && line.seq <= seq);
         const open = await Promise.all(known.open.map((request) => (request.purpose ? request : lineAt(home, { seq: `${request.seq}`, history }))));
         // A node of an earlier release does not say which lines are requests, so they are left for the next visit.
         if ([...open, ...fresh].some(({ kind, purpose }) => !purpose && ["received", "imported"].includes(kind))) break;
         hasReadGap ||= hasGap;
-        known = { history, seen: seq, open: await stillOpen(home, open, fresh, signal) };
+        known = { history, seen: seq, identity: identityOf(newest), open: await stillOpen(home, open, fresh, signal) };
         await network.shelf.put(shelfName(home), known);
       }
       show(element, home.spends && !home.removed && known.open.map(noteOf));
@@ -71,6 +76,14 @@ export function requestNotes(wallet, signal) {
   home.addEventListener("change", tryLooking, { signal });
   tryLooking();
   return element;
+}
+
+/** Whether the newest line that was looked at is gone, or another has its number. @param {any} account @param {Requests} known @param {boolean} mayAsk */
+async function isRolledBack(account, { seen, identity, history }, mayAsk) {
+  const held = account.lines.find((/** @type {Line} */ line) => line.seq === seen);
+  if (!seen || !(held || mayAsk)) return false;
+  const line = held ?? (await lastLine(account, { before: seen + 1, history }));
+  return line?.seq !== seen || (identity !== undefined && identityOf(line) !== identity);
 }
 
 /** @param {any} account @param {number} seq @param {Requests} known @returns {Promise<Line[]>} */
@@ -148,7 +161,10 @@ export async function giveBack(wallet, query, signal) {
   const details = [["From", nameOn(wallet, payment)], ["Address", partyTo(payment)], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
   const { room, advice } = await roomIn(account);
   const amount = Math.min(left, room);
-  const compose = () => [account, orders.refund(payment.seq, amount, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount, facts: details, pin }];
+  async function compose() {
+    await mustStillStand(account, payment, pin);
+    return [account, orders.refund(payment.seq, amount, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount, facts: details, pin }];
+  }
   async function keep() {
     await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
     replace("");
