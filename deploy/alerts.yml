@@ -135,7 +135,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Imports to {{ $labels.region }} are waiting under a cap."
-          next: "Run islandline audit. If the source's books are sound, have the trustees renew the cap."
+          next: "After a restore, book the corrections first. Run islandline audit. If the source's books are sound, have the trustees renew the cap."
       - alert: StreamHalted
         expr: max by (region) (islandline_alarms{code="stream_halted"}) > 0
         labels: {severity: critical}
