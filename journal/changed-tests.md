@@ -1132,3 +1132,10 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 
 - `audit.TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse` replaces a test that a confined key leaves the purses, which [it no longer does](gateway-keys.md#purses). It is weaker: that the key revokes no other there is now expected to fail, in `audit.TestAConfinedKeyIsConfinedAtAPurseToo`. **Nobody else has checked it.**
 - `web.TestAFirstClosingAfterMidnightHasTheEveningsSales` lets one midnight pass, not two, since a first closing begins with the previous day. It wants the same totals.
+
+## Tests that followed a line's meaning and a region's age
+
+**Nobody else has checked these.**
+
+- The two tests of `migrate` that compare each line with the old release's now leave out its meaning, and what an `exported` or `returned` line refunds, which those releases lack. They already left out its history and name.
+- `web.TestTheDailyJobsAreDoneAmongAllTheMembersDuringASplit` wanted "Now". It now wants an age in seconds, and the region not out of reach.

@@ -1232,3 +1232,8 @@ A new keeper added the 82 further promises, verdicts 96 to 104 and seven scenari
 
 The mended scenario: registrars seed 1921132679: broke nothing.
 Against 505d9f60, where imports wait after a restore, `debts`, `forgotten-sales` and `fork` were begun: fork seed 1842801593: broke nothing; forgotten-sales seed 209456163: broke nothing.
+
+## `debts` after imports began to wait for corrections
+
+`check/run -seed 1517006604 debts` broke promise 48 in its one run after 593dff58: five exports were pending 90 s after the last payment. It passed twice before.
+The likely cause is that the scenario demands settlement before its first round, and imports now wait for that round. That is not shown, and the scenario is unchanged.

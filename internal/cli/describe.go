@@ -96,6 +96,9 @@ func describeTerms(p *page, c *charter.Charter) {
 			p.line("%s begins from the books of an earlier release, whose opening has the SHA-256 %x.", region.Name, hash[:])
 		}
 	}
+	for _, hash := range c.Former {
+		p.line("An amendment of the charter %x is from before the migration, and is ignored.", hash[:])
+	}
 	if c.NumberedInOrder > 0 {
 		p.line("It is FOR A REHEARSAL: each region numbers %s in order, and would give those addresses to others after a rollback.", count(int(c.NumberedInOrder), "account"))
 	}

@@ -43,15 +43,13 @@ func supersedes(later, earlier *order.Signed) bool {
 	return false
 }
 
-// protects reports whether an order may keep money from a thief.
-func protects(body order.Body) bool {
+// protects reports whether an order may keep money from a thief better than the later one that supersedes it.
+func protects(body, later order.Body) bool {
 	switch was := body.(type) {
 	case order.Freeze:
 		return was.Frozen
-	case order.SetLimit:
-		return was.Daily != 0
 	case order.GrantLimit:
-		return was.Daily != 0
+		return isRaise(was.Daily, later.(order.GrantLimit).Daily)
 	case order.RevokeKey, order.Recover, order.EndStanding:
 		return true
 	}
@@ -73,7 +71,7 @@ func (box outbox) supersededBy(later *order.Signed) []*order.Signed {
 // forgetSuperseded comes before an order is sent, whose own answer may be lost too. A retry ends nothing,
 // since it may be the older. A saved protection stays until the receipt, since the order may be refused.
 func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
-	ended := slices.DeleteFunc(box.supersededBy(later), func(saved *order.Signed) bool { return protects(saved.Body) })
+	ended := slices.DeleteFunc(box.supersededBy(later), func(saved *order.Signed) bool { return protects(saved.Body, later.Body) })
 	if len(ended) > 0 && mayBeRetry {
 		if isRetry, err := s.isDecided(by, later.ID); isRetry || err != nil {
 			return nil // If the key may not ask, as a registrar's may not, the receipt will tell.

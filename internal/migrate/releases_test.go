@@ -91,7 +91,10 @@ func (n *network) keepsEveryLineAndReceipt() {
 		c, account := n.as(name)
 		lines := must(c.History(n.ctx, account, client.HistoryQuery{Before: uint64(len(m.Lines)) + 1}))(n.T).Lines
 		for i := range lines {
-			lines[i].History, lines[i].Name = "", ""
+			lines[i].History, lines[i].Name, lines[i].Meaning = "", "", client.Meaning{} // The old releases had none of these.
+			if lines[i].Kind == "exported" || lines[i].Kind == "returned" { // Nor did these say what they refund.
+				lines[i].Refunds = 0
+			}
 		}
 		if len(lines) == 0 || !reflect.DeepEqual(lines, m.Lines) {
 			n.Errorf("the history of %s is\n%+v\nand was\n%+v", name, lines, m.Lines)

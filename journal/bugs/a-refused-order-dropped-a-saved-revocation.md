@@ -15,7 +15,8 @@ A raise of a limit, which waits a day, dropped a saved lowering too. The same te
 
 ## How it was fixed
 
-An order that protects money stays until the later one has its receipt, and a member's raise never takes the place of her lowering. Regions' names are compared in any case.
+An order that protects money stays until the later one has its receipt, and a member's raise never takes the place of her lowering. The first version kept saved raises too, and a second tester had `resend` undo a lowering with one.
+Regions' names are compared in any case.
 
 ## What it cost
 
