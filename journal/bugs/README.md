@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 168 | 4 | 6 |
-| Wrong answers | 289 | 3 | 1 |
+| Wrong answers | 294 | 3 | 1 |
 | Crashes, hangs, and what stays stuck | 152 | 6 | 0 |
 | Security | 92 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
@@ -229,6 +229,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
+- [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [An export passed a relay's lost cancel that no statement counted](a-damaged-cancel-that-no-statement-counts-is-passed.md)
@@ -242,6 +243,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive's files of notices collided by prefix](a-drives-notices-collided-by-prefix.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
 - [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
+- [A device's first closing counted every earlier day](a-first-closing-counted-every-earlier-day.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
@@ -285,6 +287,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
 - [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
+- [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A refund or a purse's load was taken for a paid row](a-refund-or-a-load-was-taken-for-a-paid-row.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
@@ -304,6 +307,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
 - [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
+- [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
@@ -321,11 +325,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
 - [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
-- [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
-- [Past sales showed one day's totals under other dates](past-sales-stood-under-other-dates.md)
-- [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
-- [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)
-- [A device's first closing counted every earlier day](a-first-closing-counted-every-earlier-day.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
@@ -434,6 +433,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Paid named the buyer who had been refunded](paid-named-the-refunded-buyer.md)
 - [On a phone, Paid was above the screen](paid-was-above-the-screen.md)
 - [Past sales showed only the refunds of the chosen days](past-sales-showed-old-refunds.md)
+- [Past sales showed one day's totals under other dates](past-sales-stood-under-other-dates.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
 - [Payments still came in after `links pause` had returned](payments-came-in-after-a-pause.md)
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
