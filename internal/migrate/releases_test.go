@@ -92,7 +92,7 @@ func (n *network) keepsEveryLineAndReceipt() {
 		lines := must(c.History(n.ctx, account, client.HistoryQuery{Before: uint64(len(m.Lines)) + 1}))(n.T).Lines
 		for i := range lines {
 			lines[i].History, lines[i].Name, lines[i].Meaning = "", "", client.Meaning{} // The old releases had none of these.
-			if lines[i].Kind == "exported" || lines[i].Kind == "returned" { // Nor did these say what they refund.
+			if lines[i].Kind == "exported" || lines[i].Kind == "returned" {              // Nor did these say what they refund.
 				lines[i].Refunds = 0
 			}
 		}
