@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 168 | 4 | 6 |
 | Wrong answers | 294 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 152 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 153 | 6 | 0 |
 | Security | 92 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -541,6 +541,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
+- [A forgotten statement hid a halt from the peer](a-forgotten-statement-hid-a-halt.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
