@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 168 | 4 | 6 |
 | Wrong answers | 294 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 153 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 153 | 7 | 0 |
 | Security | 92 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -517,6 +517,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
+- [A simulated network does not recover after a disk is vouched for](a-simulated-network-does-not-recover.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
