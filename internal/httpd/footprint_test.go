@@ -88,11 +88,11 @@ func TestWhatAConnectionHoldsIsCounted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
 			const strangers = 50
-			before := heldBytes()
+			before := heldBytes(t)
 			for range strangers {
 				hoard(p)
 			}
-			if each := (heldBytes() - before - p.busy.Held()) / strangers; each > 24<<10 {
+			if each := (heldBytes(t) - before - p.busy.Held()) / strangers; each > 24<<10 {
 				t.Errorf("each holds %d bytes that are not counted", each)
 			}
 			p.connections.EvictAll()

@@ -19,12 +19,22 @@ import (
 	"time"
 )
 
-func heldBytes() int64 {
+// weigh returns the memory in use once every other goroutine waits. One that ended
+// between the collections would leave its buffers in a pool, and they would be weighed too.
+func weigh(t testing.TB) (heap, stacks int64) {
+	t.Helper()
+	eventually(t, "the other goroutines to wait", func() bool { return !isRunning(" [runnable") })
 	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC() // Pools are emptied at the second.
 	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc + stats.StackInuse)
+	return int64(stats.HeapAlloc), int64(stats.StackInuse)
+}
+
+func heldBytes(t testing.TB) int64 {
+	t.Helper()
+	heap, stacks := weigh(t)
+	return heap + stacks
 }
 
 // The server keeps an answer until it has read the rest of the request.
@@ -57,7 +67,7 @@ func TestTinyFieldsLeaveNoMemoryBehind(t *testing.T) {
 			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // So what is put in a pool is the next to be taken.
 			p := serve(t, 0, echo)
 			const strangers = 50
-			before := heldBytes()
+			before := heldBytes(t)
 			for range strangers {
 				waiting, swelling := p.dial(p.ours), p.dial(p.ours)
 				swelling.send(request)
@@ -66,7 +76,7 @@ func TestTinyFieldsLeaveNoMemoryBehind(t *testing.T) {
 				waiting.send(strings.TrimSuffix(post("x", "Expect: 100-continue"), "x"))
 				waiting.hear()
 			}
-			if each := (heldBytes() - before) / strangers; each > 120<<10 {
+			if each := (heldBytes(t) - before) / strangers; each > 120<<10 {
 				t.Errorf("each holds %d bytes", each)
 			}
 		})
@@ -215,7 +225,7 @@ func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 	})
 	const strangers = 20
 	for _, path := range []string{"/", "/feed"} {
-		before := heldBytes()
+		before := heldBytes(t)
 		for range strangers {
 			c := p.dialHTTP2()
 			c.send(opening(0, "GET", path))
@@ -225,7 +235,7 @@ func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 				t.Fatal("the connection has ended")
 			}
 		}
-		if each := (heldBytes() - before) / strangers; each > 300<<10 {
+		if each := (heldBytes(t) - before) / strangers; each > 300<<10 {
 			t.Errorf("at %s each holds %d bytes", path, each)
 		}
 	}
@@ -280,14 +290,14 @@ func TestPromisedTrailersHoldNoMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := serve(t, 0, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "no") })
 			const streams = 100
-			before := heldBytes()
+			before := heldBytes(t)
 			c := p.dialHTTP2()
 			for n := range streams {
 				c.Write([]byte(opening(n, "GET", "/", slices.Concat(promises, more)...)))
 			}
 			c.Write([]byte(frame(pingFrame, 0, 0, "12345678")))
 			c.await(pingFrame)
-			if each := (heldBytes() - before) / streams; each > 50<<10 {
+			if each := (heldBytes(t) - before) / streams; each > 50<<10 {
 				t.Errorf("each holds %d bytes", each)
 			}
 		})
@@ -360,7 +370,7 @@ func TestRepliesThatWaitForAClientAreCounted(t *testing.T) {
 			p := serve(t, 0, echo)
 			const strangers, replies = 8, 9000
 			provocations := []byte(strings.Repeat(provocation, replies))
-			before := heldBytes()
+			before := heldBytes(t)
 			var all []net.Conn
 			for range strangers {
 				near, far := net.Pipe() // It has no buffer to take any reply.
@@ -376,7 +386,7 @@ func TestRepliesThatWaitForAClientAreCounted(t *testing.T) {
 				}
 				all = append(all, near)
 			}
-			if each := (heldBytes() - before - p.unread.Held()) / strangers; each > 200<<10 {
+			if each := (heldBytes(t) - before - p.unread.Held()) / strangers; each > 200<<10 {
 				t.Errorf("each holds %d bytes that are not counted", each)
 			}
 			for _, c := range all {
@@ -424,10 +434,10 @@ func TestAStreamCountsUntilItsLastFrameIsTaken(t *testing.T) {
 	eventually(t, "the room to be given back", func() bool { return p.Usage().Requests == 0 })
 }
 
-// isRunning reports whether any goroutine is in a function.
-func isRunning(function string) bool {
+// isRunning reports whether any goroutine is in a function or a state.
+func isRunning(where string) bool {
 	stacks := make([]byte, 8<<20)
-	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(function))
+	return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(where))
 }
 
 // net/http keeps the maps and queues that it has grown for as long as their connection lasts.
@@ -443,16 +453,16 @@ func TestWhatABurstLeavesBehindIsCounted(t *testing.T) {
 		opens.WriteString(opening(n, "GET", "/"))
 		resets.WriteString(frame(resetFrame, 0, 2*n+1, "\x00\x00\x00\x08"))
 	}
-	goroutines := runtime.NumGoroutine()
 	var all []phone
 	for range strangers {
 		c := p.dialHTTP2()
 		c.send(opens.String())
 		eventually(t, "the streams to open", func() bool { return arrived.CompareAndSwap(streams, 0) })
 		c.send(resets.String())
-		eventually(t, "the streams to end", func() bool { return runtime.NumGoroutine() < goroutines+100 })
+		eventually(t, "the streams to end", func() bool { return p.Usage().Requests == 0 })
 		all = append(all, c)
 	}
+	eventually(t, "their goroutines to end", func() bool { return !isRunning("runHandler") && !isRunning("CloseNotify") })
 	p.wantCounted(all)
 }
 
@@ -472,14 +482,17 @@ func TestWhatAQueueOfRepliesLeavesBehindIsCounted(t *testing.T) {
 }
 
 // wantCounted closes idle connections, and demands that nearly all that this frees had been counted.
+// It leaves out stacks: after a burst, the runtime keeps those of ended goroutines, and frees them when it likes.
 func (p pair) wantCounted(all []phone) {
 	p.t.Helper()
-	uncounted := heldBytes() - p.unread.Held()
+	open, _ := weigh(p.t)
+	counted := p.unread.Held()
 	for _, c := range all {
 		c.NetConn().Close()
 	}
 	eventually(p.t, "the room to be given back", func() bool { return p.Usage().Connections+p.unread.Held() == 0 })
-	if each := (uncounted - heldBytes()) / int64(len(all)); each > 200<<10 {
+	closed, _ := weigh(p.t)
+	if each := (open - closed - counted) / int64(len(all)); each > 160<<10 {
 		p.t.Errorf("each held %d bytes that were not counted", each)
 	}
 }

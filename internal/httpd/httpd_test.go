@@ -337,7 +337,7 @@ func TestIdleConnectionsEvictNoFeedOfAHostThatHasMany(t *testing.T) {
 func TestIdleConnectionsHoldLittleMemory(t *testing.T) {
 	p := serve(t, 0, echo)
 	const phones = 500
-	before := heldBytes()
+	before := heldBytes(t)
 	for range phones {
 		socket, err := net.Dial("tcp", p.ours)
 		if err != nil {
@@ -347,7 +347,7 @@ func TestIdleConnectionsHoldLittleMemory(t *testing.T) {
 		conn := tls.Client(socket, browser)
 		phone{conn, bufio.NewReader(conn)}.ask("/")
 	}
-	each := (heldBytes() - before) / phones
+	each := (heldBytes(t) - before) / phones
 	t.Logf("%d bytes each", each)
 	if each > 24<<10 {
 		t.Errorf("each holds %d bytes", each)
