@@ -1139,3 +1139,11 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 
 - The two tests of `migrate` that compare each line with the old release's now leave out its meaning, and what an `exported` or `returned` line refunds, which those releases lack. They already left out its history and name.
 - `web.TestTheDailyJobsAreDoneAmongAllTheMembersDuringASplit` wanted "Now". It now wants an age in seconds, and the region not out of reach.
+
+## Memory that was weighed too soon
+
+`httpd.TestWhatABurstLeavesBehindIsCounted` weighed the heap while a hundred goroutines of its burst could still be ending, and more if the test before had left any.
+One that ends between the two collections leaves about 5 KB in a pool, which was charged to the connections. With 400 more allowed, it failed by the 500 KB that had been seen.
+It now waits for every stream and its goroutines, and every test of `httpd` that weighs memory first waits until no goroutine can run.
+The two tests of what is left behind no longer count stacks, which moved by up to 80 KiB a connection, and allow 160 KiB where they allowed 200.
+Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else has checked this.**
