@@ -14,6 +14,7 @@ const CodeAlreadyRun Code = "already_run"
 // A RunPage has some of the payments of one payroll. See [order.PayRun].
 type RunPage struct {
 	Now      charter.Time `json:"now"`
+	Since    charter.Time `json:"since,omitempty" doc:"When the region activated runs. Left out if it has always had them"`
 	Began    charter.Time `json:"began,omitempty" doc:"Left out if the run has paid nothing"`
 	Follows  uint64       `json:"follows" doc:"What the account's next pay_run must state. Take it from the first page"`
 	Orders   []RunOrder   `json:"orders,omitempty" doc:"On the first page, up to 1,000 of the account's orders in any run, newest first"`

@@ -140,10 +140,12 @@ func (d *deep) repeatsARun(r *ruling, batch order.PayMany) bool {
 	}
 	payer := d.firstPurse(r.Account)
 	last := d.runs.orders[payer]
+	anySumRepeats := last > 0 && d.view.Levels().MayHaveSavedPayrolls(r.receipt.Time)
 	for place := last; place > 0 && last-place < ledger.RecentRunOrders; place-- {
 		made := d.view.RunOrder(payer, place)
 		for to, sum := range sums {
-			if r.receipt.Time < made.Time+ledger.RecentRunTime && d.runs.sums[runPayee{run{payer, made.Name}, to}] == sum {
+			sent := d.runs.sums[runPayee{run{payer, made.Name}, to}]
+			if r.receipt.Time < made.Time+ledger.RecentRunTime && (sent == sum || sent != 0 && anySumRepeats) {
 				return true
 			}
 		}

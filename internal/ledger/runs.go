@@ -182,7 +182,15 @@ const (
 	RecentRunTime   charter.Time = 6 * 24 * 60 * 60 * 1000
 )
 
+// MayHaveSavedPayrolls reports whether an order that was signed before level 3, with the command line's default deadline, can still be live.
+func (v Levels) MayHaveSavedPayrolls(now charter.Time) bool {
+	const overDefaultLife charter.Time = 3 * 60 * 60 * 1000
+	since := v.Activation3.Time
+	return since != 0 && since <= now && now < since+overDefaultLife
+}
+
 // repeatsARun picks out a payroll of level 2 whose id has no mark: it gives some payee just what a run has lately sent her.
+// While such payrolls may be saved, any sum will do, since the run may have corrected them all.
 func (l *Ledger) repeatsARun(payer charter.AccountID, body order.PayMany) bool {
 	var runs []uint64
 	last := l.view.RunOrders(payer)
@@ -202,7 +210,10 @@ func (l *Ledger) repeatsARun(payer charter.AccountID, body order.PayMany) bool {
 	}
 	return slices.ContainsFunc(body.Shares, func(share order.Share) bool {
 		to := charter.Address{Region: l.summary.Region, Account: share.To}
-		return slices.ContainsFunc(runs, func(run uint64) bool { return l.view.RunSum(payer, run, to) == sums[share.To] })
+		return slices.ContainsFunc(runs, func(run uint64) bool {
+			sent := l.view.RunSum(payer, run, to)
+			return sent == sums[share.To] || sent != 0 && l.levels.MayHaveSavedPayrolls(l.now)
+		})
 	})
 }
 

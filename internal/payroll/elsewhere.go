@@ -35,7 +35,7 @@ func (p *Payroll) readElsewhere(ctx context.Context, others []OtherAccount, foun
 func (p *Payroll) readOther(ctx context.Context, other OtherAccount, found *past) (isWhole bool) {
 	there, err := p.readRun(ctx, other.Books)
 	if errors.Is(err, ErrNoRuns) || client.CodeOf(err) == client.CodeCannot {
-		there, err = newPast(client.RunPage{Now: found.Now}), nil
+		there, err = newPast(client.RunPage{Now: found.Now, Since: found.Now}), nil
 	}
 	if err != nil {
 		return false

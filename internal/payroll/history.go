@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -31,6 +32,7 @@ const (
 	runLife = 90 * day
 	// restoredHistory is how far back a restored region is searched for an export that dates the restore. It covers a yearly payroll.
 	restoredHistory = 400 * day
+	proposalLife    = charter.Time(order.ProposalLife / time.Millisecond)
 )
 
 // A past is what the payer has paid or proposed, as far as it bears on one run.
@@ -66,14 +68,18 @@ type earlierPayment struct {
 	refunded charter.Amount
 	// order is set if the payment is in none of the ledger's runs.
 	order order.ID
+	// mayPredateRuns is set if it may have been signed before its region had runs, and then approved or resent.
+	mayPredateRuns bool
 }
 
 // began is when the run did, or now.
 func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
 
 // isOfNamelessPayroll reports whether a payment is of a payroll of level 2 that had no period.
-func (paid *earlierPayment) isOfNamelessPayroll() bool {
-	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() && paid.order.OpenTo(order.KindPayMany))
+// A batch or a proposal from before runs is taken for one, since nothing tells them apart.
+func (found *past) isOfNamelessPayroll(paid *earlierPayment) bool {
+	isMarked := paid.order.IsPayroll() || paid.order.IsDraft() && paid.order.OpenTo(order.KindPayMany)
+	return found.mayBeOfNamelessPayroll(paid) && (isMarked || paid.mayPredateRuns)
 }
 
 // mayBeOfNamelessPayroll is also true of what may as well be a program's batch, or a payment that was proposed by itself.
@@ -150,7 +156,7 @@ func (p *Payroll) readRun(ctx context.Context, books Books) (*past, error) {
 }
 
 func (p *Payroll) addDraft(found *past, draft *order.Signed) {
-	made := draft.NotAfter - charter.Time(order.ProposalLife.Milliseconds())
+	made := draft.NotAfter - proposalLife
 	body, isRun := draft.Body.(order.PayRun)
 	for _, row := range order.PaymentsOf(draft.Body, draft.Region) {
 		switch waiting := earlier(row, made, Waiting, body.Run); {
@@ -178,6 +184,7 @@ func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
 		}
 	}
 	paid.order = id
+	paid.mayPredateRuns = found.Since != 0 && paid.Time <= found.Since+proposalLife
 	found.outside = append(found.outside, paid)
 }
 

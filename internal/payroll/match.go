@@ -120,7 +120,7 @@ func (p *Payroll) matchOutside(found *past, like likenesses) {
 		case !isRow && p.run != "" && paid.Run == p.run:
 			like.add(paid, paid.byPayee())
 		case !isRow && (isRecent || mayBeThisOne):
-			like.addRecent(paid, paid.isOfNamelessPayroll())
+			like.addRecent(paid, found.isOfNamelessPayroll(paid))
 		}
 	}
 }

@@ -26,6 +26,7 @@ func ReadRun(view ledger.View, network *charter.Charter, account ledger.Account,
 	payer := account.FirstPurse()
 	run := view.Run(payer, name)
 	page = client.RunPage{Began: view.RunOrder(payer, run).Time, Follows: view.RunOrders(payer), Payments: []client.RunPayment{}}
+	page.Since = view.Levels().Activation3.Time
 	for place := page.Follows; from == "" && place > 0 && page.Follows-place < client.MaxPage; place-- {
 		if made := view.RunOrder(payer, place); mayRead(made.Account) {
 			page.Orders = append(page.Orders, client.RunOrder{ID: made.ID, Run: made.Name})

@@ -1,0 +1,92 @@
+package payroll_test
+
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/order"
+)
+
+// misspelt is what a program of level 2 made of a file's local rows under --id.
+func (o *office) misspelt() order.PayMany {
+	return order.PayMany{Shares: []order.Share{
+		{To: o.members["ann"].Account, Amount: 9_00, Memo: "Wagse"}, {To: o.members["bo"].Account, Amount: 19_00, Memo: "Wagse"},
+	}}
+}
+
+func TestAnOldPayrollWithNoMarkHoldsRowsWhoseAmountAndMemoAreCorrected(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	o.payer.Order(o.misspelt())
+	o.payer.Region.Activate()
+	o.network.Now += 80 * day
+	o.pay("May", wages, "", similar, similar, due)
+	o.hasPaid(9, 19, 0)
+}
+
+func TestAnOldPayrollWithNoMarkHoldsRowsThoughItsRegionHasNoRuns(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	purse := o.travel()
+	o.payer.Order(o.misspelt())
+	purse.payer.Region.Activate()
+	purse.plan("May", wages, "", similar, similar, due)
+}
+
+func TestAnOldProposedRowAbroadHoldsItsPayee(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	skerry, officers := o.payer.Region, o.network.Regions[1]
+	o.payer.Pay(skerry.Treasury(), 1000_00)
+	o.payer = skerry.Treasury()
+	draft := skerry.Sign(charter.Treasury, order.Pay{To: o.members["cai"].Address(), Amount: 29_00, Memo: "Wagse"}).Order
+	draft.ID, draft.NotAfter = order.NewDraftID(order.KindPay), o.network.Now+7*day
+	approval, _ := draft.Sign(officers.Treasurer, officers.Registrars[0])
+	o.waiting = []*order.Signed{approval}
+	skerry.Activate()
+	o.plan("May", wages, "", due, due, similar)
+
+	o.network.Now += 6 * day
+	skerry.Submit(approval)
+	o.waiting = nil
+	o.network.Now += 30 * day
+	o.pay("May", wages, "", due, due, similar)
+	o.hasPaid(0, 0, 29)
+}
+
+func TestABatchLongAfterTheUpgradeIsNoPayroll(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	o.payer.Region.Activate()
+	o.network.Now += 8 * day
+	o.payer.Order(o.misspelt())
+	o.pay("May", wages, "", due, due, due)
+	o.hasPaid(19, 39, 30)
+}
+
+func TestAnOldSavedPayrollIsNotPaidAfterARunThatCorrectedEverySum(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	o.payer.Region.Activate()
+	o.pay("May", "ann,10,Wages", "")
+	o.network.Now += day / 12
+	if refusal := o.payer.Order(o.misspelt()).Refusal; refusal != ledger.NeedsRun {
+		t.Errorf("the saved payroll is %s", refusal.Code())
+	}
+	o.payer.Order(order.PayMany{Shares: o.misspelt().Shares[1:]})
+	o.hasPaid(10, 19, 0)
+	o.network.Now += day / 24
+	o.payer.Order(o.misspelt())
+	o.hasPaid(19, 38, 0)
+}
+
+func TestAnOldSavedPayrollOfOneRowAbroadIsNotPaidAfterItsRun(t *testing.T) {
+	if knownbug.StillFails(t, "an-old-payroll-can-pass-for-a-payment-by-hand", "cai has 6000, want 3000") {
+		return
+	}
+	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	skerry := o.payer.Region
+	saved := skerry.Sign(o.payer.Account, order.Pay{To: o.members["cai"].Address(), Amount: 30_00, Memo: "Wages"}, o.payer.Secret)
+	skerry.Activate()
+	o.pay("May", "cai,30,Wages", "")
+	skerry.Submit(saved)
+	o.hasPaid(0, 0, 30)
+}
