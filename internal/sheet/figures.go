@@ -8,8 +8,11 @@ import (
 	"strings"
 )
 
-// currency is any short word, a sign, or one of the commonest longer names.
-const currency = `(\pL{1,3}\.?|\pL{0,3}\p{Sc}|(?i:\pLshs\.?|rand|naira|kron[eo]r|(euro|dollar|pound|shilling|peso|rupee|franc)s?))`
+const (
+	// currency is any short word, a sign, or one of the commonest longer names.
+	currency     = `(\pL{1,3}\.?|\pL{0,3}\p{Sc}|` + currencyName + `)`
+	currencyName = `(?i:\pLshs\.?|rand|naira|kron[eo]r|(euro|dollar|pound|shilling|peso|rupee|franc)s?)`
+)
 
 var (
 	// anyFigure matches what may be an amount, or as well an invoice's number.

@@ -1,26 +1,19 @@
 package sheet
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+
+	iso "golang.org/x/text/currency"
 )
 
-// A heading over figures is believed only if each of its words is known, since any other may change what they are.
+// A memo's heading over figures is believed only if each of its words is known, since any other may make them the amounts.
 var (
 	numberingWords = strings.Fields("number num no nr id code")
 	// labelWords leave a memo or a name what it is.
 	labelWords = strings.Fields("s of or and our your the full staff payment payroll payslip invoice order bank transaction transfer customer ref text optional")
-	// moneyWords leave an amount the sum to pay.
-	moneyWords = strings.Fields(`s of in to for the this be net nett gross total basic base final take home due owed owing paid payable
-		payment payout transfer credit earned bonus overtime staff employee worker member monthly weekly fortnightly
-		january february march april may june july august september october november december jan feb mar apr jun jul aug sep sept oct nov dec`)
-
-	bracketed = regexp.MustCompile(`[(\[].*`)
-	// unitSign matches a unit that is no word: a currency's sign, a percentage, or thousands.
-	unitSign = regexp.MustCompile(`\p{Sc}|%|\b1?000?\b`)
 )
 
 // strangeWord returns the first of some words that is neither the column's nor in a list, if any.
@@ -34,20 +27,39 @@ func (c Column) strangeWord(words []string, lists ...[]string) string {
 	return ""
 }
 
-// checkHeadsMoney fails if a heading may say that its figures are in another unit, or are no money: "Amount (cents)", "Pay period".
-// Of one in another language, only what is in brackets can be judged.
+var (
+	// headingPart matches a word, a number or a sign.
+	headingPart = regexp.MustCompile(`\pL+|\d+|\p{Sc}|%`)
+	// unit matches such a part if it names a currency, a fraction or a multiple of one, or a measure of work.
+	unit = regexp.MustCompile(`(?i)^(\p{Sc}|%|1?000?|` + currencyName + `|pence|[øö]re|paise|minor|k|hrs|qty|quantity|(cent|percent|thousand|million|hour|day|rate)s?)$`)
+	// calendar matches a heading of dates.
+	calendar = regexp.MustCompile(`(?i)^(pay\pL*\PL+)?(date|period|week|month|year)$`)
+)
+
+// checkHeadsMoney fails if a heading names any unit but the table's currency: "Cents", "Hours", "Amount (000s)".
 func (t Table) checkHeadsMoney(header Row, at int, amount Column) error {
 	if t.Currency == "" {
 		return nil
 	}
 	heading := header.cell(at)
-	words := wordsOf(heading)
-	if !slices.ContainsFunc(words, amount.isCalled) {
-		words = wordsOf(bracketed.FindString(heading))
-	}
-	if strange := cmp.Or(unitSign.FindString(heading), amount.strangeWord(words, moneyWords, wordsOf(t.Currency))); strange != "" {
+	if other := t.otherUnit(heading); other != "" {
 		return fmt.Errorf("line %d: the heading %.40q says %q, so its figures may not be sums of %s. If they are, head them %q",
-			header.Line, heading, strange, t.Currency, amount.Name)
+			header.Line, heading, other, t.Currency, amount.Name)
 	}
 	return nil
+}
+
+func (t Table) otherUnit(heading string) string {
+	for _, part := range headingPart.FindAllString(heading, -1) {
+		if !strings.EqualFold(part, t.Currency) && (unit.MatchString(part) || isCurrencyCode(part, heading)) {
+			return part
+		}
+	}
+	return calendar.FindString(heading)
+}
+
+// isCurrencyCode wants capitals or brackets, since "all" and "top" are codes too.
+func isCurrencyCode(word, heading string) bool {
+	code, err := iso.ParseISO(word)
+	return err == nil && (code.String() == word || strings.Contains(heading, "("+word+")"))
 }
