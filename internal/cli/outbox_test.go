@@ -107,3 +107,21 @@ func TestACommandThatWaitsForAnOrdersLockEndsOnASignal(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestOrdersAreResentInTheTurnOfTheirSaving(t *testing.T) {
+	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir()}}
+	for turn, id := range []order.ID{{2}, {1}} {
+		signed, _ := order.Order{Region: 1, ID: id, Body: order.GrantLimit{Account: 1, Daily: 5}}.Sign(charter.NewSecret())
+		saved, err := s.save(signed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved.Close()
+		if err := os.Chtimes(saved.Name(), time.Time{}, time.Unix(1e9+int64(turn)*60, 0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if all := s.oldestFirst(s.readOutbox().abandoned); len(all) != 2 || all[0].ID != (order.ID{2}) {
+		t.Errorf("the outbox has %v", all)
+	}
+}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"os"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -34,7 +36,7 @@ func (resendCommand) Run(s *session) error {
 	if len(box.sending) > 0 {
 		failures = append(failures, unknownf("another command is still sending %s", count(len(box.sending), "order")))
 	}
-	for _, signed := range box.abandoned {
+	for _, signed := range s.oldestFirst(box.abandoned) {
 		if only != nil && !slices.ContainsFunc(signed.Signers, func(signer order.Signer) bool { return signer.Key == *only }) {
 			failures = append(failures, unknownf("an order of another key has had no answer, and was not sent: %s", s.describe(signed.Order)).hinting("leave out --as to send it"))
 		} else if err := s.resend(signed); err != nil {
@@ -44,6 +46,17 @@ func (resendCommand) Run(s *session) error {
 		}
 	}
 	return s.worstOf(failures)
+}
+
+// oldestFirst goes by the dates of the orders' files, since an id that was given says nothing of its age.
+func (s *session) oldestFirst(saved []*order.Signed) []*order.Signed {
+	savedAt := map[*order.Signed]time.Time{}
+	for _, signed := range saved {
+		if info, err := os.Stat(s.path("orders", filePrefix(signed)+signed.ID.String()+".order")); err == nil {
+			savedAt[signed] = info.ModTime()
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(saved), func(a, b *order.Signed) int { return savedAt[a].Compare(savedAt[b]) })
 }
 
 func (s *session) resend(signed *order.Signed) error {

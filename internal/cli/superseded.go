@@ -68,13 +68,34 @@ func (box outbox) supersededBy(later *order.Signed) []*order.Signed {
 	return slices.DeleteFunc(slices.Clone(box.abandoned), func(saved *order.Signed) bool { return !supersedes(later, saved) })
 }
 
+// checkNoLowerLimitSaved keeps a member's limits in their turn. Her saved one cannot be dropped,
+// since it must hold while the raise waits, and if it were resent later it would end the raise.
+func (s *session) checkNoLowerLimitSaved(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
+	for _, saved := range box.abandoned {
+		if saved.Body.Kind() != order.KindSetLimit || later.Body.Kind() != order.KindSetLimit || filePrefix(saved) != filePrefix(later) || supersedes(later, saved) {
+			continue
+		}
+		if mayBeRetry {
+			if isRetry, err := s.isDecided(by, later.ID); isRetry || err != nil {
+				return err
+			}
+		}
+		return usagef("an order for %s has had no answer, and would undo this one. Nothing new was sent.", s.describeDaily(saved.Body.(order.SetLimit).Daily)).
+			hinting(`run "islandline resend", and then this command again`)
+	}
+	return nil
+}
+
 // forgetSuperseded comes before an order is sent, whose own answer may be lost too. A retry ends nothing,
 // since it may be the older. A saved protection stays until the receipt, since the order may be refused.
 func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
+	if err := s.checkNoLowerLimitSaved(by, later, box, mayBeRetry); err != nil {
+		return err
+	}
 	ended := slices.DeleteFunc(box.supersededBy(later), func(saved *order.Signed) bool { return protects(saved.Body, later.Body) })
 	if len(ended) > 0 && mayBeRetry {
-		if isRetry, err := s.isDecided(by, later.ID); isRetry || err != nil {
-			return nil // If the key may not ask, as a registrar's may not, the receipt will tell.
+		if isRetry, _ := s.isDecided(by, later.ID); isRetry { // A registrar may not ask. In doubt, what loosens a guard is dropped.
+			return nil
 		}
 	}
 	return s.forgetSaved(ended, later)
