@@ -1147,3 +1147,10 @@ One that ends between the two collections leaves about 5 KB in a pool, which was
 It now waits for every stream and its goroutines, and every test of `httpd` that weighs memory first waits until no goroutine can run.
 The two tests of what is left behind no longer count stacks, which moved by up to 80 KiB a connection, and allow 160 KiB where they allowed 200.
 Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else has checked this.**
+
+## Payrolls from a purse, and a raise past a saved lowering
+
+**Nobody else has checked these.**
+
+- `later_orders.txtar` and `replaced_purse.txtar` give `--only-here` where a purse pays a payroll. The first also wants the refusal without it.
+- `later_orders.txtar` wanted a member's raise to be accepted and to leave her saved lowering. [That let `resend` end the raise](bugs/a-saved-lowering-ended-a-later-limit.md). It now wants the raise refused, the lowering resent, and then both in force.

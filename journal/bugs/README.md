@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
@@ -34,6 +35,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -207,6 +209,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
@@ -217,6 +220,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
+- [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -696,6 +701,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [`resend` raised a limit that a registrar had lowered under `--id`](resend-raised-a-limit-that-was-lowered-under-an-id.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)

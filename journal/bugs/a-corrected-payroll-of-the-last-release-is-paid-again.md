@@ -15,7 +15,7 @@ A payroll of level 2 is in no run. The planner suspected one only if it was the 
 ## How it was fixed
 
 That guess is gone. Any such payroll holds its payees' rows for 90 days.
-One that was paid under `--id` looks like any batch, and a proposed row abroad like any proposal. Holding those by payee was tried, and the demo's welcome payments then held every first payroll. They hold by amount or memo, so a row of theirs is still paid again if both are corrected.
+One that was paid under `--id` looks like any batch, and a proposed row abroad like any proposal. Holding those by payee was tried, and the demo's welcome payments then held every first payroll. [Only those from before level 3](an-old-payroll-with-no-mark-was-paid-again.md) are held so.
 
 ## What it cost
 

@@ -19,4 +19,4 @@ To refuse every `pay_many` would break other programs, and a check in `resend` w
 
 ## What it cost
 
-A program that means such a batch must use `pay` or a run. A saved order still passes if every sum was corrected, if it is one row abroad, or if it was given a longer life and is resent after six days.
+A program that means such a batch must use `pay` or a run. [Some saved orders still pass](an-old-payroll-can-pass-for-a-payment-by-hand.md).

@@ -15,7 +15,7 @@ Only a thaw took its opposite out of the outbox.
 ## How it was fixed
 
 Any order about a limit, an allowance, a key, a freeze or an invitation ends the saved ones about the same, and says so. That comes before it is sent, since its own answer may be lost too.
-A retry ends nothing. A registrar may not ask whether an id is a retry, so her order with `--id` ends them only once it has its receipt. `resend --as` sends only that key's.
+A retry ends nothing. A registrar may not ask whether an id is a retry, so her order with `--id` [is taken for a new one](resend-raised-a-limit-that-was-lowered-under-an-id.md). `resend --as` sends only that key's.
 
 ## What it cost
 
