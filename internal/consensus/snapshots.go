@@ -43,7 +43,17 @@ func (c *Core) sendCompacted(snapshot *pb.Message) {
 	c.raft.ReportSnapshot(snapshot.GetTo(), raft.SnapshotFinish)
 }
 
+// hearCompacted takes a leader's notice. A former leader may have asked for more than any node
+// that is left has applied, and they cannot commit that without this one. Then less must do.
+func (c *Core) hearCompacted(dropped uint64) {
+	if dropped > c.needed || c.lacksDonor() {
+		c.needed = dropped
+	}
+}
+
 func (c *Core) needsSnapshot() bool { return c.commit < c.needed }
+
+func (c *Core) lacksDonor() bool { return c.needsSnapshot() && len(c.donors(c.needed)) == 0 }
 
 // Need says whether this node needs a snapshot. The leader is the last donor, since
 // every payment passes through it, and a majority hides a follower that is busy.

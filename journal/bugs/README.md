@@ -522,7 +522,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
-- [A simulated network does not recover after a disk is vouched for](a-simulated-network-does-not-recover.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
@@ -565,6 +564,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node hung when its log was not read](a-node-hung-when-its-log-was-not-read.md)
 - [A node that was killed for a moment needed a whole copy, and had no room for one](a-node-killed-for-a-moment-needed-a-whole-copy.md)
 - [A sound node that had missed 256 elections never came back](a-node-that-missed-256-elections-never-came-back.md)
+- [A node waited for a snapshot that nobody had](a-node-waited-for-a-snapshot-that-nobody-had.md)
 - [A node whose balance had gone bad in memory never started again](a-node-with-a-bad-balance-never-started-again.md)
 - [A parcel longer than every window never arrived if either end was off between them](a-parcel-longer-than-every-window-never-arrived.md)
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
