@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
@@ -163,6 +164,43 @@ func TestTwoRegionsThatWereBothRolledBackHaltAndFallQuiet(t *testing.T) {
 	caiPays(s)
 	s.Settle()
 	s.holm.Restart(holm) // Each now holds an export that the other never made.
+	s.Settle()
+	s.bothHalt()
+}
+
+// forgetTwoStatements has the later one come back after the statement that tells of the halt, which it outranks.
+func (s *story) forgetTwoStatements() {
+	snapshot := s.skerry.Books.Clone()
+	restate(s.skerry, 1)
+	earlier := s.skerry.Notices()
+	restate(s.skerry, 3)
+	later := s.skerry.Notices()
+	s.skerry.Restart(snapshot)
+	s.skerry.Unload(earlier)
+	s.skerry.Notices()
+	s.skerry.Unload(later)
+	s.Settle()
+}
+
+func TestAPeerHearsOfAHaltThoughAForgottenStatementComesBackLater(t *testing.T) {
+	s := tell(t)
+	s.forgetTwoStatements()
+	s.bothHalt()
+}
+
+func TestAPeerHearsOfAHaltAtLevel2ThoughAForgottenStatementComesBackLater(t *testing.T) {
+	if knownbug.StillFails(t, "a-forgotten-statement-hides-a-halt-at-level-2", "region 2 has no halt") {
+		return
+	}
+	s := tellOf(t, ledgertest.NewAtLevel2(2))
+	s.forgetTwoStatements()
+	s.bothHalt()
+}
+
+func TestAtLevel2TheNextChangeTellsOfAHiddenHalt(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel2(2))
+	s.forgetTwoStatements()
+	restate(s.skerry, 1)
 	s.Settle()
 	s.bothHalt()
 }

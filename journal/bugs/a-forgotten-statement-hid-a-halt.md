@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`
+- Test: `ledger.TestAPeerHearsOfAHaltThoughAForgottenStatementComesBackLater`
 
 ## How it showed
 
@@ -14,8 +14,8 @@ The region halted, and made a statement that said so. Then a statement of its ow
 
 ## How it was fixed
 
-From level 3, a forgotten statement always makes a new one due. The seed is now a fixed one. It is the only test, so a change to its story would leave the bug without one.
+From level 3, a forgotten statement always makes a new one due. The seed is now a fixed one.
 
 ## What it cost
 
-One more statement. At level 2 the peer hears only with the region's next change.
+One more statement. At level 2 [the peer hears only with the region's next change](a-forgotten-statement-hides-a-halt-at-level-2.md).
