@@ -56,3 +56,24 @@ func TestALongFileIsKeptInPiecesAndPrunedWhole(t *testing.T) {
 		t.Error("a missing piece went unnoticed")
 	}
 }
+
+func TestEveryFlippedBitOfANoteIsFound(t *testing.T) {
+	r, d := newRegion(t), newDir(vfs.NewMem())
+	for range 2 {
+		must(d.Add(r.passDays(1).source, always))
+	}
+	for _, path := range []string{"/nightly/key-id.json", "/nightly/summary-00000001.json", "/nightly/summary-00000002.json"} {
+		sound := contents(d.FS, path)[path]
+		for bit := range 8 * len(sound) {
+			damaged := []byte(sound)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if write(d.FS, path, string(damaged)); d.CheckNotes() == nil {
+				t.Fatalf("%s passes as %s", path, damaged)
+			}
+		}
+		write(d.FS, path, sound)
+		must(0, d.CheckNotes())
+		must(0, d.FS.Remove(path))
+		must(0, d.CheckNotes())
+	}
+}

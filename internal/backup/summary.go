@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,6 +65,33 @@ func (d Dir) readNote(name string, into any) error {
 		return fmt.Errorf("%s %w", d.path(name), errBadNote)
 	}
 	return json.Unmarshal(found.Content, into)
+}
+
+// CheckNotes reads every byte of the notes in the clear. It passes over one that is absent, as an older program leaves
+// them, and over the one that a running follower writes in place, which a replay of its log needs.
+func (d Dir) CheckNotes() error {
+	numbers, err := d.states()
+	if err != nil {
+		return err
+	}
+	names := []string{keyIDName, checksumsName, contradictionName, closedName}
+	for _, number := range numbers {
+		names = append(names, summaryName(number))
+	}
+	for _, name := range names {
+		text, err := d.read(d.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		var found checked
+		var sound bytes.Buffer
+		if json.Unmarshal(text, &found) != nil || note(found.Content)(&sound) != nil || !bytes.Equal(text, sound.Bytes()) {
+			return fmt.Errorf("%s %w", d.path(name), errBadNote)
+		}
+	}
+	return nil
 }
 
 // describes is false of a sound note of another kind, which has been given this one's name.

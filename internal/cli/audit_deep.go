@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 )
 
@@ -17,17 +18,17 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	backup, err := key.open(s, path, true)
+	snapshot, err := key.open(s, path, true)
 	if err != nil {
 		return err
 	}
-	defer backup.Close()
+	defer snapshot.Close()
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(backup, 1<<20), scratch)
+	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(snapshot, 1<<20), scratch)
 	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
@@ -35,9 +36,13 @@ func (s *session) auditBackup(path string, key backupKeyFlag) error {
 	if err != nil {
 		return err
 	}
-	if err := key.checkOlder(s, path); err != nil && len(report.Findings) == 0 {
+	if err := key.checkRest(s, path, backup.Dir.CheckOlder); err != nil && len(report.Findings) == 0 {
 		return failf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.regionName(info.Region)), err).
 			hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
+	}
+	if err := key.checkRest(s, path, backup.Dir.CheckNotes); err != nil && len(report.Findings) == 0 {
+		return failf("%s\nThat is undamaged, but a note beside it is not: %v", info.describe(path, s.regionName(info.Region)), err).
+			hinting("it can still be restored; check the drive, delete that note, and give the next backup its key with --backup-key. A follower needs no key")
 	}
 	if len(info.Lacks) > 0 {
 		return failf("%s", info.describe(path, s.regionName(info.Region))).

@@ -59,8 +59,8 @@ func (f backupKeyFlag) newest(s *session, path string) (*backup.Backup, error) {
 	return dir.Newest()
 }
 
-// checkOlder reads what a directory keeps besides its newest backup. A file has nothing more.
-func (f backupKeyFlag) checkOlder(s *session, path string) error {
+// checkRest reads some of what a directory keeps besides its newest backup. A file has nothing more.
+func (f backupKeyFlag) checkRest(s *session, path string, check func(backup.Dir) error) error {
 	if found, err := os.Stat(path); err != nil || !found.IsDir() {
 		return err
 	}
@@ -68,7 +68,7 @@ func (f backupKeyFlag) checkOlder(s *session, path string) error {
 	if err != nil {
 		return err
 	}
-	return dir.CheckOlder()
+	return check(dir)
 }
 
 // An openBackup is a snapshot. If it is a follower's base, followed has the log that comes after it.
