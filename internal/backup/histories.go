@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/store"
@@ -123,6 +124,13 @@ func (h History) Rivals(all []History) (rivals []History, best *History) {
 		}
 	}
 	return rivals, best
+}
+
+// Forerunners returns the older histories of other lineages. h lacks some of what one holds, unless the region was restored from its very end.
+func (h History) Forerunners(all []History) []History {
+	return slices.DeleteFunc(slices.Clone(all), func(other History) bool {
+		return other.IsEmpty() || other.number >= h.number || other.Lineage() == h.Lineage()
+	})
 }
 
 // IsEmpty reports whether nothing was ever copied into it.

@@ -9,25 +9,24 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 )
 
-// siblingsOf returns the history at a path and its Rivals, if that is in a follower's copy.
-func siblingsOf(path string, passOver func(backup.History) bool) (named backup.History, rivals []backup.History, best *backup.History, err error) {
+// siblingsOf returns the history at a path and those beside it, if that is in a follower's copy.
+func siblingsOf(path string, passOver func(backup.History) bool) (named backup.History, all []backup.History, err error) {
 	if path, err = filepath.Abs(path); err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil || !strings.HasPrefix(filepath.Base(path), backup.HistoryPrefix) {
-		return named, nil, nil, nil // Whoever opens it finds what is wrong.
+		return named, nil, nil // Whoever opens it finds what is wrong.
 	}
 	histories, err := backupDir(filepath.Dir(path)).Histories()
 	at := slices.IndexFunc(histories, func(h backup.History) bool { return h.Path == path })
 	if at < 0 || len(histories) == 1 {
-		return named, nil, nil, err
+		return named, nil, err
 	}
 	named = histories[at]
 	if passOver != nil {
 		histories = slices.DeleteFunc(histories, passOver)
 	}
-	rivals, best = named.Rivals(histories)
-	return named, rivals, best, nil
+	return named, histories, nil
 }
 
 // mentionSiblings tells, once in a run, of any history beside the named one that may hold more.
@@ -36,18 +35,24 @@ func (s *session) mentionSiblings(path string, passOver func(backup.History) boo
 		return
 	}
 	s.toldOfSiblings = true
-	if _, rivals, _, err := siblingsOf(path, passOver); err != nil {
+	named, all, err := siblingsOf(path, passOver)
+	if err != nil {
 		fmt.Fprintf(s.stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
-	} else if len(rivals) > 0 {
+	} else if rivals, _ := named.Rivals(all); len(rivals) > 0 {
 		fmt.Fprintf(s.stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
 	}
 }
 
 // checkSiblings comes before the restore of a region. It refuses a history that another has superseded.
 func (s *session) checkSiblings(path string, passOver func(backup.History) bool) error {
-	named, rivals, best, _ := siblingsOf(path, passOver)
+	named, all, _ := siblingsOf(path, passOver)
+	rivals, best := named.Rivals(all)
 	if best == nil {
 		s.mentionSiblings(path, passOver)
+		if older := named.Forerunners(all); len(older) > 0 {
+			fmt.Fprintf(s.stderr, "%s follows a restore. These beside it are from before that, and hold payments that it lacks if the region was restored from an older backup:\n%s\n"+
+				"If the region never reopened after that restore, stop the follower, move %[1]s out of the copy, keep it, and name the last of these.\n", path, describeHistories(older))
+		}
 		return nil
 	}
 	if best.Lineage() != named.Lineage() { // Its notes do not say what it was restored from.

@@ -16,7 +16,7 @@ Before reopening, the operator started again from the first. `recover` refused, 
 ## How it was fixed
 
 A history's notes do not say what it was restored from. So the refusal now says that each may hold what the other lacks, and asks whether the region reopened.
-An operator who names the later history from the start is still not told of the earlier.
+An operator who names the later history from the start is told of the earlier ones, by `recover` and by a restore of the whole region.
 
 ## What it cost
 
