@@ -1120,7 +1120,7 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 | The test of names retries on 429 and 503 (054b3ffa) | As strict. The client that it used before retried when told busy, and the four counts are still exact |
 | A script's command is given again after a stall (51ce3d26) | Slightly looser. It is once, under `exits` only, and only after the hint that one attempt was turned away and another unanswered. A node that now and then hangs on such an order would pass. The two courier tests only wait longer |
 | The storm ignores `Repeated` (79d07e31) | As strict about money. `client.TestACertificateWhoseFirstCopyHadNoAnswerIsKnownToBeRepeated` holds the flag both ways |
-| `backup_overdue.txtar` (1f1fc318) | **Softer than needed.** It no longer wants exit 1 under the alarm. And its last line passes if `status` prints nothing at all. Not tightened |
+| `backup_overdue.txtar` (1f1fc318) | **Softer than needed.** It no longer wants exit 1 under the alarm. And its last line passes if `status` prints nothing at all. Since put back: `time_jumped` was what kept `status` from passing, so the script now confirms the time, and then wants exit 1, a backup, and exit 0 |
 | `resealed.txtar` waits for a paused link to end (1ebd65c5) | As strict about resealing, but **it stepped round a real bug:** cargo crossed after `links pause`. `courier.TestNothingPaidAfterAPauseComesInOnALinkThatIsStillClosing` now holds that |
 | The tie's lag, and the migration's ports (54addb90) | As strict about `recopy`, and its scene is now certain. It no longer wants "entries behind" in `status` |
 | The lone caller (ba9cdb89) | As strict. Only the set-up changed |
