@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -121,4 +122,32 @@ func TestARenewedCapNeedNotWaitForTheCorrections(t *testing.T) {
 	d.crosses(0, 30)
 	d.announce(d.SetInflowCap(30))
 	d.crosses(30)
+}
+
+func TestForgottenTradeCountsNetUnderTheChartersCap(t *testing.T) {
+	for name, story := range map[string]struct {
+		out, in, room charter.Amount
+		renewed       bool // between the two
+	}{
+		"balanced":                {out: 25, in: 25, room: 30},
+		"more came in":            {out: 25, in: 45, room: 10},
+		"more went out":           {out: 25, in: 5, room: 30},
+		"it went under old count": {out: 25, in: 25, room: 5, renewed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+			backup := d.holm.Books.Clone()
+			d.cai.Pay(d.ben, story.out)
+			if d.Settle(); story.renewed {
+				d.announce(d.SetInflowCap(30))
+			}
+			net := story.in - story.out
+			d.crosses(net, story.in)
+			d.announce(d.restore(d.holm, backup)[0])
+			d.holm.Restart(d.holm.Books)
+			d.correct(d.holm)
+			d.finish()
+			d.crosses(net+story.room, story.room+1, story.room)
+		})
+	}
 }

@@ -64,7 +64,8 @@ func (l *Ledger) beginCap(from *peer, own charter.Amount) {
 		l.books.Delete(networkCappedTable, key(uint64(from.Region)))
 	}
 	from.Inflow = 0
-	from.capFilled, from.Uncounted = false, false
+	from.capFilled = false
+	from.trustCount()
 	from.sweep = sweep{all: from.leastWaiting != 0}
 	l.changed(from)
 }

@@ -41,7 +41,5 @@ func (l *Ledger) markReconciled(pair order.Pair) {
 		l.books.Delete(unreconciledTable, key(uint64(pair.Peer)))
 		l.peer(pair.Peer).unreconciled = false
 	}
-	if with := l.peer(pair.Peer); with.Uncounted {
-		with.Uncounted, with.unsaved = false, true
-	}
+	l.peer(pair.Peer).trustCount()
 }
