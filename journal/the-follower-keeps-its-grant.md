@@ -30,6 +30,6 @@ A grant whose operator has left keeps its rank, and only lapses.
 
 ## What is left
 
-- A ledger from before the region's first order has no salt, so it cannot open the seal. It takes the follower for a stranger.
+- A ledger from before the region's first order has no salt, so it cannot open the seal. It takes the follower for a stranger, but [a node's signature outside the seal](bugs/a-rollback-to-before-the-first-order-raises-no-alarm.md) raises the alarm.
 - A grant that was made while the follower was away is known only to the homes. The manual still asks for `backup allow` after a restore.
 - After a rollback to before the follower's first copy, exports do not [wait for it](waiting-for-the-follower.md), so some may leave before its report arrives.

@@ -141,3 +141,28 @@ func TestARollbackToBeforeTheFollowersOperatorWasAppointedStopsCertifying(t *tes
 		t.Error("the region must know that it has gone back, and still feed no stranger's follower")
 	}
 }
+
+func TestARollbackToBeforeTheFirstOrderRaisesAnAlarm(t *testing.T) {
+	for name, members := range map[string]charter.AccountID{"with no order since": 0, "with another first order": 3} {
+		t.Run(name, func(t *testing.T) {
+			f := foundUnfollowed(t, charter.NewestLevel)
+			nodetest.CatchUp(t, f.Nodes[1])
+			rollBack := f.snapshot()
+			f.Populate(2, 100)
+			f.allow(1, charter.NewSecret().Key())
+			follower, sealed := f.presentGrant()
+			if rollBack(); members > 0 {
+				f.Populate(members, 100)
+			}
+			forged := bytes.Clone(sealed)
+			forged[0] ^= 1
+			f.show(follower, forged)
+			if f.show(charter.NewSecret().Key(), sealed); raises(f.Nodes[1], "backup_contradicted") {
+				t.Fatal("a stranger has stopped the region")
+			}
+			if f.show(follower, sealed); !raises(f.Nodes[1], "backup_contradicted") {
+				t.Error("every order is forgotten, and no alarm says so")
+			}
+		})
+	}
+}
