@@ -21,7 +21,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
-- [A rollback to before the first order raises no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
@@ -36,6 +35,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
+- [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -222,6 +222,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
 - [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
+- [`backup verify` passed a damaged note](backup-verify-passed-a-damaged-note.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -531,6 +532,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)

@@ -14,9 +14,19 @@ An export does not carry its order's id, so the correction cannot tell the resto
 
 ## What was tried
 
-The old signature is refused for ever, and the command line and the Go client sign no id afresh that may have been forgotten. A till's sale that is paid twice goes back, since its export names the sale. To name every order so would change the export's format, and has not been built.
+The old signature is refused for ever, and the command line and the Go client sign no id afresh that may have been forgotten. A till's sale that is paid twice goes back, since its export names the sale.
 
-On paper, to hold exports until the corrections are booked is not enough: the test signs afresh after them. A fix needs that wait, and also a hash of the id in each export, confirmation and correction.
+To name every order so was then built: from level 3, a payment abroad with no sale put 64 bits of its id's SHA-256 in the export's `Sale`. That needs no new format, and the test passed. It was taken out again for its cost.
+
+| `BenchmarkImport`, in slices of 256, on the tests' books in memory and a busy machine | Time for each import | Allocations for each slice |
+|---|---|---|
+| Plain | 0.35 to 0.58 µs | 93 |
+| Each with a name | 14 to 22 µs | 2,141 |
+
+The destination keeps a row for every import for ever, and a full slice is too much work for one entry. So no flood would meet its target.
+It also failed one test of the ledger's outcomes, and three of the deep audit across the activation, which were not traced.
+
+What is left to try is a name of another kind, which the destination only archives and confirms, and which the source notes when a correction charges it. That changes three formats, and the source must also hold exports until its corrections are booked.
 To refuse any payment like a corrected one would refuse next week's rent too.
 
 ## Known issue
