@@ -19,7 +19,7 @@
 //
 // The id belongs to the account. Two signed orders are the same order if their
 // content is the same, whoever signed, in whatever generation or era, and whether
-// relayed or not. So any of a member's devices may retry, and so may a till. In the treasury
+// relayed or dated (kind 16) or not. So any of a member's devices may retry, and so may a till. In the treasury
 // each officer has ids of their own.
 //
 // # Rules
@@ -62,6 +62,8 @@
 //   - 14, pay_run: `run:text follows:u64 list(region:u16 account:u32 before:u64 amount memo:text)`.
 //     `before` is an amount or 0. A treasury's draft may list 8,192. From level 3. See "Payrolls" in docs/api.md.
 //   - 15, confine_key: `key:[32]`, signed by that key. From level 3. See "Daily limits" in docs/api.md.
+//   - 16, refund, dated: as refund, and then `received:time`, which must not be 0. It is refused
+//     unless that is the time of the line. From level 3.
 //
 // These open and look after accounts:
 //

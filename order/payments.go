@@ -70,12 +70,52 @@ type Refund struct {
 	Posting uint64
 	Amount  charter.Amount
 	Memo    string
+	// Received, unless zero, is the time of that line. A rollback gives a lost line's number to another
+	// payment, which is then not refunded. It needs level 3, and does not make this another order.
+	Received charter.Time
 }
+
+// datedRefund stands for [KindRefund] in the bytes of a refund that says when its payment was received.
+const datedRefund = byte(KindConfineKey) + 1
 
 func (Refund) Kind() Kind { return KindRefund }
 
+// Level returns the lowest level whose programs can read the refund.
+func (f Refund) Level() charter.Level {
+	if f.Received != 0 {
+		return charter.Level3
+	}
+	return charter.Level1
+}
+
+// Undated returns a body without its [Refund.Received], which a retry may lack or add.
+func Undated(body Body) Body {
+	if refund, is := body.(Refund); is {
+		refund.Received = 0
+		return refund
+	}
+	return body
+}
+
+func isDatedRefund(body Body) bool {
+	refund, is := body.(Refund)
+	return is && refund.Received != 0
+}
+
 func (f Refund) append(to []byte) []byte {
-	return wire.AppendBytes(appendNumber(appendNumber(to, f.Posting), f.Amount), f.Memo)
+	to = wire.AppendBytes(appendNumber(appendNumber(to, f.Posting), f.Amount), f.Memo)
+	if f.Received != 0 {
+		to = appendNumber(to, f.Received)
+	}
+	return to
+}
+
+func readDatedRefund(r *wire.Reader) Body {
+	refund := readRefund(r).(Refund)
+	if refund.Received = readTime(r); refund.Received == 0 {
+		r.Fail("a refund with no time is of kind %d", KindRefund)
+	}
+	return refund
 }
 
 func readRefund(r *wire.Reader) Body {

@@ -85,6 +85,7 @@ func vectors(t *testing.T) (all []vector) {
 		vector{Name: "a relayed payment in generation 2", Valid: true, Bytes: hex.EncodeToString(restored.Bytes())},
 		vector{Name: "a relayed payment with its mark taken off", Bytes: hex.EncodeToString(unmarked.Bytes())},
 		vector{Name: "a relayed payment with no deadline", Bytes: hex.EncodeToString(endless)},
+		vector{Name: "a dated refund", Valid: true, Bytes: hex.EncodeToString(sign(t, order.Refund{Posting: 1, Amount: 2, Memo: "stale", Received: 3}, alice).Bytes())},
 	)
 }
 

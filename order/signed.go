@@ -119,12 +119,16 @@ func (s *Signed) Fingerprint() [sha256.Size]byte {
 	return sha256.Sum256(substance)
 }
 
-// substance returns the content without its generation.
+// substance returns the content without its generation, or a refund's time.
 func (s *Signed) substance() []byte {
-	if s.Generation == 0 {
-		return s.content
+	end := len(s.content)
+	if s.Generation != 0 {
+		end -= 4
 	}
-	return s.content[:len(s.content)-4]
+	if isDatedRefund(s.Body) {
+		end -= 8
+	}
+	return s.content[:end]
 }
 
 // Bytes returns the signed order's encoding.

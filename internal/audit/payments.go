@@ -35,6 +35,7 @@ func (d *deep) payMany(r *ruling, payroll order.PayMany) {
 func (d *deep) refund(r *ruling, refund order.Refund) {
 	d.maySpend(r)
 	original, found := d.books.Posting(r.Account, refund.Posting)
+	d.forbid(r, found && refund.Received != 0 && refund.Received != original.Time, "its line is of another time")
 	corrected, credited := d.cases.CorrectedLines[ledger.Line{Account: r.Account, Seq: refund.Posting}]
 	if credited {
 		export := d.corrected[corrected].Export

@@ -140,6 +140,9 @@ func (c giveBackCommand) Run(s *session, payee *actor) error {
 		return usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).hinting(`"islandline refund" returns any payment`)
 	}
 	payment, left := open[at].Payment, open[at].Left
-	return s.spend(payee, c.Spend, order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.Memo(s.charter.Currency, open[at].named)},
-		"Returned %s to %s.", s.money(left), open[at].party)
+	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.Memo(s.charter.Currency, open[at].named)}
+	if refund.Received, err = s.dateForRefund(payee, &payment); err != nil {
+		return err
+	}
+	return s.spend(payee, c.Spend, refund, "Returned %s to %s.", s.money(left), open[at].party)
 }

@@ -105,6 +105,8 @@ func (s *session) save(signed *order.Signed) (savedOrder, error) {
 			hinting(`"islandline resend" learns that order's answer`)
 	case held.Generation != signed.Generation:
 		saved.order = held // Signed afresh, it would pass for one that no restore can have forgotten.
+	case held.Body.Kind() == order.KindRefund && held.Body != signed.Body:
+		saved.order = held // Its line's number may have become another payment's.
 	}
 	if err == nil {
 		err = durable.Sync(durable.Local, file.Name()) // One that was found may be of a command killed before its sync.
@@ -298,6 +300,7 @@ func intention(o order.Order) []byte {
 		o = draft.Order
 	}
 	o = withoutDeadlines(o)
+	o.Body = order.Undated(o.Body)
 	o.ID = order.ID{}
 	o.Generation = 0
 	return o.Content()

@@ -35,16 +35,22 @@ func (c refundCommand) Run(s *session, member *actor) error {
 			return err
 		}
 	}
-	if payee.account != member.account {
-		status, err := member.Status(s.patience())
-		if err != nil {
-			return err
-		}
-		if status.Level < charter.Level3 { // The new purse would refund its own line of that number.
-			member = payee
-		}
+	if refund.Received, err = s.dateForRefund(member, &payment); err != nil {
+		return err
+	}
+	if refund.Level() < charter.Level3 { // A new purse would refund its own line of that number.
+		member = payee
 	}
 	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), payment.Counterparty)
+}
+
+// dateForRefund returns a payment's time if the region is of a level to check it, and otherwise zero.
+func (s *session) dateForRefund(payee *actor, payment *client.Line) (charter.Time, error) {
+	status, err := payee.Status(s.patience())
+	if err != nil || status.Level < charter.Level3 {
+		return 0, err
+	}
+	return payment.Time, nil
 }
 
 // firstGiver returns the actor for the account that has paid under an id, in whose history a retry's line is numbered.

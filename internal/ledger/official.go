@@ -47,7 +47,7 @@ func (l *Ledger) recordOfficial(signed *order.Signed, receipt Receipt) {
 
 // hashOfBody leaves out a payment's deadline, which whoever retries it works out afresh.
 func hashOfBody(signed *order.Signed) [sha256.Size]byte {
-	body := signed.Body
+	body := order.Undated(signed.Body)
 	if pay, is := body.(order.Pay); is {
 		pay.DeliverBy = 0
 		body = pay

@@ -68,7 +68,7 @@ var refusals = [...]struct{ code, text string }{
 	StreamHalted:      {"stream_halted", "payments to that region are halted until the trustees reconcile it"},
 	AlreadyIssued:     {"already_issued", "that issue number is zero or has been used"},
 	NoSuchAccount:     {"no_such_account", "the order names an account that does not exist"},
-	NotRefundable:     {"not_refundable", "that line of the history is not a payment received"},
+	NotRefundable:     {"not_refundable", "that line of the history is not a payment received, or not that payment"},
 	RefundTooLarge:    {"refund_too_large", "the refunds would exceed the payment"},
 	KeyKnown:          {"key_known", "the account has that key, or once revoked it"},
 	UnknownKey:        {"unknown_key", "the account has no such key"},

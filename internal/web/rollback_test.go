@@ -1,12 +1,15 @@
 package web_test
 
 import (
+	"encoding/hex"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -114,6 +117,38 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		bram.open(bram.origin + "/wallet")
 		bram.see("Dag asks you to return")
 		bram.lacks("Ada asks")
+	})
+	t.Run("the console's return and a signed refund after a rollback", func(t *testing.T) {
+		ada, bram, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Dag")
+		paysBoth := func(payer member) {
+			w.pays(payer, bram, 3_00, "oars")
+			treasury, id := charter.Address{Region: w.skerry.ID}, order.NewID()
+			must(payer.ledger.Send(t.Context(), payer.account, id, order.Pay{To: treasury, Amount: 5_00}))(t)
+			payer.orders(order.Pay{To: treasury, Amount: 1, Memo: "Paid by mistake. Please return 5.00 KSD. Ref " + id.String()})
+		}
+		till := bram.till()
+		rollBack := w.snapshotSkerry(t)
+		paysBoth(ada)
+		console := w.console(t, "skerry-treasurer")
+		console.press("Treasury")
+		console.press("See the request")
+		console.see("Return it", ada.address)
+		till.press("Refund")
+		till.see("Was paid", ada.address)
+		till.await(`const real = fetch;
+			return (window.fetch = (url, options) => url.includes("/v1/orders") ? ((window.sent ??= options.body), Promise.reject(new TypeError())) : real(url, options))`)
+		till.press("Give the refund")
+		inDoubt := must(hex.DecodeString(till.await(`return window.sent && (await import("/lib/bytes.js")).toHex(sent)`)))(t)
+		rollBack()
+		paysBoth(dag)
+		refund := must(order.Parse(inDoubt))(t).Order
+		refund.NotAfter, refund.Era = 0, 0 // A slow rollback would outlast it.
+		if _, err := bram.ledger.Submit(t.Context(), must(refund.Sign(bram.secret))(t)); client.CodeOf(err) != "not_refundable" {
+			t.Errorf("the till's refund was answered with %v", err)
+		}
+		console.press("Return it")
+		console.see("no longer has that payment")
+		dag.has(91_99)
 	})
 	t.Run("after wrong clocks and a restore", func(t *testing.T) {
 		ada, bram, cai := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.holm, "Cai")

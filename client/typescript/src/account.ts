@@ -131,7 +131,8 @@ export class Account {
   async signRefund(line: Line, { amount = line.amount, ...attempt }: { amount?: number } & Attempt = {}): Promise<SignedOrder> {
     const summary = await this.summary();
     await this.#refreshCharter();
-    const order = this.#sign(attempt, refund(line.seq, amount, line.memo));
+    const { level = 1 } = await read<{ level?: number }>(this.region, { path: "/v1/status" });
+    const order = this.#sign(attempt, refund(line.seq, amount, line.memo, level >= 3 ? line.time : 0));
     const [now] = (await this.history({ ...summary, seq: line.seq - 1 }, 1)).lines;
     if (!(["time", "kind", "amount", "counterparty", "order", "export"] as const).every((field) => now?.[field] === line[field]))
       throw new RangeError(`line ${line.seq} of the history is not that payment, which a restore may have forgotten`);

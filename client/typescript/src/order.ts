@@ -61,8 +61,9 @@ const address = ({ region, account }: Address): Buffer => Buffer.concat([integer
 export const pay = (to: Address, amount: number, memo = "", deliverBy = 0): Buffer =>
   Buffer.concat([integer(1, 1), address(to), integer(checkAmount(amount), 8), integer(deliverBy, 8), text(memo)]);
 
-export const refund = (seq: number, amount: number, memo = ""): Buffer =>
-  Buffer.concat([integer(4, 1), integer(seq, 8), integer(checkAmount(amount), 8), text(memo)]);
+/** From level 3 it may give the time at which the payment was `received`, and is then of no other line with that number. */
+export const refund = (seq: number, amount: number, memo = "", received = 0): Buffer =>
+  Buffer.concat([integer(received ? 16 : 4, 1), integer(seq, 8), integer(checkAmount(amount), 8), text(memo), received ? integer(received, 8) : Buffer.alloc(0)]);
 
 export function signOrder(key: Key, { network, from, id, notAfter = 0, era = 0, generation, body }: Order): SignedOrder {
   if (!/^[0-9a-f]{32}$/.test(id)) throw new RangeError("an id is 32 hexadecimal digits");

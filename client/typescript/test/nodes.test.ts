@@ -10,6 +10,7 @@ import { buffer } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import type { Charter } from "../src/charter.js";
 import { Account, Key, newID, type Options, type Outcome } from "../src/index.js";
+import { refund } from "../src/order.js";
 import { type Call, Region } from "../src/region.js";
 
 const world = JSON.parse(process.env.WORLD ?? "") as { nodes: string[]; authority: string; certificate: string; ada: string; bram: string; secret: string; looker: string };
@@ -65,7 +66,9 @@ test("a payment goes round a dead node, is paid once, and can be refunded", asyn
   assert.deepEqual([line.amount, line.order, line.memo], [12_40, order.id, "é".repeat(70)]);
 
   await assert.rejects(bram.signRefund({ ...line, order: newID() }), /not that payment/);
-  assert.equal(said(await bram.send(await bram.signRefund(line))), "applied");
+  const dated = await bram.signRefund(line);
+  assert.ok(dated.bytes.includes(refund(line.seq, line.amount, line.memo, line.time).toString("hex")));
+  assert.equal(said(await bram.send(dated)), "applied");
   assert.equal(said(await bram.resend(await bram.signRefund(line))), "refused refund_too_large");
   assert.equal((await bram.summary()).balance, before.balance);
 });

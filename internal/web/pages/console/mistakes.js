@@ -9,7 +9,7 @@ import { canBeAskedBack, claimOn, leastAmount, linesSince, requestIn, requestMem
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
-import { lineAt, matches } from "/lib/period.js";
+import { lineAt, matches, refundOf } from "/lib/period.js";
 import { link } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 
@@ -70,14 +70,15 @@ function paymentList(account, lines) {
  * A card that gives one order, or proposes it if one officer may not spend so much.
  *
  * @param {Console} app
- * @param {{ account: any, generation: number, body: Uint8Array, amount: number, done: string, label: string, signal: AbortSignal }} order
+ * @param {{ account: any, generation: number, compose: () => Uint8Array | Promise<Uint8Array>, amount: number, done: string, label: string, signal: AbortSignal }} order
  * @param {...unknown} details
  */
-async function orderCard({ network, keys }, { account, generation, body, amount, done, label, signal }, ...details) {
+async function orderCard({ network, keys }, { account, generation, compose, amount, done, label, signal }, ...details) {
   const { limit } = await account.ask("");
   const needsApproval = limit && amount > limit.left;
   const card = h("section.card", { role: "status" });
   async function give() {
+    const body = await compose();
     const signer = new Signer(network, keys.treasurer, generation);
     const [problem] = await (needsApproval ? signer.propose([newPart(body)], label) : signer.pay([newPart(body)]));
     if (problem) throw new Error(`${problem.message} Open this page again to see where it stands.`);
@@ -105,16 +106,16 @@ export async function askBack(app, { party, amount, reference }, signal) {
   const details = [h("div.centred", figure(claim.amount)), detailsOf(payment)];
   if (sent?.state === "pending") {
     const [, destination, index] = sent.id.split("-").map(Number);
-    const cancel = { ...order, body: orders.cancel(destination, index), amount: 0, label: "Ask to cancel", done: "Asked. If the request gets there first, the money comes back." };
+    const cancel = { ...order, compose: () => orders.cancel(destination, index), amount: 0, label: "Ask to cancel", done: "Asked. If the request gets there first, the money comes back." };
     return [title, await orderCard(app, cancel, ...details, h("p", "It is still on its way, so its island may yet refuse it. If it arrives first, ask again here."))];
   }
-  const body = orders.pay(app.network.locate(party), leastAmount, requestMemo(claim));
+  const compose = () => orders.pay(app.network.locate(party), leastAmount, requestMemo(claim));
   return [
     title,
     isAsked && note("wait", "It has been asked for already."),
     await orderCard(
       app,
-      { ...order, body, amount: leastAmount, label: "Send the request", done: "Asked. The payee's wallet shows the request." },
+      { ...order, compose, amount: leastAmount, label: "Send the request", done: "Asked. The payee's wallet shows the request." },
       ...details,
       h("p", `The payee decides: no officer can take it from their account. The request goes as a payment of ${money.format(leastAmount)}.`),
     ),
@@ -133,6 +134,7 @@ export async function giveBack(app, query, signal) {
   if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
   const { payment, left } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
-  const order = { account, generation, signal, body: orders.refund(payment.seq, left, returnMemo(claim)), amount: left, label: "Return it", done: "Returned." };
+  const compose = () => refundOf(account, payment, { generation }, left, returnMemo(claim));
+  const order = { account, generation, signal, compose, amount: left, label: "Return it", done: "Returned." };
   return [title, await orderCard(app, order, h("div.centred", figure(left)), detailsOf(payment))];
 }

@@ -16,7 +16,8 @@ export function text(string = "") {
 
 export const pay = (to, amount, memo) => concat([1], u16(to.region.id), u32(to.number), u64(amount), never, text(memo));
 export const cancel = (destination, index) => concat([2], u16(destination), u64(index));
-export const refund = (seq, amount, memo) => concat([4], u64(seq), u64(amount), text(memo));
+/** @param {number} seq @param {number} amount @param {string} [memo] @param {number} [received] the line's time, from level 3 */
+export const refund = (seq, amount, memo, received) => concat([received ? 16 : 4], u64(seq), u64(amount), text(memo), received ? u64(received) : []);
 export const addKey = (key, readOnly) => concat([5], fromHex(key), u8(Number(readOnly)));
 export const revokeKey = (key) => concat([6], fromHex(key));
 export const loadPurse = (region, amount) => concat([7], u16(region.id), u64(amount));

@@ -5,6 +5,7 @@ import { cursor, largestPage } from "/lib/account.js";
 import { h } from "/lib/dom.js";
 import { identityOf } from "/lib/lines.js";
 import * as money from "/lib/money.js";
+import { refund } from "/lib/orders.js";
 import { field, form } from "/lib/parts.js";
 
 /**
@@ -71,16 +72,21 @@ export async function lineAt(account, { seq, history }) {
 export const lastLine = async (account, bounds) => (await ask(account, { ...bounds, limit: 1 })).lines[0];
 
 /**
- * A refund names its payment by number. A pin stops it after a restore, but a rollback keeps the generation, so the line is read again.
+ * Returns the body of a refund, which names its payment by number. A pin stops it after a restore, but a rollback keeps the
+ * generation. So the line is read again, and from level 3 the ledger checks its time too, however late the order comes.
  *
  * @param {any} account
  * @param {Line} line
  * @param {{ generation: number }} pin under which the line was read, and the refund will be signed
+ * @param {number} amount
+ * @param {string} [memo]
  */
-export async function mustStillStand(account, line, pin) {
+export async function refundOf(account, line, pin, amount, memo) {
+  const { level } = await account.region.ask("/v1/status");
   const [present, { generation }] = await account.region.pin(async () => lastLine(account, { before: line.seq + 1, history: (await account.ask("")).history }));
   if (generation === pin.generation && !(present && identityOf(present) === identityOf(line)))
     throw new Error("The ledger no longer has that payment. Nothing has been sent.");
+  return refund(line.seq, amount, memo, level >= 3 ? line.time : undefined);
 }
 
 /** The balances before and after the lines of a period, which may have none. @param {any} account @param {Bounds} bounds @param {Line[]} lines */

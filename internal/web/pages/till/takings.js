@@ -1,9 +1,8 @@
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
-import * as orders from "/lib/orders.js";
 import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
-import { lineAt, mostShown, mustStillStand } from "/lib/period.js";
+import { lineAt, mostShown, refundOf } from "/lib/period.js";
 import { link } from "/lib/router.js";
 import { clock, day as dayName, moment, plural } from "/lib/words.js";
 import { download } from "/till/csv.js";
@@ -111,10 +110,9 @@ export async function refund(till, query, signal) {
   ];
   async function compose(fields) {
     const amount = money.parse(fields.amount);
-    await mustStillStand(account, line, pin);
     return [
       account,
-      orders.refund(line.seq, amount, line.memo),
+      await refundOf(account, line, pin, amount, line.memo),
       { title: "Refund", done: "Refunded", amount, facts: details, pin },
     ];
   }

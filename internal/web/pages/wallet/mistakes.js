@@ -9,7 +9,7 @@ import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note } from "/lib/parts.js";
-import { lastLine, lineAt, mustStillStand } from "/lib/period.js";
+import { lastLine, lineAt, refundOf } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
@@ -162,8 +162,8 @@ export async function giveBack(wallet, query, signal) {
   const { room, advice } = await roomIn(account);
   const amount = Math.min(left, room);
   async function compose() {
-    await mustStillStand(account, payment, pin);
-    return [account, orders.refund(payment.seq, amount, returnMemo(claimIn(request))), { title: "Return", done: "Returned", amount, facts: details, pin }];
+    const body = await refundOf(account, payment, pin, amount, returnMemo(claimIn(request)));
+    return [account, body, { title: "Return", done: "Returned", amount, facts: details, pin }];
   }
   async function keep() {
     await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
