@@ -19,7 +19,7 @@ func (d *deep) pay(r *ruling, pay order.Pay) {
 		return
 	}
 	d.maySpend(r)
-	d.export(r, pay.To.Region, certificate.Export{Payee: pay.To.Account, Amount: pay.Amount, DeliverBy: pay.DeliverBy, Memo: pay.Memo, Sale: r.ID.Sale()})
+	d.export(r, pay.To.Region, certificate.Export{Payee: pay.To.Account, Amount: pay.Amount, DeliverBy: pay.DeliverBy, Memo: pay.Memo, Sale: d.saleName(r, pay)})
 }
 
 func (d *deep) payMany(r *ruling, payroll order.PayMany) {

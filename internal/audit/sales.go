@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	tillsale "kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -19,10 +20,14 @@ type sale struct {
 	name   uint64
 }
 
+func (d *deep) saleName(r *ruling, pay order.Pay) uint64 {
+	return tillsale.PaidBy(d.newest(), r.Order, pay, d.past3)
+}
+
 // saleOf returns the sale that an order would pay here, if it is for one.
 func (d *deep) saleOf(r *ruling) (s sale, found bool) {
 	pay, pays := r.Body.(order.Pay)
-	s = sale{d.here(r.by.row.ID), pay.To.Account, pay.Amount, r.ID.Sale()}
+	s = sale{d.here(r.by.row.ID), pay.To.Account, pay.Amount, d.saleName(r, pay)}
 	if r.by.purse != nil {
 		s.home = r.by.row.Home
 	}

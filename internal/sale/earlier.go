@@ -26,16 +26,36 @@ func Names(to charter.Address, amount charter.Amount, memo string) (names []uint
 	return names
 }
 
-// mostRefusals is far more than a member has met at one till.
-const mostRefusals = 64
+const (
+	// mostRefusals is far more than a member has met at one till.
+	mostRefusals = 64
+	// usualRefusals is as many as a ledger has time to try for each payment.
+	usualRefusals = 4
+)
+
+// PaidBy returns the name of the sale that a payment is for, or zero. A phone's first visit after
+// a migration still has the pages of one of those wallets, and from level 3 their ids name a sale too.
+func PaidBy(c *charter.Charter, o *order.Order, pay order.Pay, atLevel3 bool) uint64 {
+	if name := o.ID.Sale(); name != 0 || !atLevel3 {
+		return name
+	}
+	return paidWithin(usualRefusals, c, o.ID, charter.Address{Region: o.Region, Account: o.Account}, pay.To, pay.Amount, pay.Memo)
+}
 
 // PaidEarlier returns the name of the sale that one of those wallets paid under an id, or zero.
 func PaidEarlier(c *charter.Charter, id order.ID, payer, to charter.Address, amount charter.Amount, memo string) uint64 {
+	return paidWithin(mostRefusals, c, id, payer, to, amount, memo)
+}
+
+func paidWithin(refusals int, c *charter.Charter, id order.ID, payer, to charter.Address, amount charter.Amount, memo string) uint64 {
+	if !strings.Contains(memo, "#") { // Most payments are spared the pattern.
+		return 0
+	}
 	reference := NamedBy(memo)
 	if reference == "" {
 		return 0
 	}
-	for n := range mostRefusals {
+	for n := range refusals {
 		first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale","%s","%s","%s","%s",%d]`,
 			c.FormatAddress(to), c.Currency.Number(amount), inJSON.Replace(memo), reference, n))
 		second := nthTry(c, digest(to, amount, memo, reference), payer, n)

@@ -20,4 +20,4 @@ Having the ledger recognise the old ids was rejected. It would cost over a hundr
 
 ## What it cost
 
-Only that phone knows. Another phone of hers can still pay the same code.
+Only that phone knows. [Another phone of hers](another-phone-paid-a-first-visits-sale-again.md) could still pay the same code.

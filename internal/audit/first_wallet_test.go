@@ -1,0 +1,62 @@
+package audit_test
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/sale"
+	"kestrelsound.coop/islandline/order"
+)
+
+// twoPhones returns functions by which Ada pays one sale of 15: with the first release's pages, and with today's.
+func (d *disaster) twoPhones(stall charter.Address) (old, today func()) {
+	pay := order.Pay{To: stall, Amount: 15, Memo: "Fish #0badcafe"}
+	under := func(id order.ID) func() {
+		return func() {
+			payment := d.skerry.Sign(d.ada.Account, pay).Order
+			payment.ID = id
+			signed, _ := payment.Sign(d.ada.Secret)
+			if _, _, err := d.skerry.Submit(signed); err != nil {
+				d.Fatal(err)
+			}
+			d.Settle()
+		}
+	}
+	first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale",%q,%q,%q,"0badcafe",0]`, d.Charter.FormatAddress(stall), d.Charter.Currency.Number(15), pay.Memo))
+	named := order.ID{'s', 'a', 'l', 'e'}
+	binary.BigEndian.PutUint64(named[4:], sale.Names(stall, 15, pay.Memo)[0])
+	return under(order.ID(first[:])), under(named)
+}
+
+func TestASaleIsPaidOnceByTheFirstWalletAndTodays(t *testing.T) {
+	for _, oldIsFirst := range []bool{true, false} {
+		d := beforeDisaster(t)
+		for _, stall := range []charter.Address{d.ben.Address(), d.cai.Address(), {Region: 99, Account: 1}} {
+			first, second := d.twoPhones(stall)
+			if !oldIsFirst {
+				first, second = second, first
+			}
+			first()
+			second()
+		}
+		d.ends(70, 115, 115)
+	}
+}
+
+// Any other outcome than the bug's, or a finding of the deep audit, would show that level 2's rules had changed.
+func TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2(t *testing.T) {
+	if knownbug.StillFails(t, "a-first-visit-at-level-2-names-no-sale", `have \[70 130 100\], want \[85 115 100\]\nFAIL`) {
+		return
+	}
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
+	old, today := d.twoPhones(d.ben.Address())
+	old()
+	d.skerry.Activate()
+	today()
+	d.ends(85, 115, 100)
+}
