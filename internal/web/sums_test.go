@@ -42,6 +42,38 @@ func (m member) sendAhead(amount string) {
 	m.see("On its way " + amount)
 }
 
+// traveller enrols Ada, with a purse of 40.00 on Holm.
+func (w *world) traveller(t *testing.T) member {
+	t.Helper()
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.canTravel()
+	ada.loadPurse(w.holm, "40")
+	ada.see("Holm Ready to spend there 40.00")
+	return ada
+}
+
+// memberWithALoadAtSea enrols Ada, and cuts Skerry off before she sends 40.00 to Holm.
+func (w *world) memberWithALoadAtSea(t *testing.T) member {
+	t.Helper()
+	ada := w.enrol(t, w.skerry, "Ada")
+	w.cutOff(w.skerry)
+	ada.sendAhead("40.00")
+	ada.press("Close")
+	return ada
+}
+
+func (m member) purseOnHolm() charter.Address {
+	m.Helper()
+	found := must(m.world.holm.Client().As(m.secret).FindAccounts(m.Context()))(m.T)
+	return must(m.world.Charter.ParseAddress(found[0]))(m.T)
+}
+
+// purseOrders is orders for the member's purse on Holm.
+func (m member) purseOrders(body order.Body) {
+	m.Helper()
+	must(m.world.holm.Client().As(m.secret).Send(m.Context(), m.purseOnHolm().Account, order.NewID(), body))(m.T)
+}
+
 func (m member) sendPurseHome(outcome string) {
 	m.Helper()
 	m.open(m.origin + "/wallet#send-home?region=holm")
@@ -52,10 +84,7 @@ func (m member) sendPurseHome(outcome string) {
 
 func TestEachSumShowsOnceOnItsWayToAPurseAndBack(t *testing.T) {
 	w := rough(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	w.cutOff(w.skerry)
-	ada.sendAhead("40.00")
-	ada.press("Close")
+	ada := w.memberWithALoadAtSea(t)
 	ada.see("Holm Waiting to hear", "To Holm")
 	ada.sumsAre("60.00", "40.00")
 
@@ -76,10 +105,7 @@ func TestEachSumShowsOnceOnItsWayToAPurseAndBack(t *testing.T) {
 
 func TestARecallIsShownAndItsSumIsCountedOnceWithTheIslandOutOfReach(t *testing.T) {
 	w := rough(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	ada.canTravel()
-	ada.loadPurse(w.holm, "40")
-	ada.see("Holm Ready to spend there 40.00")
+	ada := w.traveller(t)
 	w.cutOff(w.skerry)
 	ada.leave(w.holm)
 	ada.sendPurseHome("Asked for")
@@ -88,13 +114,11 @@ func TestARecallIsShownAndItsSumIsCountedOnceWithTheIslandOutOfReach(t *testing.
 
 	// She spends some from another device, and her wallet is shut while a screenful of lines goes by.
 	ada.open("about:blank")
-	abroad := w.holm.Client().As(ada.secret)
-	purse := must(w.Charter.ParseAddress(must(abroad.FindAccounts(t.Context()))(t)[0]))(t)
-	must(abroad.Send(t.Context(), purse.Account, order.NewID(), order.Pay{To: charter.Address{Region: w.holm.ID}, Amount: 15_00}))(t)
+	ada.purseOrders(order.Pay{To: charter.Address{Region: w.holm.ID}, Amount: 15_00})
 	sail(t, w.skerry, w.holm)
 	sail(t, w.holm, w.skerry)
 	for range 20 {
-		must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.Pay{To: charter.Address{Region: w.skerry.ID}, Amount: 5}))(t)
+		ada.orders(order.Pay{To: charter.Address{Region: w.skerry.ID}, Amount: 5})
 	}
 	ada.open(ada.origin + "/wallet")
 	ada.see("Holm Came home")
@@ -111,7 +135,7 @@ func TestALoadIsShownThoughOnlyHomeCanSayThatItArrived(t *testing.T) {
 	ada.leave(w.holm)
 	ada.loadPurse(w.holm, "40")
 	// A payment to Holm's treasury names the same account as a load does.
-	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.Pay{To: charter.Address{Region: w.holm.ID}, Amount: 1_00}))(t)
+	ada.orders(order.Pay{To: charter.Address{Region: w.holm.ID}, Amount: 1_00})
 	ada.see("Holm Arrived", "59.00")
 	ada.sumsAre("59.00", "40.00")
 
@@ -125,12 +149,9 @@ func TestALoadIsShownThoughOnlyHomeCanSayThatItArrived(t *testing.T) {
 
 func TestATravellersHomeBalanceCountsWhatHerPurseHasHeardSince(t *testing.T) {
 	w := calm(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	ada.canTravel()
-	ada.loadPurse(w.holm, "40")
-	ada.see("Holm Ready to spend there 40.00")
+	ada := w.traveller(t)
 	ada.leave(w.skerry)
-	must(ada.ledger.Send(t.Context(), ada.account, order.NewID(), order.LoadPurse{Region: w.holm.ID, Amount: 10_00}))(t)
+	ada.orders(order.LoadPurse{Region: w.holm.ID, Amount: 10_00})
 	ada.sumsAre("50.00", "50.00")
 	ada.sendPurseHome("Arrived")
 	ada.see("Skerry cannot be reached", "Holm Empty")
@@ -158,8 +179,7 @@ func TestHomePaysWhatAPurseCannot(t *testing.T) {
 	ada.has(75_00)
 
 	ada.loadPurse(w.holm, "20")
-	purse := must(w.Charter.ParseAddress(must(w.holm.Client().As(ada.secret).FindAccounts(t.Context()))(t)[0]))(t)
-	w.register(t, w.holm, order.Freeze{Account: purse.Account, Frozen: true})
+	w.register(t, w.holm, order.Freeze{Account: ada.purseOnHolm().Account, Frozen: true})
 	ada.review(cora.address, "5", "")
 	ada.see("From Your account on Skerry", "Your purse on Holm is frozen")
 }
@@ -173,10 +193,7 @@ func (w *world) register(t *testing.T, region *localnet.Region, body order.Body)
 // The recall still empties the purse, so she must not set out counting on both sums.
 func TestARecallIsShownThoughALoadFollowsIt(t *testing.T) {
 	w := rough(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	ada.canTravel()
-	ada.loadPurse(w.holm, "40")
-	ada.see("Holm Ready to spend there 40.00")
+	ada := w.traveller(t)
 	w.cutOff(w.skerry)
 	ada.leave(w.holm)
 	ada.sendPurseHome("Asked for")

@@ -198,12 +198,7 @@ func TestAMistakenPaymentIsAskedBackAndReturned(t *testing.T) {
 
 func TestAPaymentToAnotherIslandIsAskedBackAndThePayeeMayKeepIt(t *testing.T) {
 	w := calm(t)
-	ann, cai := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.holm, "Cai")
-	w.pays(ann, cai, 30_00, "wool")
-	ann.see("arrived")
-	ann.press("Sent")
-	ann.press("Paid by mistake?")
-	ann.press("Send the request")
+	ann, cai := w.requestAbroad(t)
 	cai.press("See the request")
 	cai.press("Keep it")
 	cai.see("130.01 KSD")

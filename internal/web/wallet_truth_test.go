@@ -22,6 +22,18 @@ func (m member) beginToAskBack(memo string) {
 	m.press("Paid by mistake?")
 }
 
+// requestAbroad has Ann pay Cai 30.00 on Holm, and ask for it back.
+func (w *world) requestAbroad(t *testing.T) (ann, cai member) {
+	t.Helper()
+	ann, cai = w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.holm, "Cai")
+	w.pays(ann, cai, 30_00, "wool")
+	ann.see("arrived")
+	ann.press("Sent")
+	ann.press("Paid by mistake?")
+	ann.press("Send the request")
+	return ann, cai
+}
+
 func (b tab) loseEveryNetwork() {
 	b.beforeEachPage(`window.fetch = () => Promise.reject(new TypeError())`)
 }
@@ -30,14 +42,10 @@ const withShelf = `const { shelf } = await (await import("/lib/network.js")).Net
 
 func TestALoadAfterARecallShowsThoughThePurseWasPaidUnseen(t *testing.T) {
 	w := rough(t)
-	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
-	ada.canTravel()
-	ada.loadPurse(w.holm, "40")
-	ada.see("Holm Ready to spend there 40.00")
+	ada, cora := w.traveller(t), w.enrol(t, w.holm, "Cora")
 	w.cutOff(w.skerry)
 	ada.leave(w.holm)
-	purse := must(w.Charter.ParseAddress(must(w.holm.Client().As(ada.secret).FindAccounts(t.Context()))(t)[0]))(t)
-	cora.orders(order.Pay{To: purse, Amount: 2_00})
+	cora.orders(order.Pay{To: ada.purseOnHolm(), Amount: 2_00})
 	ada.sendPurseHome("Asked for")
 	sail(t, w.skerry, w.holm)
 	ada.sendAhead("7.00")
@@ -50,14 +58,9 @@ func TestALoadAfterARecallShowsThoughThePurseWasPaidUnseen(t *testing.T) {
 
 func TestAPursesPaymentToHomeDoesNotEmptyIt(t *testing.T) {
 	w := calm(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	ada.canTravel()
-	ada.loadPurse(w.holm, "40")
-	ada.see("Holm Ready to spend there 40.00")
+	ada := w.traveller(t)
 	ada.leave(w.holm)
-	abroad := w.holm.Client().As(ada.secret)
-	purse := must(w.Charter.ParseAddress(must(abroad.FindAccounts(t.Context()))(t)[0]))(t)
-	must(abroad.Send(t.Context(), purse.Account, order.NewID(), order.Pay{To: charter.Address{Region: w.skerry.ID, Account: ada.account}, Amount: 4_00}))(t)
+	ada.purseOrders(order.Pay{To: charter.Address{Region: w.skerry.ID, Account: ada.account}, Amount: 4_00})
 	ada.sumsAre("64.00", "36.00")
 
 	// An earlier release saved its moves with no purpose.
@@ -69,10 +72,7 @@ func TestAPursesPaymentToHomeDoesNotEmptyIt(t *testing.T) {
 
 func TestARemovedPhoneShowsNoLoadAsOnItsWay(t *testing.T) {
 	w := rough(t)
-	ada := w.enrol(t, w.skerry, "Ada")
-	w.cutOff(w.skerry)
-	ada.sendAhead("40.00")
-	ada.press("Close")
+	ada := w.memberWithALoadAtSea(t)
 	ada.see("To Holm")
 	for _, held := range must(ada.ledger.Account(t.Context(), ada.account))(t).Keys {
 		if held.Key != ada.secret.Key() {
@@ -138,12 +138,7 @@ func TestAMistakeBeyondABalanceOrALimitGetsTrueAdvice(t *testing.T) {
 
 func TestARequestAbroadNamesTheSumThatItAsksFor(t *testing.T) {
 	w := calm(t)
-	ann, cai := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.holm, "Cai")
-	w.pays(ann, cai, 30_00, "wool")
-	ann.see("arrived")
-	ann.press("Sent")
-	ann.press("Paid by mistake?")
-	ann.press("Send the request")
+	ann, _ := w.requestAbroad(t)
 	ann.see("Arrived Your request for the return of a payment of 30.00 KSD")
 	ann.lacks("Ask for it back")
 }
