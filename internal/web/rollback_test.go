@@ -64,6 +64,12 @@ func (b tab) closeDay(origin, sales, title string) {
 	b.see(title)
 }
 
+// keepsClosingsAsOfOld leaves of a till's closings only what the last release saved.
+func (b tab) keepsClosingsAsOfOld(stall member) {
+	b.Helper()
+	b.await(withShelf+`return Boolean(await shelf.update(%s, (all) => all.map(({ bounds, since, time, totals }) => ({ bounds, since, time, totals }))))`, "closings/"+stall.address)
+}
+
 // These share a world, since no other test could share one that forgets.
 func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 	w := must(newWorld())(t)
@@ -71,8 +77,15 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 	t.Run("after a rollback", func(t *testing.T) {
 		ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 		till := bram.till()
+		dag := w.enrol(t, w.skerry, "Dag")
+		oldTill := dag.till()
 		w.pays(ada, bram, 1_00, "tar")
 		rollBack := w.snapshotSkerry(t)
+		w.pays(ada, dag, 2_00, "nets")
+		oldTill.closeDay(dag.origin, "1 payment 2.00", "Closing 1")
+		oldTill.keepsClosingsAsOfOld(dag)
+		oldTill.closeDay(dag.origin, "0 payments 0.00", "Closing 2")
+		oldTill.keepsClosingsAsOfOld(dag)
 		w.pays(ada, bram, 5_00, "oars")
 		till.closeDay(bram.origin, "2 payments 6.00", "Closing 1")
 		till.press("Back to the till")
@@ -91,6 +104,9 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		till.open(bram.origin + "/till#closing?number=1")
 		till.press("Download")
 		till.see("A restore has forgotten")
+
+		w.pays(ada, dag, 3_00, "hooks")
+		oldTill.closeDay(dag.origin, "1 payment 3.00", "Closing 3")
 	})
 	t.Run("refund forms and requests after a rollback", func(t *testing.T) {
 		ada, bram, dag := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Dag")
@@ -155,7 +171,14 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		till := bram.till()
 		w.pays(ada, bram, 1_00, "tar")
 		till.closeDay(bram.origin, "1 payment 1.00", "Closing 1")
+		dag := w.enrol(t, w.skerry, "Dag")
+		oldTill := dag.till()
 		w.run(t, "backup", "make", "--allow-own-disk", "--region", "skerry", "backup")
+		w.pays(cai, dag, 4_00, "yarn")
+		oldTill.see("yarn")
+		oldTill.closeDay(dag.origin, "1 payment 4.00", "Closing 1")
+		oldTill.keepsClosingsAsOfOld(dag)
+		oldTill.open("about:blank")
 		cai.review(bram.address, "7", "wool")
 		cai.press("Pay 7.00")
 		cai.see("Arrived")
@@ -172,6 +195,9 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		ada.see("Paid 5.00")
 		till.closeDay(bram.origin, "1 payment 5.00", "Closing 3")
 
+		ada.review(dag.address, "1", "bun")
+		ada.press("Pay 1.00")
+		ada.see("Paid 1.00")
 		w.correctSkerry(t)
 		till.press("Back to the till")
 		till.see("3 payments: 13.00", cai.address)
@@ -181,6 +207,7 @@ func TestATillKnowsLostLinesFromThoseThatTookTheirNumbers(t *testing.T) {
 		// The wool was closed before it was forgotten.
 		till.closeDay(bram.origin, "0 payments 0.00", "Closing 4")
 		till.downloadAddsUpTo(0)
+		oldTill.closeDay(dag.origin, "1 payment 1.00 KSD Refunded 0.00 KSD Takings 1.00 KSD Other money in or out 4.00", "Closing 2")
 	})
 }
 
@@ -212,6 +239,19 @@ func TestAFirstClosingAfterMidnightHasTheEveningsSales(t *testing.T) {
 	till.reload()
 	till.closeDay(bram.origin, "1 payment 12.40", "Closing 1")
 	till.closeDay(bram.origin, "0 payments 0.00", "Closing 2")
+}
+
+func TestATillThatIsNewTodayDoesNotCloseYesterdaysSales(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	w.pays(ada, bram, 12_40, "herring")
+	till := bram.anotherTab()
+	till.endDay(bram)
+	w.pays(ada, bram, 2_00, "bun")
+	till.open(bram.origin + "/till")
+	till.press("Take payments into")
+	till.see("Live", "bun")
+	till.closeDay(bram.origin, "1 payment 2.00", "Closing 1")
 }
 
 func TestAFirstClosingLeavesOutTheDaysBeforeYesterday(t *testing.T) {

@@ -18,4 +18,4 @@ The newest closing keeps them. A correction of one counts as other money, in the
 
 ## What it cost
 
-A device keeps up to 50,000 export ids. A closing of an earlier release has none, so its sales still count again if they are corrected.
+A device keeps up to 50,000 export ids. A closing of an earlier release has none, and [has a rule of its own](an-old-closing-was-trusted-after-a-loss.md).

@@ -14,8 +14,8 @@ A first closing began with the account.
 
 ## How it was fixed
 
-It begins with the previous day. See [the decision](../closings.md).
+It begins no earlier than the previous day. See [the decision](../closings.md).
 
 ## What it cost
 
-Devices do not share closings, so it still has yesterday's sales if another has closed them. The screen says so.
+Devices do not share closings, so it [still had yesterday's sales](a-second-till-closed-yesterdays-sales.md).

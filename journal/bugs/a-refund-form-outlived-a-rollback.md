@@ -18,4 +18,4 @@ The till and the wallet read the line again at the press, and send nothing if it
 
 ## What it cost
 
-Two reads before each refund, so none can be given while the region is silent. A signed refund still names only a number: one that is in doubt across a rollback is not covered. Nor is the console's *Return it*.
+Two reads before each refund, so none can be given while the region is silent. [A refund in doubt, and the console's *Return it*,](a-refund-in-doubt-outlived-a-rollback.md) were fixed later.

@@ -32,6 +32,52 @@ const shelfName = ({ day }) => `closings/${day.account.address}`;
 /** @param {any} till @returns {Promise<Closing[]>} */
 const closingsOf = async (till) => (await till.network.shelf.get(shelfName(till))) ?? [];
 
+/** @param {any} till */
+const firstSeenName = ({ day }) => `first seen/${day.account.address}`;
+
+/** Notes how far the history had got when this device's till first saw it. @param {any} till */
+export function noteFirstSight(till) {
+  const { account } = till.day;
+  function note() {
+    if (account.contact !== "live") return;
+    account.removeEventListener("change", note);
+    const { seq } = account.summary;
+    till.network.shelf.update(firstSeenName(till), (kept = seq) => kept).catch(console.warn);
+  }
+  account.addEventListener("change", note);
+}
+
+/**
+ * A first closing begins with today. But a stall may shut after midnight, so it has yesterday too if the till was here for some of that.
+ *
+ * @param {any} till
+ * @param {number} now
+ * @param {import("/lib/period.js").Bounds} bounds
+ */
+async function firstCut(till, now, bounds) {
+  /** @param {number} hours */
+  async function cutAt(hours) {
+    const since = new Date(now).setHours(hours, 0, 0, 0);
+    return { since, after: (await lastLine(till.day.account, { ...bounds, until: since }))?.seq ?? 0 };
+  }
+  const today = await cutAt(0);
+  return (await till.network.shelf.get(firstSeenName(till))) < today.after ? cutAt(-24) : today;
+}
+
+/**
+ * Whether lines have been lost from a closing of an earlier release, which did not note what they were.
+ *
+ * @param {Pick<Closing, "bounds" | "digests">[]} closings oldest first
+ */
+function lostUnknownLines(closings) {
+  let end = 0;
+  for (const { bounds, digests } of closings) {
+    if ((bounds.after ?? 0) < end) return true;
+    if (!digests) end = bounds.before - 1;
+  }
+  return false;
+}
+
 /** Only the newest closing needs more than its last line's digest. @param {Closing} closing */
 const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1), crossings: undefined });
 
@@ -48,11 +94,11 @@ export async function closeDay(till, _, signal) {
   const last = earlier.at(-1);
   const { seq, history } = await day.account.ask("");
   const now = day.account.region.clock.now();
-  const since = last?.time ?? new Date(now).setHours(-24, 0, 0, 0); // A stall may shut after midnight.
-  const after = last ? await cutOf(day.account, last, history) : ((await lastLine(day.account, { until: since, before: seq + 1, history }))?.seq ?? 0);
+  const { since, after } = last ? { since: last.time, after: await cutOf(day.account, last, history) } : await firstCut(till, now, { before: seq + 1, history });
   const bounds = { after, before: seq + 1, history };
   const counted = new Set(last?.crossings);
-  const isRepeat = (/** @type {Line} */ line) => Boolean(line.corrects) && counted.has(crossingOf(line));
+  const mayHaveCountedAny = lostUnknownLines([...earlier, { bounds }]);
+  const isRepeat = (/** @type {Line} */ line) => Boolean(line.corrects) && (mayHaveCountedAny || counted.has(crossingOf(line)));
   const { totals, whole, lines, sales } = await readReport(day, bounds, signal, isRepeat);
   const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
@@ -73,7 +119,7 @@ export async function closeDay(till, _, signal) {
   return [
     heading("Close the day"),
     last && after < last.bounds.before - 1 && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
-    !last && h("p.aside", "The first closing on a device has yesterday's sales too, even if another device has closed them."),
+    !last && h("p.aside", "This is the first closing on this device, which does not know what another has closed."),
     h(
       "section.card.stack",
       h("h2", `Since ${moment(since)}`),

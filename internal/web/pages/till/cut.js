@@ -9,6 +9,8 @@ import { lastLine, readLines } from "/lib/period.js";
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/till/closing.js").Closing} Closing */
 
+const mostLag = 10 * 1000;
+
 /** @param {Line} line */
 export const digestOf = async (line) => parseInt((await sha256(identityOf(line))).slice(0, 12), 16);
 
@@ -19,13 +21,14 @@ export const digestOf = async (line) => parseInt((await sha256(identityOf(line))
  * @param {Closing} closing
  * @param {string | undefined} history the present one
  */
-export async function cutOf(account, { bounds, time, digests = [] }, history) {
+export async function cutOf(account, { bounds, time, totals, digests = [] }, history) {
   const { before } = bounds;
-  if (!digests.length && bounds.history === history) return (await lastLine(account, { before, history }))?.seq ?? 0;
   const first = before - digests.length;
   const wasCounted = async (/** @type {Line} */ line) => digests[line.seq - first] === (await digestOf(line));
   const newest = await lastLine(account, { before, history });
   if (newest && (await wasCounted(newest))) return newest.seq;
+  // An earlier release's closing has no digests, and took its time from a node whose clock may lag behind the leader's.
+  if (!digests.length && newest?.seq === before - 1 && newest.balance === totals?.closing && newest.time < time + mostLag) return newest.seq;
   const { lines } = await readLines(account, { after: first - 1, before, history });
   for (const line of lines.reverse()) if (await wasCounted(line)) return line.seq;
   // Of lines that have no digest, only the dates can tell.

@@ -9,7 +9,7 @@ import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { awaited } from "/till/awaited.js";
-import { closeDay, closing } from "/till/closing.js";
+import { closeDay, closing, noteFirstSight } from "/till/closing.js";
 import { counter, sale } from "/till/counter.js";
 import { Day } from "/till/day.js";
 import { Items } from "/till/items.js";
@@ -47,9 +47,11 @@ start(async (network) => {
   const held = await holder(network, "till");
   if (!held?.address) return route({ network, page: "till" }, { "": setUp, join });
   const account = await Account.open(network, held.key, held.address);
+  const day = new Day(account, new Items(network.shelf, account.address));
+  noteFirstSight({ network, day });
   const till = {
     network,
-    day: new Day(account, new Items(network.shelf, account.address)),
+    day,
     outbox: await Outbox.open(network, held),
     pin: await Pin.open(network.shelf, held.key),
     account: () => account,
