@@ -176,6 +176,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Drills on the runbook's set-up](drill-set-up.md) | Marks, a following backup, phones on a slow network, and what a payment costs |
 | [A scan of two requests](two-requests.md) | Keeping the charter and the pages on the phone, without letting them go stale |
 | [Feeds from memory](live.md) | One request for a screen, a sale behind a million imports, and tills whose node has died |
+| [What a refund names](dated-refunds.md) | Why a refund gives its payment's time, and is the same order without it |
 | [A till's closings](closings.md) | How a closing finds where the last one ended, after a restore, a rollback or wrong clocks |
 | [Hedging in the wallet](hedging.md) | A hung node, a slow link, a crowd, and an island out of reach |
 | [Dead nodes](dead-nodes.md) | Four ways round two silent nodes, tills with standbys, and the dials that a stall leaves behind |

@@ -1078,6 +1078,7 @@ Each failed on cores shared with several other test processes. **Nobody else has
 - `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.
 - `web.TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine` wanted "Waiting for payment" while it held the history back. A feed that breaks in the flood rightly leaves the till saying that it cannot see payments. The test now takes that too, but only if the page has opened another feed. With a break forced, the old test failed and the new one passed.
 - That was not the whole cause: it failed again with no break. A standby that opens in the flood has the same effect, and standbys open at random moments. They now open only once the history is released. With one forced into the flood, the test failed twice without that and passed twice with it.
+- That test again demands "Waiting for payment", with no exception. If the feed is opened again while the history is held, the test marks its skips as imports only, which they are. An unbroken feed must still say so itself. **Nobody else has checked it.**
 - `api.TestSendDoesNotPayAgainWhatALostHistoryPaid` wanted a refusal from one call, which is rightly `unknown` if one attempt goes unanswered. It now wants the first definite answer to be that refusal.
 
 ## Payrolls that are now held

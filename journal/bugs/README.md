@@ -18,6 +18,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
+- [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
@@ -34,6 +36,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
+- [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
@@ -220,6 +224,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [The last release's closing missed a sale after a rollback, and counted a corrected one twice](an-old-closing-was-trusted-after-a-loss.md)
+- [A second till's first closing counted yesterday's sales again](a-second-till-closed-yesterdays-sales.md)
 - [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
 - [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
 - [`backup verify` passed a damaged note](backup-verify-passed-a-damaged-note.md)
@@ -532,6 +538,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
