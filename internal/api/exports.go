@@ -123,6 +123,9 @@ func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []by
 	if err := s.readExport(ctx, in, func(_ *store.View, found ledger.Export) error { export = found; return nil }); err != nil {
 		return nil, err
 	}
+	if export.State == ledger.Cancelling {
+		return nil, refuse(client.CodeCannot, "that export is being cancelled, and its certificate could arrive ahead of the cancel")
+	}
 	signed, err := s.node.Certify(ctx, certificate.Stream{Source: s.node.Region(), Destination: export.Destination, Kind: certificate.Exports})
 	if err != nil {
 		return nil, errUnavailable

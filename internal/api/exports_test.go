@@ -89,6 +89,7 @@ func TestACancelledExportComesBackWithItsRefusal(t *testing.T) {
 	if got := home.account(alice); got.Pending[0].State != client.ExportCancelling || got.Balance != 700 {
 		t.Errorf("%+v", got)
 	}
+	refused(home.as(alice).Certificate(home.ctx, alice, id))(t, client.CodeCannot)
 	sail(home, away)
 	sail(away, home)
 	if got := must(home.as(alice).Export(home.ctx, alice, id))(t); got.State != client.ExportRefunded || got.Reason != "cancelled" {

@@ -21,12 +21,7 @@ func (c *Courier) cancelsOf(parcel cargo.Span, ahead []cargo.Span) (cancels cert
 		return cancels, nil
 	}
 	control := controlOf(parcel.Stream)
-	var end uint64
-	for _, span := range ahead {
-		if span.Stream == control {
-			end = max(end, span.Records.End)
-		}
-	}
+	end := endOf(control, ahead)
 	err = c.node.ViewStale(func(view ledger.View) error {
 		for _, unsettled := range view.Unsettled(control) {
 			if unsettled.End = min(unsettled.End, end); unsettled.First >= end {
@@ -39,6 +34,35 @@ func (c *Courier) cancelsOf(parcel cargo.Span, ahead []cargo.Span) (cancels cert
 		return nil
 	})
 	return cancels, err
+}
+
+// endOf returns the index that follows a stream's last record among the spans.
+func endOf(stream certificate.Stream, spans []cargo.Span) (end uint64) {
+	for _, span := range spans {
+		if span.Stream == stream {
+			end = max(end, span.Records.End)
+		}
+	}
+	return end
+}
+
+// noteCancels adds to cancelled the exports that a stream's unsettled control, from an index on, asks to cancel.
+// It returns the index from which to look the next time.
+func (c *Courier) noteCancels(cancelled *certificate.Intervals, exports certificate.Stream, from uint64) (next uint64, err error) {
+	next = from
+	err = c.node.ViewStale(func(view ledger.View) error {
+		for _, newer := range view.Unsettled(controlOf(exports)) {
+			if newer.First = max(newer.First, from); newer.Empty() {
+				continue
+			}
+			for index := range view.Cancels(exports.Destination, newer) {
+				cancelled.Add(certificate.Interval{First: index, End: index + 1})
+			}
+			next = newer.End
+		}
+		return nil
+	})
+	return next, err
 }
 
 // awaitsCancels reports whether a parcel has new exports, and names cancels that have not been received.

@@ -140,9 +140,24 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	return checkpoints, err
 }
 
-func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) error {
+// loadSpan writes some records. An export whose cancel is newer than the control that went ahead stays behind with it.
+func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) (err error) {
+	var cancelled certificate.Intervals
+	newer := endOf(controlOf(under.Stream), ahead)
 	for records.End = min(records.End, under.Size); records.First < records.End; {
-		frame, end, err := c.pack(network, under, records, ahead)
+		if under.Stream.Kind == certificate.Exports {
+			if newer, err = c.noteCancels(&cancelled, under.Stream, newer); err != nil {
+				return err
+			}
+		}
+		var run certificate.Interval
+		for run = range cancelled.Missing(records) {
+			break
+		}
+		if run.Empty() {
+			return nil
+		}
+		frame, end, err := c.pack(network, under, run, ahead)
 		if err != nil {
 			return err
 		}

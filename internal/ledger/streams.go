@@ -136,14 +136,24 @@ func (v View) Slice(under certificate.SignedCheckpoint, want certificate.Interva
 
 // AsksToCancel reports whether some control records for a region hold a request
 // to cancel any of some exports.
-func (v View) AsksToCancel(destination charter.RegionID, controls, exports certificate.Interval) (asks bool) {
-	_ = v.stream(destination, certificate.Controls).Leaves(controls.First, controls.End, func(leaf []byte) bool {
-		record, _ := certificate.ParseControl(leaf)
-		request, isRequest := record.(certificate.CancelRequest)
-		asks = isRequest && exports.Contains(request.Index)
-		return !asks
-	})
-	return asks
+func (v View) AsksToCancel(destination charter.RegionID, controls, exports certificate.Interval) bool {
+	for index := range v.Cancels(destination, controls) {
+		if exports.Contains(index) {
+			return true
+		}
+	}
+	return false
+}
+
+// Cancels yields the index of each export that some control records for a region ask to cancel.
+func (v View) Cancels(destination charter.RegionID, controls certificate.Interval) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		_ = v.stream(destination, certificate.Controls).Leaves(controls.First, controls.End, func(leaf []byte) bool {
+			record, _ := certificate.ParseControl(leaf)
+			request, isRequest := record.(certificate.CancelRequest)
+			return !isRequest || yield(request.Index)
+		})
+	}
 }
 
 // Told yields the control records that this region wrote for another in one generation.

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 168 | 4 | 6 |
-| Wrong answers | 294 | 3 | 1 |
-| Crashes, hangs, and what stays stuck | 153 | 7 | 0 |
-| Security | 92 | 5 | 1 |
+| Money or keys lost, doubled or taken | 170 | 4 | 6 |
+| Wrong answers | 298 | 4 | 1 |
+| Crashes, hangs, and what stays stuck | 155 | 7 | 0 |
+| Security | 93 | 5 | 1 |
 | Under load | 32 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -23,6 +23,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
+- [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
@@ -105,6 +106,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
 - [A rollback to before the activation was credited twice](a-rollback-to-before-activation-was-credited-twice.md)
+- [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A freeze was lost, if the home that forgot it spoke before the confirmation was made](a-rolled-back-home-thawed-the-purse-that-knew-of-a-freeze.md)
 - [A disk that was rolled back to the middle of a refill rejoined without counting copies of history](a-rolled-back-refill-skipped-the-count-of-copies.md)
 - [A rotten manifest had a start delete sound volumes](a-rotten-manifest-had-a-start-delete-sound-volumes.md)
@@ -148,6 +150,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`excuse` lost a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
+- [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
@@ -213,10 +216,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
+- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 
 **Limits**
 
@@ -233,6 +236,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
+- [A cancelled export still got a certificate](a-cancelled-export-got-a-certificate.md)
 - [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
@@ -339,6 +343,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
+- [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
 - [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
 - [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
@@ -398,6 +403,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
 - [The audit and the console vouched for books that a restore had lost](audit-vouched-for-lost-books.md)
 - [`backup verify` never read the older state](backup-verify-never-read-the-older-state.md)
+- [`backup verify` passed a damaged note](backup-verify-passed-a-damaged-note.md)
 - [A balance did not say that its region had been restored](balance-hid-a-fence.md)
 - [`balance` said that a purse was topped up, though it had stopped asking](balance-said-that-a-stopped-purse-was-topped-up.md)
 - [The wallet said "Nothing was paid" of a payment that the browser had sent twice](browsers-repeat-hid-a-payment.md)
@@ -415,6 +421,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
+- [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
 - [Exports that a cap held passed cancels made just before a link opened](held-exports-passed-cancels-as-a-link-opened.md)
 - [Exports that a cap held passed cancels that were queued behind another source's](held-exports-passed-cancels-behind-another-source.md)
 - [Exports that a cap held passed their cancels on the same drive](held-exports-passed-cancels-on-the-same-drive.md)
@@ -620,6 +627,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Cargo never crossed two relays if every region was off between its windows](cargo-never-crossed-two-relays-that-were-off-between-windows.md)
 - [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
+- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
@@ -711,7 +719,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [`resend` raised a limit that a registrar had lowered under `--id`](resend-raised-a-limit-that-was-lowered-under-an-id.md)
 - [A backup brought another past of the charter](a-backup-brought-another-past-of-the-charter.md)
 - [A backup verified with a false stop in it, or with a cure in the wrong place](a-backup-with-a-false-stop-or-cure-verified.md)
 - [A cap that a thief forged while a region was being restored outlasted the cure](a-cap-forged-during-a-restore-outlasts-the-cure.md)
@@ -788,6 +795,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One traveller spends the budget that all his region's purses share](one-traveller-spends-the-shared-budget.md)
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
+- [`resend` raised a limit that a registrar had lowered under `--id`](resend-raised-a-limit-that-was-lowered-under-an-id.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `courier.TestALoadTakesACancelThatCameWhileItWaited`
+- Test: `courier.TestALoadTakesACancelThatCameWhileItWaited`, `courier.TestALoadLeavesBehindAnExportWhoseCancelCameTooLateForIt`
 
 ## How it showed
 
@@ -16,8 +16,10 @@ A load chose its records before it waited for their signatures, and never looked
 ## How it was fixed
 
 After the wait it looks for new cancels of its exports, and signs again with them. It does so twice at most, or one member could hold a boat by cancelling payment after payment.
-So a cancel still misses the boat if it comes during the third signing, or once the drive is being written.
+That was not enough. With a follower three seconds behind and a cancel every 0.7 s, another tester, also a model, had 16 of 51 and 8 of 22 cancelled payments paid: the third signing went aboard without its cancels.
+Now, before each parcel is cut, a load reads the control that is newer than what it carries, and leaves behind each export that this cancels. So does a node that reseals for a sibling.
+A cancel misses its export only once that has been written to the drive.
 
 ## What it cost
 
-One more read for each load, and up to two more signings.
+One more read for each load, and up to two more signings. One read for each parcel of exports.
