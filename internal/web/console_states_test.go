@@ -63,10 +63,23 @@ func TestATreasurerSeesThatAWageIsOnItsWayAndThatItCameBack(t *testing.T) {
 	console.await(`if (document.body.innerText.match(/Lighthouse\s+Sent back[^]*Kelp\s+Sent back/)) return true;
 		if (document.querySelector(".rows")) dispatchEvent(new Event("hashchange"));
 		await new Promise((resolve) => setTimeout(resolve, 500))`)
-	console.await(`return [...document.querySelectorAll(".row")].find((row) => row.innerText.includes("Kelp")).querySelector("a") === null`)
+	const cannotBeAskedBack = `return [...document.querySelectorAll(".row")].find((row) => row.innerText.includes("Kelp")).querySelector("a") === null`
+	console.await(cannotBeAskedBack)
 	console.goTo("approvals")
 	console.pressFirst("Lighthouse")
 	console.see("Sent back 1 payment, 5,000,001.00")
+
+	// The money may come back just after the page has read the history.
+	console.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			const response = await real(url, options);
+			if (!response.ok || !url.includes("/history")) return response;
+			const page = await response.json();
+			return Response.json({ ...page, lines: page.lines.filter(({ kind }) => kind !== "returned") }, response);
+		} }`)
+	console.goTo("treasury")
+	console.see("Kelp Sent back")
+	console.await(cannotBeAskedBack)
 }
 
 func TestACorrectedRowIsDueOnceTheWrongSumHasComeBack(t *testing.T) {

@@ -492,6 +492,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit called an owner's order forged, because of a load that her purse had ignored](the-audit-blamed-an-owner-for-an-ignored-load.md)
 - [The console hid a wage that came back](the-console-hid-a-wage-that-came-back.md)
 - [The console miscounted alarms, and gave old figures as new](the-console-miscounted-alarms-and-ages.md)
+- [The console offered to ask back a payment that it called sent back](the-console-offered-to-ask-back-what-had-come-back.md)
 - [The console's single payment needed level 3](the-consoles-single-payment-needed-level-3.md)
 - [The deep audit called a member's own payment forged](the-deep-audit-blamed-a-key-that-a-doubtful-word-gave.md)
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)

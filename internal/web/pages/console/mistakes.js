@@ -37,11 +37,18 @@ async function requestNotes(account, requests, signal) {
   });
 }
 
-/** @param {any} account @param {Line} line */
-function onItsWayBadge(account, line) {
+/**
+ * The money may have come back since the history was read, and then there is nothing to ask for.
+ *
+ * @param {any} account @param {Line} line @param {Element} ask
+ */
+function onItsWayBadge(account, line, ask) {
   const element = h("span");
   account.ask(`/exports/${line.export}`).then(
-    (/** @type {{ state: string }} */ { state }) => show(element, state === "refunded" ? badge("bad", "Sent back") : state !== "imported" && badge("wait", "On its way")),
+    (/** @type {{ state: string }} */ { state }) => {
+      if (state === "refunded") ask.remove();
+      show(element, state === "refunded" ? badge("bad", "Sent back") : state !== "imported" && badge("wait", "On its way"));
+    },
     () => show(element, badge("plain", "Not known to have arrived")),
   );
   return element;
@@ -51,14 +58,16 @@ function onItsWayBadge(account, line) {
 function paymentList(account, lines) {
   const payments = lines.filter(canBeAskedBack);
   const cameBack = new Set(lines.filter(({ kind }) => kind === "returned").map((line) => line.export));
-  const fate = (/** @type {Line} */ line) => line.export && (cameBack.has(line.export) ? badge("bad", "Sent back") : onItsWayBadge(account, line));
   /** @param {Line} line */
-  const row = (line) =>
-    h(
+  const row = (line) => {
+    const ask = h("a", { href: link("ask-back", claimOn(line, payments)) }, "Ask back");
+    const fate = line.export && (cameBack.has(line.export) ? badge("bad", "Sent back") : onItsWayBadge(account, line, ask));
+    return h(
       "li.row",
-      h("span.what", h("b", memoText(line.memo ?? "Payment"), " ", fate(line)), h("small", `${moment(line.time)} · ${line.counterparty}`)),
-      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && h("a", { href: link("ask-back", claimOn(line, payments)) }, "Ask back")),
+      h("span.what", h("b", memoText(line.memo ?? "Payment"), " ", fate), h("small", `${moment(line.time)} · ${line.counterparty}`)),
+      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && ask),
     );
+  };
   const list = h("ul.card.rows");
   const draw = (words = "") => list.replaceChildren(...payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
   const search = h("input", { type: "search", oninput: (/** @type {any} */ { target }) => draw(target.value) });
