@@ -41,7 +41,7 @@ func debts(t *trial) {
 	state := t.summaryOf(restored, suspect).State
 	t.Record.Expect(promise.KeptStops, state == "frozen", "after a restore and a resend, an account that had been frozen is %s", state)
 	pay(debtor, friend, 1000-kept)
-	t.together(func(t *trial) { t.correctToTheEnd(promise.Corrections, restored) }, func(t *trial) { t.killSome(restored) })
+	t.together(func(t *trial) { t.correctAfterReopening(restored) }, func(t *trial) { t.killSome(restored) })
 
 	const debt = forgotten - kept
 	holds(promise.Debts, debtor, 0, "after the corrections")

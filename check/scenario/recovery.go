@@ -46,9 +46,23 @@ func (t *trial) demandNotFinal(promised int, result rig.Result, when string) {
 
 // correctToTheEnd goes round the loop until every region is told that it has nothing to correct.
 func (t *trial) correctToTheEnd(promised int, afflicted *rig.Region) {
+	t.settle(promised)
+	t.goRound(promised, afflicted)
+}
+
+// correctAfterReopening is correctToTheEnd, for a region whose fence was lifted before its first round.
+func (t *trial) correctAfterReopening(restored *rig.Region) {
+	t.settleUpToTheCap(promise.Corrections, restored)
+	t.goRound(promise.Corrections, restored)
+}
+
+// goRound demands that nothing is pending between one round and the next.
+func (t *trial) goRound(promised int, afflicted *rig.Region) {
 	var results []rig.Result
-	for range mostRounds {
-		t.settle(promised)
+	for round := range mostRounds {
+		if round > 0 {
+			t.settle(promised)
+		}
 		if results = t.roundEverywhere(promised, afflicted); !slices.ContainsFunc(results, func(r rig.Result) bool { return r.Exit != 0 }) {
 			break
 		}

@@ -131,7 +131,7 @@ func forgottenSales(t *trial) {
 	refunded := open("a sale whose whole refund was forgotten, and is made again")
 	t.paySale(known, known.home)
 	t.paySale(refunded, refunded.home)
-	t.forgetSales(lost, func() {
+	t.forgetSales(lost, t.correctSettled, func() {
 		for _, s := range []*sale{whole, part, late} {
 			t.paySale(s, s.home)
 		}
@@ -164,15 +164,28 @@ func forgottenSales(t *trial) {
 }
 
 // salesPaidAgain is forgottenSales, but home pays again, or a whole refund follows a forgotten part.
+// The trustees have renewed the cap, so home's second payment comes in before the corrections.
 func salesPaidAgain(t *trial) {
+	t.payForgottenSalesAgain(t.correctSettled, func(restored *rig.Region) { t.Amend(restored, "--inflow-cap", rig.InflowCap) })
+}
+
+// salesHeld is salesPaidAgain with no renewal, so that payment waits for the corrections.
+func salesHeld(t *trial) { t.payForgottenSalesAgain(t.correctAfterReopening, func(*rig.Region) {}) }
+
+func (t *trial) correctSettled(restored *rig.Region) {
+	t.correctToTheEnd(promise.Corrections, restored)
+}
+
+func (t *trial) payForgottenSalesAgain(correct, onceReopened func(*rig.Region)) {
 	home, lost := t.Regions()[0], t.Regions()[1]
 	again := t.newSale("a forgotten sale that home pays again", home, lost, lost)
 	part := t.newSale("a sale refunded whole after a forgotten part, and paid again", home, lost, lost)
 	t.paySale(part, part.home)
-	t.forgetSales(lost, func() {
+	t.forgetSales(lost, correct, func() {
 		t.paySale(again, again.home)
 		t.refundSale(part, 5)
 	}, func() {
+		onceReopened(t.Region(lost.ID))
 		t.paySale(again, again.home)
 		t.split(lost, func() {
 			t.refundSale(part, price)
@@ -187,7 +200,7 @@ func salesPaidAgain(t *trial) {
 }
 
 // forgetSales restores a region to before one step, and takes another between the lifting of its fence and its corrections.
-func (t *trial) forgetSales(lost *rig.Region, forgotten, reopened func()) {
+func (t *trial) forgetSales(lost *rig.Region, correct func(*rig.Region), forgotten, reopened func()) {
 	t.settle()
 	restored := t.forget(lost, func() {
 		forgotten()
@@ -196,7 +209,7 @@ func (t *trial) forgetSales(lost *rig.Region, forgotten, reopened func()) {
 	t.settle()
 	t.say("%s: reopened, before its corrections", lost.Name)
 	reopened()
-	t.correctToTheEnd(promise.Corrections, restored)
+	correct(restored)
 	t.settle(promise.Corrections)
 }
 

@@ -107,6 +107,7 @@ var All = []Scenario{
 	{Name: "backup-after-rollback", plan: rig.Plan{Regions: one}, only: []int{promise.Restore, promise.Audits}, play: backupAfterRollback},
 	{Name: "forgotten-sales", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.PayrollsAndRefunds, promise.Corrections, promise.Adjustments}, play: forgottenSales},
 	{Name: "sales-paid-again", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.Corrections, promise.Adjustments}, play: salesPaidAgain},
+	{Name: "sales-held", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.Corrections, promise.Adjustments}, play: salesHeld},
 	{Name: "debts", plan: rig.Plan{Regions: two}, only: []int{promise.Debts, promise.Adjustments, promise.Recalls, promise.KeptStops, promise.Corrections}, play: debts},
 	{Name: "forgotten-webhooks", plan: rig.Plan{Regions: two}, only: []int{promise.ForgottenLines}, play: forgottenWebhooks},
 	{Name: "registrars", plan: rig.Plan{Regions: two, TwoRegistrars: true}, only: []int{promise.Heirs, promise.SavedFiles}, play: registrars},
@@ -322,38 +323,6 @@ func (t *trial) split(r *rig.Region, step func()) {
 	defer t.cutLinks(r)()
 	t.alone(r, step)
 	t.say("%s: its links are back", r.Name)
-}
-
-// settle demands that, with the crowd gone and every courier free, nothing stays pending.
-func (t *trial) settle(promises ...int) {
-	t.stopTrade()
-	var pending, exported, before uint64
-	var since time.Time
-	settled := rig.Within(patience, func() bool {
-		pending, exported = 0, 0
-		for _, r := range t.Regions() {
-			statuses := r.Statuses()
-			if len(statuses) == 0 {
-				return false
-			}
-			for _, status := range statuses {
-				for _, peer := range status.Peers {
-					pending, exported = pending+peer.Pending, exported+peer.Exported
-				}
-			}
-		}
-		// An allowance may still be about to make an export.
-		if pending > 0 || exported != before || since.IsZero() {
-			before, since = exported, time.Now()
-		}
-		return time.Since(since) > 3*time.Second
-	})
-	for _, number := range append(promises, promise.Supply) {
-		if len(t.Regions()) > 1 {
-			t.Record.Expect(number, settled, "%v after the last payment, the nodes count %d exports as pending", patience, pending)
-		}
-	}
-	t.Record.Settled = settled
 }
 
 // finish ends every scenario: it lets all settle, reads the books from every node, and has them audited.

@@ -51,7 +51,7 @@ func sites(t *trial) {
 	t.crowd.ReadBooks(r, r.Machines())
 	t.askOldMachines(r)
 	each(r.Machines(), kill)
-	t.correctToTheEnd(promise.Corrections, restored)
+	t.correctAfterReopening(restored)
 	drafts, _ := filepath.Glob(t.Path("papers/corrections-*"))
 	for _, unsigned := range drafts {
 		rig.Must(os.Remove(unsigned))
