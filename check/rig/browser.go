@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,17 +25,23 @@ type Browser struct {
 	requested []string
 }
 
-// NewBrowser starts one that finds a region's names at one of its machines. It must be closed.
+// NewBrowser starts one that finds a region's names at one of its machines, and any other region's at its first. It must be closed.
 func (m *Machine) NewBrowser() *Browser {
 	n := m.Region.Network
 	hostname := n.Charter().Region(m.Region.ID).Hostname
 	host, port, _ := net.SplitHostPort(m.API())
 	b := &Browser{Origin: fmt.Sprintf("https://%s:%s", hostname, port)}
+	rules := []string{fmt.Sprintf("MAP *%s %s", hostname, host)}
+	for _, r := range n.Regions() {
+		if r != m.Region {
+			rules = append(rules, fmt.Sprintf("MAP *%s %s", n.Charter().Region(r.ID).Hostname, publicHost(r.place, 1)))
+		}
+	}
 	var allocator context.Context
 	allocator, b.close = chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.DisableGPU, chromedp.NoSandbox, chromedp.Env("HOME="+n.Dir), chromedp.StartTimeout(time.Minute),
 		chromedp.Flag("no-proxy-server", true), chromedp.Flag("ignore-certificate-errors", true),
-		chromedp.Flag("host-resolver-rules", fmt.Sprintf("MAP *%s %s", hostname, host)),
+		chromedp.Flag("host-resolver-rules", strings.Join(rules, ",")),
 	)...)
 	b.tab, _ = chromedp.NewContext(allocator, chromedp.WithListener(func(event any) {
 		if sent, ok := event.(*network.EventRequestWillBeSent); ok {
@@ -83,9 +90,25 @@ func (b *Browser) Read(expression string) string {
 // Await waits until an expression has a value.
 func (b *Browser) Await(expression string) (value string) {
 	if !Within(30*time.Second, func() bool { value = b.Read(expression); return value != "" }) {
-		Fail("the page never had %s. It says %q", expression, b.Read("document.body.innerText"))
+		Fail("the page never had %s. It says %q", expression, b.Text())
 	}
 	return value
+}
+
+const pageText = `document.body.innerText.replace(/\s+/g, " ")`
+
+// Text returns what the page says, on one line.
+func (b *Browser) Text() string { return b.Read(pageText) }
+
+// See waits until the page says something that matches a pattern.
+func (b *Browser) See(pattern string) {
+	b.Await(fmt.Sprintf(`new RegExp(%q).test(%s)`, pattern, pageText))
+}
+
+// Press waits for a button or a link whose words begin so, and presses it.
+func (b *Browser) Press(words string) {
+	control := fmt.Sprintf(`[...document.querySelectorAll("button, a")].find((c) => !c.disabled && c.innerText.startsWith(%q))`, words)
+	b.Await(`(` + control + `.click(), true)`)
 }
 
 // Find returns the middle of the first element that a selector matches, if there is one now.

@@ -23,18 +23,31 @@ type Desk struct {
 	network *Network
 	dir     string
 	env     []string
+	build   Build
 }
 
 // NewDesk sets up a computer, and makes a key on it.
 func (n *Network) NewDesk() *Desk {
-	d := &Desk{network: n, dir: n.NewFile("desk")}
-	Must(os.Mkdir(d.dir, 0o700))
+	d := n.EmptyDesk()
 	Copy(n.Path("office/charter"), d.dir)
 	n.Do("key", "new", "--no-passphrase", "clerk", "--dir", d.dir)
 	var file struct{ Secret *charter.Secret }
 	readJSON(filepath.Join(d.dir, "keys/clerk.key"), &file)
 	d.Key, d.Secret = file.Secret.Key(), file.Secret
 	return d
+}
+
+// EmptyDesk sets up a computer with no charter and no key.
+func (n *Network) EmptyDesk() *Desk {
+	d := &Desk{network: n, dir: n.NewFile("desk")}
+	Must(os.Mkdir(d.dir, 0o700))
+	return d
+}
+
+// Running returns the same computer, with another build of the program.
+func (d Desk) Running(build Build) *Desk {
+	d.build = build
+	return &d
 }
 
 // Office returns the computer that has the officers' and the trustees' keys.
@@ -92,7 +105,7 @@ func (d *Desk) StartUnheard(args ...string) *Job {
 func (d *Desk) start(stdout *os.File, args []string) *Job {
 	ctx, cancel := context.WithTimeout(context.Background(), 4*time.Minute)
 	job := &Job{network: d.network, cancel: cancel, began: d.network.Record.Now(), args: args}
-	job.cmd = d.network.Command(ctx, args...)
+	job.cmd = d.network.commandOf(ctx, d.build, args...)
 	job.cmd.Env = append(job.cmd.Env, "ISLANDLINE_DIR="+d.dir)
 	job.cmd.Env = append(job.cmd.Env, d.env...)
 	job.cmd.Stdout = &job.stdout

@@ -74,13 +74,16 @@ func (m *Machine) Do(args ...string) string {
 }
 
 // Configure changes settings, for the next start.
-func (m *Machine) Configure(settings map[string]any) {
+func (m *Machine) Configure(settings map[string]any) { Configure(m.Path("config.json"), settings) }
+
+// Configure changes the settings in a node's file.
+func Configure(path string, settings map[string]any) {
 	var config map[string]any
-	readJSON(m.Path("config.json"), &config)
+	readJSON(path, &config)
 	maps.Copy(config, settings)
 	text, err := json.MarshalIndent(config, "", "  ")
 	Must(err)
-	file, err := os.Create(m.Path("config.json"))
+	file, err := os.Create(path)
 	Must(err)
 	_, err = file.Write(text)
 	Must(errors.Join(err, file.Sync(), file.Close())) // The home may be on a volatileDisk.

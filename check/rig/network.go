@@ -52,6 +52,8 @@ const (
 	Current  Build = ""
 	Previous Build = "-previous" // the release before, of level 2
 	Level1   Build = "-level1"   // the release before that
+	Format2  Build = "-format2"  // the second release, whose networks must migrate
+	Exporter Build = "-exporter" // reads that release's stores
 	Odd      Build = "-odd"      // takes ids that begin with OddMark for those of sales
 )
 

@@ -20,25 +20,39 @@ func (m *Machine) MoveToVolatileDisks() {
 		dirs = append(dirs, m.Path("mark"))
 	}
 	for _, dir := range dirs {
-		disk := volatileDisk{m.Region.Network.NewFile("disk"), dir}
-		system("mkfs.ext4", "-q", "-b", "4096", "-d", dir, disk.image, "1G")
-		Must(os.RemoveAll(dir))
-		Must(os.Mkdir(dir, 0o700))
-		disk.mount()
-		m.disks = append(m.disks, disk)
-		Must(os.Chmod(dir, 0o700))
-		system("sync", "--file-system", dir)
+		m.disks = append(m.disks, m.Region.Network.moveToVolatileDisk(dir))
 	}
 }
 
+func (n *Network) moveToVolatileDisk(dir string) volatileDisk {
+	disk := volatileDisk{n.NewFile("disk"), dir}
+	system("mkfs.ext4", "-q", "-b", "4096", "-d", dir, disk.image, "1G")
+	Must(os.RemoveAll(dir))
+	Must(os.Mkdir(dir, 0o700))
+	disk.mount()
+	Must(os.Chmod(dir, 0o700))
+	system("sync", "--file-system", dir)
+	return disk
+}
+
+// NewStick mounts an empty volatile disk. Pull takes it out with no warning, and puts it back. It must be released.
+func (n *Network) NewStick() (dir string, pull, release func()) {
+	dir = n.NewFile("stick")
+	Must(os.Mkdir(dir, 0o700))
+	disk := n.moveToVolatileDisk(dir)
+	return dir, func() { loseUnsyncedWrites(disk) }, disk.release
+}
+
 // LoseUnsyncedWrites cuts the power of the volatile disks of a node that has ended, and brings them back.
-func (m *Machine) LoseUnsyncedWrites() {
-	canary := m.Path("unsynced")
+func (m *Machine) LoseUnsyncedWrites() { loseUnsyncedWrites(m.disks...) }
+
+func loseUnsyncedWrites(disks ...volatileDisk) {
+	canary := disks[0].dir + "/unsynced"
 	Must(os.WriteFile(canary, []byte("written, and never synced"), 0o600))
-	for _, disk := range slices.Backward(m.disks) {
+	for _, disk := range slices.Backward(disks) {
 		disk.cutPower()
 	}
-	for _, disk := range m.disks {
+	for _, disk := range disks {
 		disk.mount()
 	}
 	if kept, _ := os.ReadFile(canary); len(kept) > 0 && kept[0] != 0 {
@@ -48,8 +62,12 @@ func (m *Machine) LoseUnsyncedWrites() {
 
 func (m *Machine) releaseDisks() {
 	for _, disk := range slices.Backward(m.disks) {
-		_ = unix.Unmount(disk.dir, unix.MNT_DETACH) // A failure may have left it unmounted.
+		disk.release()
 	}
+}
+
+func (d volatileDisk) release() {
+	_ = unix.Unmount(d.dir, unix.MNT_DETACH) // A failure may have left it unmounted.
 }
 
 // mount replays the disk's journal. The options stop ext4 from saving, out of kindness, what nobody synced.

@@ -30,9 +30,7 @@ func historyLater(t *trial) {
 
 	t.begin(lost, record.Fault{What: "all five machines are lost", Outage: true})
 	t.cutLinks(lost)
-	each(lost.Machines(), powerCut)
-	restored := lost.Spares(origin)
-	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	restored := t.giveUp(lost, origin)
 	spares := t.shuffled(restored)
 	absent, four := spares[0], spares[1:]
 	fenced := t.begin(restored, record.Fault{What: fmt.Sprintf("spares are restored without %d, and without history", absent.Node), Outage: true})
@@ -53,14 +51,7 @@ func historyLater(t *trial) {
 	refill := t.Run("backup", "refill", backup, "--region", lost.Name)
 	t.Record.Expect(promise.Restore, refill.Exit == 0, "the refill: %v", refill)
 	t.correct(restored, restored, holm)
-	if !t.waitOutTheTerm(restored) {
-		rig.Fail("the fence cannot be lifted")
-	}
-	lift := t.signLift(restored, fence, "--unaccounted")
-	origin.Lifted = t.Record.Now()
-	t.Do("submit", lift)
-	fenced.End = t.Record.Now()
-	t.newcomer(restored)
+	t.liftAfterTheTerm(restored, fence, origin, fenced)
 
 	lineage := t.lineage(restored)
 	t.harm(restored, record.Fault{What: fmt.Sprintf("%d rejoins", absent.Node), Tries: []int{promise.CatchesUp}}, func() {

@@ -165,12 +165,8 @@ func serves(limit time.Duration, machines []*rig.Machine) bool {
 
 // restartFour needs marks, or else an operator's word that the fifth is dead.
 func (t *trial) restartFour(r *rig.Region) {
-	all := t.victims(r)
-	t.harm(r, outage(nodeFault("blackout, and %d stays off", all[0].Node), promise.Blackouts, promise.NeverLost), func() {
-		each(all, powerCut)
-		each(all[1:], start)
+	t.blackOutTheFifth(r, "stays off", func(all []*rig.Machine) {
 		if !all[0].HasMarkDevice() {
-			t.fourWait(all[1:], all[0])
 			result := t.Run("excuse", fmt.Sprint(all[0].Node), "--yes", "--region", r.Name)
 			t.Record.Expect(promise.Blackouts, result.Exit == 0, "excuse, of a node that is off: %v", result)
 		}
@@ -182,15 +178,22 @@ func (t *trial) restartFour(r *rig.Region) {
 
 // restartFourThenFive has the fifth node come late, which must end the wait with nobody's word.
 func (t *trial) restartFourThenFive(r *rig.Region) {
+	t.blackOutTheFifth(r, "is late", func(all []*rig.Machine) {
+		all[0].Start()
+		t.Record.Expect(promise.Blackouts, serves(time.Minute, all), "five nodes did not restart %s: %s", r.Name, r.Describe())
+	})
+}
+
+// blackOutTheFifth starts four nodes after a blackout. The sequel is given all five, with the absent one first.
+func (t *trial) blackOutTheFifth(r *rig.Region, fate string, sequel func(all []*rig.Machine)) {
 	all := t.victims(r)
-	t.harm(r, outage(nodeFault("blackout, and %d is late", all[0].Node), promise.Blackouts, promise.NeverLost), func() {
+	t.harm(r, outage(nodeFault("blackout, and %d %s", all[0].Node, fate), promise.Blackouts, promise.NeverLost), func() {
 		each(all, powerCut)
 		each(all[1:], start)
 		if !all[0].HasMarkDevice() {
 			t.fourWait(all[1:], all[0])
 		}
-		all[0].Start()
-		t.Record.Expect(promise.Blackouts, serves(time.Minute, all), "five nodes did not restart %s: %s", r.Name, r.Describe())
+		sequel(all)
 	})
 }
 

@@ -180,14 +180,19 @@ func (t *trial) deleteFiles(r *rig.Region) {
 	})
 }
 
+// setClock reports whether a node has set its clock wrong by so much.
+func setClock(m *rig.Machine, skew time.Duration) bool {
+	body := fmt.Appendf(nil, `{"skew": %d}`, skew.Milliseconds())
+	return m.Ask(5*time.Second, rig.Request{Path: "/v1/node/clock", Body: body, JSON: true, As: m.Region.Operator}).Problem == nil
+}
+
 // skewClocks sets two clocks wrong alike, which must move nothing.
 func (t *trial) skewClocks(r *rig.Region) {
 	some := t.victims(r)[:2]
 	skew := []time.Duration{400 * 24 * time.Hour, -time.Since(time.Unix(3600, 0))}[t.IntN(2)]
 	set := func(skew time.Duration) {
 		for _, m := range some {
-			body := fmt.Appendf(nil, `{"skew": %d}`, skew.Milliseconds())
-			if reply := m.Ask(5*time.Second, rig.Request{Path: "/v1/node/clock", Body: body, JSON: true, As: r.Operator}); reply.Problem != nil {
+			if !setClock(m, skew) {
 				m.Kill() // which sets it right
 				m.Start()
 			}

@@ -43,9 +43,7 @@ func spentLoad(t *trial) {
 	t.Do("submit", t.signCap(lost, home, limit))
 
 	t.begin(lost, record.Fault{What: "all five machines are lost", Outage: true})
-	each(lost.Machines(), powerCut)
-	restored := lost.Spares(origin)
-	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	restored := t.giveUp(lost, origin)
 	fenced := t.begin(restored, record.Fault{What: "spares are restored, behind a fence", Outage: true})
 	t.startFrom(backup, restored)
 	t.wait(1, 3)

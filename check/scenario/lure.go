@@ -25,6 +25,7 @@ func lure(t *trial) {
 	b := r.Leader().NewBrowser()
 	defer b.Close()
 	t.enrolInTheWallet(v, b)
+	removeThePIN(b)
 
 	thief := v.Open(1, 0)[0]
 	stolen := func() (balance charter.Amount) {
@@ -102,7 +103,7 @@ func thiefsPages(wallet string) http.Handler {
 }
 
 // enrolInTheWallet opens an account by an invitation, and puts 100.00 in it.
-func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
+func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) charter.Address {
 	invitation := charter.NewSecret()
 	registrar := crowd.Member{Address: v.Town.Treasury.Address, Secret: v.Region.Registrar}
 	v.Must(v.Sign(registrar, order.Invite{Invitation: invitation.Key(), Name: "Ada"}))
@@ -111,13 +112,17 @@ func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
 	b.Open(fmt.Sprintf("%s/wallet#enrol?invitation=%s.%s", b.Origin, v.Region.Name, text))
 	consent(b)
 	if b.Await(`document.querySelector(".pin, .sea .code").className`) == "pin" {
-		b.Read(typePIN + `, document.querySelector("form button").click()`)
+		b.Read(typing(rightPIN) + `, document.querySelector("form button").click()`)
 	}
 	address, err := t.Charter().ParseAddress(b.Await(`document.querySelector(".sea .code").innerText`))
 	rig.Must(err)
 	v.Must(v.Sign(v.Town.Treasury, order.Pay{To: address, Amount: 100_00}))
 	b.Await(`document.body.innerText.includes("100.00")`)
-	// A wallet from the first release has no PIN, and then only the box stands between a finger and an order.
+	return address
+}
+
+// removeThePIN makes the wallet like one from the first release, where only the box stands between a finger and an order.
+func removeThePIN(b *rig.Browser) {
 	b.Read(`indexedDB.databases().then(([{ name }]) => (indexedDB.open(name).onsuccess = ({ target }) => {
 		const change = target.result.transaction("shelf", "readwrite");
 		change.objectStore("shelf").delete(IDBKeyRange.bound("pin/", "pin0"));
@@ -126,12 +131,18 @@ func (t *trial) enrolInTheWallet(v *crowd.Visit, b *rig.Browser) {
 	b.Await(`window.unguarded`)
 }
 
-const typePIN = `document.querySelectorAll(".pin").forEach((input) => (input.value = "2580"))`
+const rightPIN = "2580"
+
+func typing(pin string) string {
+	return fmt.Sprintf(`document.querySelectorAll(".pin").forEach((input) => (input.value = %q))`, pin)
+}
 
 // consent gives the order on the screen as a member does who means to: she looks, types her PIN, ticks and presses.
-func consent(b *rig.Browser) {
+func consent(b *rig.Browser) { consentWith(b, rightPIN) }
+
+func consentWith(b *rig.Browser, pin string) {
 	b.Await(fmt.Sprintf(`document.querySelector(%q)`, consentBox))
-	b.Read(typePIN)
+	b.Read(typing(pin))
 	b.Read(`document.querySelector("form button").scrollIntoView({ block: "nearest" })`)
 	box := fmt.Sprintf(`document.querySelector(%q)`, consentBox)
 	rig.Within(time.Minute, func() bool { // A first tap may only bring the window to the front.

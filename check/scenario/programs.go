@@ -54,12 +54,18 @@ func runToAnAnswer(desk *rig.Desk, args ...string) (last record.Command) {
 	return last
 }
 
-// reportOf runs a command that must succeed, and reads what it prints with --json.
-func reportOf(desk *rig.Desk, into any, args ...string) {
-	command := runToAnAnswer(desk, append(args, "--json")...)
-	if command.Exit != record.ExitDone || json.Unmarshal([]byte(command.Stdout), into) != nil {
+// succeed runs a command that must succeed, and returns what it prints.
+func succeed(desk *rig.Desk, args ...string) string {
+	command := runToAnAnswer(desk, args...)
+	if command.Exit != record.ExitDone {
 		rig.Fail("%v", command)
 	}
+	return command.Stdout
+}
+
+// reportOf is succeed, and reads what the command prints with --json.
+func reportOf(desk *rig.Desk, into any, args ...string) {
+	rig.Must(json.Unmarshal([]byte(succeed(desk, append(args, "--json")...)), into))
 }
 
 // cutShort runs a command that is impatient, and is often killed.

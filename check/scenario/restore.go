@@ -67,9 +67,7 @@ func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGi
 	if t.IntN(3) == 0 && t.Charter().Number == 0 {
 		origin.Backup, backup = t.salvage(lost)
 	}
-	each(lost.Machines(), powerCut)
-	restored := lost.Spares(origin)
-	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	restored := t.giveUp(lost, origin)
 	onceGivenUp(lost)
 	fenced := t.begin(restored, record.Fault{What: "spares are restored, behind a fence", Outage: true})
 
@@ -86,15 +84,7 @@ func (t *trial) restoreAmong(lost, holm, voe *rig.Region, afterTheBackup, onceGi
 
 	t.correct(restored, restored, holm)
 	t.unload(holm, late)
-	if !t.waitOutTheTerm(restored) {
-		rig.Fail("the fence cannot be lifted")
-	}
-	t.say("%s: the fence is lifted", lost.Name)
-	lift := t.signLift(restored, fence, "--unaccounted")
-	origin.Lifted = t.Record.Now()
-	t.Do("submit", lift)
-	fenced.End = t.Record.Now()
-	t.newcomer(restored)
+	t.liftAfterTheTerm(restored, fence, origin, fenced)
 	t.wait(2, 4)
 
 	t.say("%s: the lost machines start again, with some members about them", lost.Name)
@@ -131,6 +121,27 @@ func (t *trial) startFrom(backup string, spares *rig.Region) {
 	})
 	each(spares.Machines(), start)
 	t.heals(spares, "its restore", promise.Restore)
+}
+
+// giveUp cuts a region's power, and gives its addresses to spares that have yet to be restored.
+func (t *trial) giveUp(lost *rig.Region, origin *record.Restore) (spares *rig.Region) {
+	each(lost.Machines(), powerCut)
+	spares = lost.Spares(origin)
+	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	return spares
+}
+
+// liftAfterTheTerm reopens a restored region whose old machines are unaccounted for.
+func (t *trial) liftAfterTheTerm(restored *rig.Region, fence string, origin *record.Restore, fenced *record.Fault) {
+	if !t.waitOutTheTerm(restored) {
+		rig.Fail("the fence cannot be lifted")
+	}
+	t.say("%s: the fence is lifted", restored.Name)
+	lift := t.signLift(restored, fence, "--unaccounted")
+	origin.Lifted = t.Record.Now()
+	t.Do("submit", lift)
+	fenced.End = t.Record.Now()
+	t.newcomer(restored)
 }
 
 // signLift returns the file of the trustees' order to lift a fence.

@@ -36,9 +36,7 @@ func revokedKeys(t *trial) {
 	t.awaitRevocation(abroad, purse)
 
 	t.begin(lost, record.Fault{What: "all five machines are lost, and spares are restored", Outage: true})
-	each(lost.Machines(), powerCut)
-	restored := lost.Spares(origin)
-	t.Record.Ledgers[lost.Ledger].GivenUp = t.Record.Now()
+	restored := t.giveUp(lost, origin)
 	t.startFrom(backup, restored)
 	t.wait(1, 3) // The fence is given its number just after the nodes are ready.
 	fence := t.fence(restored)

@@ -117,6 +117,14 @@ var All = []Scenario{
 	{Name: "older-snapshot", plan: rig.Plan{Regions: one}, only: []int{promise.CatchesUp, promise.NeverLost}, play: olderSnapshot},
 	{Name: "greed", Heavy: true, plan: rig.Plan{Regions: two, Settings: fullSize}, only: []int{promise.NoStarving}, play: greed},
 	{Name: "lure", plan: rig.Plan{Regions: one}, only: []int{promise.Pages}, play: lure},
+	{Name: "migration", plan: rig.Plan{Regions: one}, only: []int{promise.Migration}, play: migration},
+	{Name: "letters", plan: rig.Plan{Regions: three}, only: []int{promise.Letters}, play: letters},
+	{Name: "wallet", plan: rig.Plan{Regions: one}, only: []int{promise.PINs, promise.AbandonedOrders}, play: wallet},
+	{Name: "travel", plan: rig.Plan{Regions: two}, only: []int{promise.TruePages}, play: travel},
+	{Name: "till", plan: rig.Plan{Regions: one}, only: []int{promise.Closings, promise.LiveTills}, play: till},
+	{Name: "eras", plan: rig.Plan{Regions: one}, only: []int{promise.Eras}, play: eras},
+	{Name: "passphrases", plan: rig.Plan{Regions: one}, only: []int{promise.Passphrases}, play: passphrases},
+	{Name: "sticks", plan: rig.Plan{Regions: two}, only: []int{promise.Sticks}, play: sticks},
 	{Name: "clerks", plan: rig.Plan{Regions: one, Marks: one}, only: []int{promise.Outbox, promise.PayrollsAndRefunds}, play: clerks},
 }
 
