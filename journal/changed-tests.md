@@ -1158,3 +1158,15 @@ Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else ha
 ## The seed that did not recover
 
 `sim.TestANetworkRecoversAfterADiskIsVouchedFor` was expected to fail. Its seed now passes, and is one of the fixed seeds of `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`. The simulation's operator and judge are unchanged.
+
+## The outside check's wait before the first corrections
+
+`debts`, `sales-paid-again` and `sites` broke promise 48 at 2cc492d9, with seeds 3465968277, 3926575300 and 2036668940. The check's keeper, who writes none of the product, judged them wrong. **Nobody has checked the replacement.**
+
+Each lifts the fence with no corrections booked, and then wanted nothing pending before the first round. Promise 48 speaks only of the end of the corrections.
+The runbook of 5bbbacc2 puts the first round before the lift, asks for no such wait, and says that cargo may stay pending under a cap. Promise 52 needs [the hold](bugs/a-restore-doubles-the-charters-cap.md),
+since the restored books cannot know what the lost history took. That release did let such imports in at once, so the hold is a cost, and row 52 now says so.
+
+- Before the first round, every node must count as pending exactly what the restored region says that it holds, and nothing on any other route. If it holds any, its nodes must raise `cap_reached`.
+- After the first round nothing may be pending, as before. The rounds, the balances and the audits are unchanged, and so is every other recovery.
+- `sales-paid-again` keeps its old wait and its order of events, because the trustees now renew the cap. The new `sales-held` plays it with no renewal.

@@ -1236,4 +1236,16 @@ Against 505d9f60, where imports wait after a restore, `debts`, `forgotten-sales`
 ## `debts` after imports began to wait for corrections
 
 `check/run -seed 1517006604 debts` broke promise 48 in its one run after 593dff58: five exports were pending 90 s after the last payment. It passed twice before.
-The likely cause is that the scenario demands settlement before its first round, and imports now wait for that round. That is not shown, and the scenario is unchanged.
+The likely cause is that the scenario demands settlement before its first round, and imports now wait for that round. That was the cause, and [the wait was replaced](changed-tests.md#the-outside-checks-wait-before-the-first-corrections).
+
+## The last gaps
+
+Eight scenarios and verdicts 105 to 113 try parts of eleven promises that had none. L113, the TypeScript client, still has only its own test. Nobody else has read them, and no bug was planted for them.
+
+| Scenario and seeds | Broke | |
+|---|---|---|
+| `registrars` 2109058895, at 2cc492d9 | **101** | The product. A hand-over was killed after saving its order to close the account. Run again, it refused that order's twin, and replaced the hint to `resend` with another |
+| `travel` 1612784440 and 1742017994, of seven runs | **92** | The product. A wallet that had just opened showed a credited load both in the purse and on its way. In the one run that timed it, that had gone 10 ms later |
+| `migration` 919239995 | 105 | The scenario. It paid under an id with no sale's memo, which no wallet does. It now derives both ids as the wallets do |
+
+Four earlier starts of `migration`, and one each of `letters`, `wallet` and `sticks`, were abandoned for the scenarios' own mistakes in commands, files and wording.
