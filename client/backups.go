@@ -13,6 +13,7 @@ import (
 type Copied struct {
 	Copied    bool   `json:"copied" doc:"All that the region acknowledged before this request is on the disk of its backup follower"`
 	Following bool   `json:"following" doc:"The region has a backup follower. If not, copied is always false"`
+	Awaited   bool   `json:"awaited,omitempty" doc:"The region confirms a revocation, freeze or recovery only once it is copied"`
 	Lineage   string `json:"lineage" doc:"As in the status. It changes at a restore"`
 }
 

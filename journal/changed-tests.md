@@ -1155,6 +1155,8 @@ Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else ha
 
 - `later_orders.txtar` and `replaced_purse.txtar` give `--only-here` where a purse pays a payroll. The first also wants the refusal without it.
 - `later_orders.txtar` wanted a member's raise to be accepted and to leave her saved lowering. [That let `resend` end the raise](bugs/a-saved-lowering-ended-a-later-limit.md). It now wants the raise refused, the lowering resent, and then both in force.
+- `revoke_abroad.txtar` wanted exit 4, "nothing happened", of a revocation that the purse had applied. [That was the bug](bugs/a-revocation-at-a-purse-exited-busy-though-applied.md). It now wants 5.
+
 ## The seed that did not recover
 
 `sim.TestANetworkRecoversAfterADiskIsVouchedFor` was expected to fail. Its seed now passes, and is one of the fixed seeds of `sim.TestEveryPromiseHoldsOnFixedAndFreshSeeds`. The simulation's operator and judge are unchanged.

@@ -176,6 +176,9 @@ func (c handOverCommand) finish(s *session, by *actor, address charter.Address, 
 		return failf("%s was handed to that key before, and has had other keys added since. They still work. Nothing was changed.", account).
 			hinting("to end them all, make a new key on the phone, and hand the account to that")
 	}
+	if err := s.confirmCopied(by, account+" has only that key"); err != nil {
+		return err
+	}
 	state := "recovered"
 	if c.Heir != "" {
 		switch {
@@ -213,7 +216,9 @@ func (c handOverCommand) signFirst(s *session, by *actor, recovery order.Recover
 		note.Errand = order.Inheritance
 		// Whoever has the dead member's phone must not spend meanwhile.
 		if _, err := s.send(by, orderFlags{}, order.Freeze{Account: recovery.Account, Frozen: true}); err != nil {
-			return err
+			f := failureOf(err)
+			f.Message = "the hand-over was not begun, since the freeze that comes first was not confirmed: " + f.Message
+			return f
 		}
 		s.forgetReported()
 	}

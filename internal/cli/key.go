@@ -203,7 +203,20 @@ func (c revokeKeyCommand) Run(s *session) error {
 			return s.revokeAbroad(member, account.Home, c.Change.Order, revoke)
 		}
 	}
-	return s.sendAndReport(member, c.Change.Order, revoke, revoked)
+	return s.revoke(member, c.Change.Order, revoke, revoked)
+}
+
+// revoke gives the refusal of a key that is gone only once a restore would not bring it back.
+func (s *session) revoke(by *actor, flags orderFlags, revoke order.RevokeKey, done string, args ...any) error {
+	err := s.sendAndReport(by, flags, revoke, done, args...)
+	if isUnknownKey(err) {
+		return cmp.Or(s.confirmCopied(by, s.addressOf(by)+" has no such key. It may have been revoked before"), err)
+	}
+	return err
+}
+
+func isUnknownKey(err error) bool {
+	return err != nil && failureOf(err).Code == client.Code(ledger.UnknownKey.Code())
 }
 
 const revoked = "Revoked. A travel purse hears of it by the next link or boat."
@@ -211,7 +224,7 @@ const revoked = "Revoked. A travel purse hears of it by the next link or boat."
 // revokeAbroad revokes a key at a purse, which cannot wait for a boat, and then at its home, which never hears from a purse.
 func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revoke order.RevokeKey) error {
 	// The purse may have done so on an earlier try, and may hear from home in any case.
-	abroad := s.sendAndReport(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.region.Name)
+	abroad := s.revoke(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.region.Name)
 	address, err := s.charter.ParseAddress(home)
 	if err != nil {
 		return err
@@ -221,18 +234,22 @@ func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revo
 		if flags.ID != nil {
 			flags.Generation = &member.region.Generation // That given was the purse's region's, and to revoke twice does no harm.
 		}
-		err = s.sendAndReport(member, flags, revoke, revoked)
+		err = s.revoke(member, flags, revoke, revoked)
 	}
 	if err != nil {
 		if abroad != nil {
 			s.fail(abroad)
 		}
 		f := failureOf(err)
+		deniesAnyChange := f.exit == exitBusy || f.exit == exitNotNow
+		if abroad == nil && deniesAnyChange || abroad != nil && failureOf(abroad).exit == exitUnknown {
+			f.Answer, f.exit = client.Unknown, exitUnknown // Home's answer is not true of the whole.
+		}
 		f.Message = fmt.Sprintf("the key may still be able to spend %s, at home: %s", home, f.Message)
 		return f.hinting("revoke it there, without --region, once %s can be reached; or have a registrar there freeze the account", s.regionName(address.Region))
 	}
-	if abroad != nil && failureOf(abroad).Code != client.Code(ledger.UnknownKey.Code()) {
-		return abroad
+	if isUnknownKey(abroad) {
+		return nil
 	}
-	return nil
+	return abroad
 }

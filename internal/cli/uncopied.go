@@ -80,6 +80,22 @@ func (s *session) isCopied(region *client.Client) bool {
 	return err == nil && answer.Copied
 }
 
+// confirmCopied comes between a read, which never waits for the follower, and the word that a revocation, freeze
+// or recovery was made before. It fails where the region would withhold that order's receipt. found is what was read.
+func (s *session) confirmCopied(by *actor, found string) error {
+	answer, err := by.Copied(s.patience())
+	if client.CodeOf(err) == client.CodeNotFound || err == nil && (answer.Copied || !answer.Awaited) {
+		return nil // A node that lacks the route waits for no follower.
+	}
+	f := unknownf("%s, but the backup follower is not known to have that, so a restore of the region may undo it.", found)
+	if err != nil {
+		f.Message += fmt.Sprintf(" %s did not say: %s", by.region.Name, cause(err))
+		return f.hinting("run this command again")
+	}
+	f.Code = client.CodeNotCopied
+	return f.hinting("tell the operator of %s, and run this command again once the follower is back", by.region.Name)
+}
+
 func (kept uncopiedOrder) forget() {
 	_ = durable.Remove(durable.Local, kept.path) // One that stays is only asked about again.
 }

@@ -89,5 +89,6 @@ func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
 	}
 	_, feed := n.follower()
 	copied := feed != nil && n.awaitCopy(ctx, n.Store.Applied().Index, copiedTimeout) == nil
-	return client.Copied{Copied: copied, Following: feed != nil, Lineage: n.runner.Status().ClusterID.String()}, nil
+	awaited, err := n.awaitsFollower()
+	return client.Copied{Copied: copied, Following: feed != nil, Awaited: awaited, Lineage: n.runner.Status().ClusterID.String()}, err
 }

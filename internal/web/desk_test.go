@@ -260,3 +260,23 @@ func anUnconfirmedFreezeIsKept(t *testing.T, w *world, backup, restore func()) {
 	later.open(w.front(w.skerry) + "/console#desk")
 	later.see("forgotten the freeze of " + robbed.address)
 }
+
+func TestAFreezeThatTheFollowerLacksIsNotShownAsDone(t *testing.T) {
+	w := calm(t)
+	una, console := w.openAccount(t, "Una"), w.console(t, "skerry-registrar-1")
+	console.see("Members")
+	console.freeze(una)
+	console.see("before you thaw it")
+	console.lacks("a restore may undo it")
+	console.await(`const real = fetch;
+		window.fetch = async (url, options) => {
+			const reply = await real(url, options);
+			if (!url.includes("/v1/copied") || !reply.ok) return reply;
+			return new Response(JSON.stringify({ ...(await reply.json()), awaited: true }), { headers: reply.headers });
+		};
+		dispatchEvent(new Event("hashchange"));
+		return true`)
+	console.see("before you thaw it", "a restore may undo it")
+	console.await(`location.hash = %s; return true`, "second-registrar?address="+una.address)
+	console.see("Nothing waits for a second registrar", "a restore may undo it")
+}

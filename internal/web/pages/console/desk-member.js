@@ -41,6 +41,21 @@ export async function readMember(app, address = "") {
 /** @param {Held} held */
 export const whose = ({ name, address, home }) => facts(["Name", name], ["Address", address], ["Travel purse of", home]);
 
+/**
+ * The registry shows a freeze or a recovery whose receipt the region still withholds. This is the warning that goes with it.
+ *
+ * @param {Console} app
+ * @param {Held} held
+ */
+export async function unconfirmed({ network }, { frozen, last_recovery }) {
+  if (!frozen && /^0*$/.test(last_recovery)) return false;
+  const isSafe = await network.here.ask("/v1/copied").then(
+    (/** @type {{ copied: boolean, awaited?: boolean }} */ { copied, awaited }) => copied || !awaited,
+    (/** @type {Error & { code?: string }} */ problem) => problem.code === "not_found", // A node that lacks the route waits for no follower.
+  );
+  return !isSafe && note("wait", `The backup follower is not known to have this account's last ${frozen ? "freeze or recovery" : "recovery"}, so a restore may undo it. Tell the operator.`);
+}
+
 /** @param {Console} app @param {Held} held */
 export async function freeze(app, { address, account, history }) {
   const { bytes } = await signOrder(app, bodies.freeze(account));
@@ -65,6 +80,7 @@ export async function member(app, { address }, signal) {
   return [
     heading("Member", "#desk"),
     h("section.card.stack", whose(held), h("p", frozen && badge("bad", "Frozen"), " ", closed && badge("bad", "Closed to payments"), !frozen && !closed && badge("good", "Open"))),
+    await unconfirmed(app, held),
     handover && note("wait", `The ${handover.errand} of this account waits for a second registrar. `, h("a", { href: link("second-registrar", { address }) }, "Go on with it")),
     frozen
       ? change(() => thaw(app, held), "No lost phone can still use this account", `It can be paid, but cannot spend. ${advice}`, h("button.quiet", "Thaw the account"))

@@ -1,7 +1,7 @@
 // @ts-check
 // Two registrars give an account to a new phone, or to an heir's. Each scans that phone for herself.
 
-import { freeze, readMember, thaw, whose } from "/console/desk-member.js";
+import { freeze, readMember, thaw, unconfirmed, whose } from "/console/desk-member.js";
 import { bodies, give, protect } from "/console/desk-orders.js";
 import { countersign, newPart, Signer } from "/console/spending.js";
 import { fromBase64, sha256 } from "/lib/bytes.js";
@@ -89,7 +89,7 @@ export async function recover(app, { address, heir }, signal) {
 export async function secondRegistrar(app, { address }, signal) {
   const held = await readMember(app, address);
   const title = [heading("Second registrar", link("member", { address })), h("section.card", whose(held))];
-  if (!held.handover) return [title, note("plain", "Nothing waits for a second registrar.")];
+  if (!held.handover) return [title, note("plain", "Nothing waits for a second registrar."), await unconfirmed(app, held)];
   const { by, errand, text, key, order } = held.handover;
   const isHeir = errand === "inheritance";
   const second = app.keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && app.network.here.registrars.includes(id));
