@@ -96,7 +96,7 @@ type Backup struct {
 	store.SnapshotInfo
 	dir    Dir
 	number int
-	// endNoted means that it is the base of a follower that notes how far its log reaches.
+	// endNoted means that it is the base of a follower that notes how far its log reaches, or may be.
 	endNoted bool
 }
 
@@ -150,7 +150,11 @@ func (d Dir) open(number int) (_ *Backup, err error) {
 		return nil, rows.failure
 	}
 	var summary Summary
-	b.endNoted = d.readNote(summaryName(number), &summary) == nil && summary.Checksum != nil
+	if d.readNote(summaryName(number), &summary) == nil {
+		b.endNoted = summary.Checksum != nil
+	} else {
+		b.endNoted = d.isHistory() // Every follower writes the summary before the state, so it has been lost.
+	}
 	for _, label := range b.Volumes {
 		if d.exists(d.lackPath(label)) && !d.holds(d.volumePath(label)) {
 			goWithout(&b.SnapshotInfo, label)

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -44,6 +45,12 @@ type History struct {
 func (d Dir) IsFollowers() bool {
 	numbers, _ := numbered[int](d, historyForm)
 	return len(numbers) > 0 || d.exists(d.path(followerLockName))
+}
+
+// isHistory reports whether anything that only a follower writes is left in the directory, or beside it.
+func (d Dir) isHistory() bool {
+	signs := []string{d.path(logDir), d.path(reachedName), d.path(checksumsName), d.path("..", followerLockName)}
+	return slices.ContainsFunc(signs, d.exists)
 }
 
 // Histories returns those in a follower's directory, oldest first.
@@ -99,7 +106,15 @@ func (h *History) readNotes() error {
 	}
 	h.Reached, h.tail, h.proof, h.baseNumber = reached.Cursor, reached.Tail, reached.Proof, number
 	h.Base, h.closed = base, err != nil || why != "" || h.Contradicted != nil || base != nil && h.keyID == ""
-	return nil
+	if h.closed || h.keyID != "" {
+		return nil
+	}
+	// Even with no state, nothing says which key its other files are under.
+	paths, err := h.encryptedFiles()
+	if h.closed = len(paths) > 0; errors.Is(err, fs.ErrNotExist) {
+		return nil // The folder is made before a base is fetched, and the notes are read again if that fails.
+	}
+	return err
 }
 
 // takes reports whether a history may go on with what a node offers.

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
@@ -284,4 +285,74 @@ func TestAFollowerGoesOnThoughTheEmptyFolderOfItsLogIsLost(t *testing.T) {
 	f.ok(os.Remove(filepath.Join(f.dir.Path, "history-0001", "log")))
 	f.pay()
 	f.catchUp()
+}
+
+// lose deletes what some patterns match in the first history.
+func (f *followed) lose(patterns ...string) {
+	for _, pattern := range patterns {
+		paths, _ := filepath.Glob(filepath.Join(f.dir.Path, "history-0001", pattern))
+		if len(paths) == 0 {
+			f.t.Fatalf("the copy has no %s", pattern)
+		}
+		for _, path := range paths {
+			f.ok(os.RemoveAll(path))
+		}
+	}
+}
+
+func TestAFollowerBeginsAgainIfItsStateAndItsKeyIDAreLost(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t)
+	nodetest.Eventually(t, "a volume is closed", func(context.Context) bool {
+		f.Submit(pay(f.Region, 3, 4, 1))
+		return f.Nodes[1].ClosedVolumes() > 0
+	})
+	f.open()
+	f.catchUp()
+	f.ok(f.follower.Close())
+	f.lose("state-*", "key-id.json")
+	key := f.dir.Key
+	f.dir.Key = backup.Key{} // A real follower has none.
+	f.open()
+	f.dir.Key = key
+	defer f.follower.Close()
+	f.catchUp()
+	if end, err := f.restorable(); err != nil || end < f.claimed {
+		t.Errorf("it claims entry %d, and a restore ends at %d: %v", f.claimed, end, err)
+	}
+}
+
+func TestAFollowersCopyWithNoSummaryDoesNotPassAsWhole(t *testing.T) {
+	t.Parallel()
+	sound := newFollowed(t)
+	sound.open()
+	sound.catchUp()
+	sound.pay()
+	sound.catchUp()
+	sound.ok(sound.follower.Close())
+	for _, lost := range [][]string{{"log"}, {"log/*"}, {"log", "checksums.json"}, {"log", "../follower.lock"}} {
+		f := *sound
+		f.dir.Path = t.TempDir()
+		f.ok(os.CopyFS(f.dir.Path, os.DirFS(sound.dir.Path)))
+		f.lose(append(lost, "summary-*", "reached.json")...)
+		if end, err := f.restorable(); !errors.As(err, new(backup.Gap)) {
+			t.Errorf("without %s, a restore ends at entry %d of %d, and says: %v", lost, end, f.claimed, err)
+		}
+	}
+}
+
+func TestAFollowersBareStateDoesNotPassAsANightlyBackup(t *testing.T) {
+	if knownbug.StillFails(t, "a-followers-bare-state-passes-as-a-nightly", `passes as whole`) {
+		return
+	}
+	f := newFollowed(t)
+	f.open()
+	f.catchUp()
+	f.pay()
+	f.catchUp()
+	f.ok(f.follower.Close())
+	f.lose("log", "summary-*", "reached.json", "checksums.json", "../follower.lock")
+	if end, err := f.restorable(); err == nil {
+		t.Errorf("a copy that ends at entry %d of %d passes as whole", end, f.claimed)
+	}
 }
