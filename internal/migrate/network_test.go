@@ -195,6 +195,18 @@ func (n *network) keepsItsOpenLedger(program string, importing []string) {
 			check(n.T, os.Rename(path+".lost", path))
 		}
 	}
+
+	// The charter is put back from before the migration, and the data stays.
+	swap := func() {
+		now, old := filepath.Join(home, "charter"), filepath.Join(home, "before-migration", "charter")
+		check(n.T, os.Rename(now, now+"~"))
+		check(n.T, os.Rename(old, now))
+		check(n.T, os.Rename(now+"~", old))
+	}
+	swap()
+	n.fails("Nothing was changed", program, importing...)
+	must(os.Stat(filepath.Join(home, "data", "store")))(n.T)
+	swap()
 	check(n.T, n.Start(n.ctx))
 }
 

@@ -20,6 +20,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
+- [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
@@ -211,6 +212,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
+- [A hand-over that was run again confirmed what the follower lacked](a-hand-over-run-again-confirmed-what-the-follower-lacked.md)
+- [A half-copied follower passed as a nightly backup](a-half-copied-follower-passed-as-a-nightly.md)
+- [An import on a home from before the migration moved a live ledger aside](an-import-on-an-old-home-moved-a-live-ledger.md)
 
 ## Wrong answers
 
@@ -531,6 +535,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
 - [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
+- [A revocation at a purse exited "busy" though it was applied](a-revocation-at-a-purse-exited-busy-though-applied.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -703,6 +708,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 - [Webhooks ended when a purse was replaced](webhooks-end-when-a-purse-is-replaced.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
+- [A follower never mended a history with no state and no key id](a-follower-never-mended-a-history-with-no-state-or-key-id.md)
 
 ## Security
 

@@ -72,6 +72,12 @@ func (d Dir) HoldsLedger() bool {
 	return d.CheckEmpty() != nil && (err != nil || log.Owner != "")
 }
 
+// HoldsLogOf reports whether the log is in this release's format, and is an owner's in a founded region.
+func (d Dir) HoldsLogOf(owner string) bool {
+	log, err := raftlog.Peek(d.FS, d.Log())
+	return err == nil && log.Owner == owner && log.ClusterID != 0
+}
+
 // StartedEmpty reports whether the node has run with no ledger and no cluster id. It has then made a log that holds nothing.
 func (d Dir) StartedEmpty() bool {
 	log, err := raftlog.Peek(d.FS, d.Log())
