@@ -18,4 +18,4 @@ Every other file that only a follower writes now counts as a sign. Refusing each
 
 ## Known issue
 
-Copy the follower's whole directory, and check the date that `backup verify` prints.
+Copy the follower's whole directory.
