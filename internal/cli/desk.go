@@ -250,7 +250,9 @@ func (s *session) releaseToHeir(by *actor, address charter.Address, was client.R
 	if err == nil {
 		_, err = s.send(by, orderFlags{}, order.Freeze{Account: address.Account, Replaces: was.LastFreeze})
 	}
-	if err != nil {
+	if err != nil && failureOf(err).exit == exitUsage { // A saved order is in the way, and would stop a closure or a thaw by hand too.
+		return failureOf(err).hinting(`the heir has the account. To finish, run "islandline resend", and then this command again`)
+	} else if err != nil {
 		return failureOf(err).hinting(`the heir has the account. Finish with "islandline account close" and "islandline account thaw"`)
 	}
 	return s.report(fields{"state": "inherited"}, "%s now has only the heir's key. It is closed to payments, and the heir can pay out all that it holds.", account)

@@ -709,6 +709,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Webhooks ended when a purse was replaced](webhooks-end-when-a-purse-is-replaced.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 - [A follower never mended a history with no state and no key id](a-follower-never-mended-a-history-with-no-state-or-key-id.md)
+- [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
 
 ## Security
 
