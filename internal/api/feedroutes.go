@@ -161,7 +161,7 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 	if f.sent.Seq > count {
 		return refuse(client.CodeNotFound, "the history has only %d lines", count)
 	}
-	f.sent.History = view.HistoryName()
+	f.sent.History, f.home = view.HistoryName(), account.Home
 	f.opening = newPiece()
 	if f.skips {
 		f.opening.addEvent("account", f.server.summary(view, account))

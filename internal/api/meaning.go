@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -20,7 +19,7 @@ type gloss struct {
 	refunds uint64
 }
 
-// plainGloss is that of a posting for which needsBooks is false.
+// plainGloss is what a posting alone tells.
 func plainGloss(currency charter.Currency, p *ledger.Posting) (g gloss) {
 	switch p.Kind {
 	case ledger.Paid, ledger.Received, ledger.Imported:
@@ -59,44 +58,42 @@ func (g gloss) withMemo(currency charter.Currency, p *ledger.Posting) gloss {
 	return g
 }
 
-// A household says where an account's holder has her other accounts.
-type household struct {
-	home   charter.Address
-	purses []charter.RegionID
-}
-
-func householdOf(view *store.View, id charter.AccountID) household {
-	account, _ := view.Account(id)
-	return household{account.Home, view.Purses(id)}
-}
-
-// needsBooks is false for an ordinary sale, so that a till's feed reads nothing.
-func (h household) needsBooks(p *ledger.Posting) bool {
+// needsBooks is false for a payment received, so that a till's feed reads nothing. The caller must also ask
+// the books about an import that may be from the account's own purse. Home is whose purse the account is, if it is one.
+func needsBooks(p *ledger.Posting, home charter.Address) bool {
 	switch p.Kind {
 	case ledger.Exported, ledger.Returned, ledger.MovedIn, ledger.RefundReceived, ledger.Corrected:
 		return true
 	case ledger.Imported:
-		return p.Counterparty == h.home || slices.Contains(h.purses, p.Counterparty.Region)
+		return p.Counterparty == home
 	}
 	return false
 }
 
 // A glosser works out what one account's lines mean. Nothing else does.
 type glosser struct {
-	household
-	network  *charter.Charter
-	view     *store.View
-	imported ledger.ImportReader
+	home    charter.Address
+	purses  []charter.RegionID
+	network *charter.Charter
+	view    *store.View
+	imports importReader
+	refunds refundReader
 }
 
-func (s *Server) glosser(view *store.View, account charter.AccountID) *glosser {
-	return &glosser{householdOf(view, account), s.node.Charter(), view, view.ImportReader()}
+func (s *Server) glosser(view *store.View, id charter.AccountID) *glosser {
+	account, _ := view.Account(id)
+	history := view.HistoryName()
+	return &glosser{
+		home: account.Home, purses: view.Purses(id), network: s.node.Charter(), view: view,
+		imports: importReader{view: view.View, history: history, known: &s.deliveries},
+		refunds: refundReader{lines: view, history: history, known: &s.refunded},
+	}
 }
 
 // gloss says what the posting alone tells if the rest is in a volume out of reach, since that must not hide a later line.
 func (b *glosser) gloss(p *ledger.Posting) gloss {
 	g := plainGloss(b.network.Currency, p)
-	if b.needsBooks(p) {
+	if needsBooks(p, b.home) || p.Kind == ledger.Imported && slices.Contains(b.purses, p.Counterparty.Region) {
 		ledger.WithinReach(func() { g = b.lookUp(p, g) })
 	}
 	return g
@@ -123,7 +120,7 @@ func (b *glosser) lookUp(p *ledger.Posting, plain gloss) gloss {
 	case p.Kind == ledger.Exported || p.Kind == ledger.Returned:
 		g = b.ofExport(p)
 	case p.Counterparty.Region == b.view.Region():
-		plain.About = cmp.Or(b.refundedLocally(p), plain.About)
+		plain.About = cmp.Or(b.refunds.about(p), plain.About)
 	default:
 		g = b.ofImport(p)
 	}
@@ -142,7 +139,7 @@ func (b *glosser) ofExport(p *ledger.Posting) (g gloss) {
 
 func (b *glosser) ofImport(p *ledger.Posting) (g gloss) {
 	here, there := b.view.Region(), p.Counterparty.Region
-	record, found := b.imported(there, p.Index)
+	record, found := b.imports.originOf(there, p.Index)
 	switch {
 	case p.Kind == ledger.Imported && p.Counterparty == b.home:
 		g.Purpose = client.PurposeOwn
@@ -177,49 +174,4 @@ func (b *glosser) ofCorrection(p *ledger.Posting) (g gloss) {
 		g.About.Payment = mistake.Name(client.ExportID{Source: payee.Region, Destination: payer.Region, Index: e.Ref}, 0)
 	}
 	return g
-}
-
-// refundedLocally names the payment that a refund from this region gives back. Only the sender's line of it says.
-func (b *glosser) refundedLocally(refund *ledger.Posting) client.About {
-	payee := refund.Counterparty.Account
-	first, last := b.view.Between(payee, refund.Time, refund.Time+1)
-	for sent := range b.from(payee, first, last) {
-		if sent.Kind == ledger.RefundSent && sent.Order == refund.Order {
-			return b.received(payee, sent.Index)
-		}
-	}
-	return client.About{}
-}
-
-// received names the payment at a line of its payee's.
-func (b *glosser) received(payee charter.AccountID, seq uint64) (about client.About) {
-	var payment ledger.Posting
-	later := 0
-	for row := range b.from(payee, seq, b.view.Postings(payee)) {
-		switch {
-		case row.Seq == seq:
-			payment = row
-		case row.Kind == ledger.Corrected: // A debt may be collected between two rows.
-		case row.Order != payment.Order || row.Counterparty != payment.Counterparty:
-			return about
-		case row.Amount == payment.Amount:
-			later++
-		}
-		about = client.About{Payment: mistake.Name(payment.Order, later), Amount: payment.Amount}
-	}
-	return about
-}
-
-// from yields an account's postings with first <= seq <= last, or none if first is zero.
-func (b *glosser) from(account charter.AccountID, first, last uint64) iter.Seq[ledger.Posting] {
-	const atOnce = 16
-	return func(yield func(ledger.Posting) bool) {
-		for seq := first; 0 < seq && seq <= last; seq += atOnce {
-			for _, p := range b.view.After(account, seq-1, int(min(atOnce, last-seq+1))) {
-				if !yield(p) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -9,20 +10,29 @@ import (
 
 // What the books know of a line beyond its posting. No rule depends on it.
 
-// An ImportReader returns the record of an export that has come here, unless it came under an earlier release.
-type ImportReader func(source charter.RegionID, index uint64) (certificate.Export, bool)
+// IsFromOwnPurse reports whether the line that the books are being given is a payment from its account's own purse.
+func (l *Ledger) IsFromOwnPurse(posting *Posting) bool {
+	return posting == &l.imported && posting.Kind == Imported && l.importedOwn
+}
 
-// ImportReader returns one that opens a slice once for a run of its records.
-func (v View) ImportReader() ImportReader {
-	archive := v.archive()
-	return func(source charter.RegionID, index uint64) (certificate.Export, bool) {
-		if held, found := v.pieceWith(source, certificate.Exports, index); found && !v.PredatesOpening(source, index) {
-			for _, export := range archive.open(held.archived).ExportsIn(certificate.Interval{First: index, End: index + 1}) {
-				return *export, true
-			}
-		}
-		return certificate.Export{}, false
-	}
+// A Delivery is a run of another region's exports that came in one slice. Within a history it never changes.
+type Delivery struct {
+	certificate.Interval
+	Source   charter.RegionID
+	archived uint64
+}
+
+// DeliveryOf returns the one that brought an export, unless that came under an earlier release.
+func (v View) DeliveryOf(source charter.RegionID, index uint64) (Delivery, bool) {
+	held, found := v.pieceWith(source, certificate.Exports, index)
+	opened, _ := v.count(openingTable, key(uint64(source)))
+	held.First = max(held.First, opened)
+	return Delivery{held.Interval, source, held.archived}, found && held.Contains(index)
+}
+
+// Delivered yields the exports of a delivery. It reads and opens their whole slice.
+func (v View) Delivered(d Delivery) iter.Seq2[uint64, *certificate.Export] {
+	return v.archive().open(d.archived).ExportsIn(d.Interval)
 }
 
 // CorrectionBehind returns the correction of an export that a line books, unless its account only stands in for another.

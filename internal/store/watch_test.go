@@ -114,6 +114,25 @@ func TestImportsWakeNobodyAndASaleIsNotLostAmongThem(t *testing.T) {
 	}
 }
 
+func TestAWatchSaysWhetherItsAccountsOwnPursePaidAnImport(t *testing.T) {
+	m := newMarket(t)
+	w := watch(t, m.Store, stall, 0)
+	for _, whose := range []charter.AccountID{buyer, stall, buyer} {
+		from := m.source.Size()
+		m.source.Export(certificate.Export{Payer: 70 + whose, Payee: stall, Amount: 1, Made: m.now, Home: charter.Address{Region: home, Account: whose}})
+		raw := m.source.Slice(from, from+1)
+		m.run(func(l *ledger.Ledger) string {
+			check(l.ApplySlice(m.now, raw))
+			return ""
+		}, m.imports(1))
+		w.Take(func(news News) {
+			if len(news.Postings) != 2 || news.OwnPurse != (whose == stall) {
+				t.Errorf("a payment from the purse of account %d gave %+v", whose, news)
+			}
+		})
+	}
+}
+
 func TestAWatchIsGivenNothingOfTheCommitThatRevokesItsKey(t *testing.T) {
 	m := newMarket(t)
 	m.run(m.entry(m.sign(stall, keyOf(stall, 0), order.AddKey{Key: keyOf(stall, 1)})))

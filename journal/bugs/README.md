@@ -532,6 +532,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
+- [A feed called a member's own money a payment](a-feed-called-own-money-a-payment.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
 - [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
@@ -855,6 +856,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
+- [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
+- [Sales waited behind a flood at the tills of traders who had a purse abroad](sales-waited-behind-a-flood-if-the-trader-had-a-purse.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 - [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
 
