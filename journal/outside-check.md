@@ -1249,3 +1249,6 @@ Eight scenarios and verdicts 105 to 113 try parts of eleven promises that had no
 | `migration` 919239995 | 105 | The scenario. It paid under an id with no sale's memo, which no wallet does. It now derives both ids as the wallets do |
 
 Four earlier starts of `migration`, and one each of `letters`, `wallet` and `sticks`, were abandoned for the scenarios' own mistakes in commands, files and wording.
+
+`history-later` 3901785896, at cacc1e5e, broke 1, 7 and 29. Before the refill, two reads gave a `refund_received` line with no `about`, and the final history has one.
+A trial judge that ignored just that field passed the kept record, so nothing was rolled back and no sum differed. The API's manual allows the omission, but promise 29 says that lines never change. So the judge stays as it is.
