@@ -3,6 +3,7 @@ package typescript_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -19,13 +20,18 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/webhook"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -183,6 +189,44 @@ func (w *world) shopThroughCrashes(t *testing.T) {
 	if forged := must(http.Post(origin+"/webhook", "application/json", strings.NewReader("{}")))(t); forged.StatusCode != http.StatusBadRequest {
 		t.Errorf("a webhook with no signature got %s", forged.Status)
 	}
+	w.shopThroughARestore(t, origin, dir+"/secret")
+}
+
+// shopThroughARestore gives the shop the events that a forwarder would.
+func (w *world) shopThroughARestore(t *testing.T, origin, secretFile string) {
+	signer := must(standard.NewWebhook(strings.TrimSpace(string(must(os.ReadFile(secretFile))(t)))))(t)
+	tell := func(kind string, data webhook.Data) {
+		body, now := must(json.Marshal(webhook.Event{Type: kind, Data: data}))(t), time.Now()
+		request := must(http.NewRequest(http.MethodPost, origin+"/webhook", bytes.NewReader(body)))(t)
+		request.Header.Set(standard.HeaderWebhookID, data.ID)
+		request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+		request.Header.Set(standard.HeaderWebhookSignature, must(signer.Sign(data.ID, now, body))(t))
+		check(t, must(http.DefaultClient.Do(request))(t).Body.Close())
+	}
+	says := func(p purchase, words string) {
+		t.Helper()
+		if page := p.page(t); !strings.Contains(page, words) {
+			t.Errorf("the page lacks %q: %s", words, page)
+		}
+	}
+	paid, other := w.buy(t, origin), w.buy(t, origin)
+	export := client.ExportID{Source: 2, Destination: 1}
+	payment := webhook.Data{ID: "payment", Sale: regexp.MustCompile(`sale=(\w+)`).FindStringSubmatch(paid.first)[1]}
+	payment.Line = client.Line{Kind: client.KindImported, Amount: 12_40, Counterparty: "holm-1-abcd", Export: &export}
+	tell(webhook.PaymentReceived, payment)
+	says(paid, "<h2>Paid")
+	tell(webhook.LineForgotten, payment)
+	says(paid, "Ask us before you pay again")
+
+	correction := webhook.Data{ID: "correction", Line: client.Line{Kind: client.KindCorrected, Amount: 12_40}}
+	correction.Meaning = client.Meaning{Purpose: client.PurposePayment, Corrects: client.Correction{Export: export, Counterparty: payment.Counterparty}}
+	tell(webhook.LineAdded, correction)
+	says(paid, "<h2>Paid")
+	says(other, "Waiting for payment")
+
+	correction.ID, correction.Corrects.Export.Index = "of a payment that the shop never heard of", 1
+	tell(webhook.LineAdded, correction)
+	says(other, "Ask us before you pay again")
 }
 
 // port is one that the network has claimed, and does not use.

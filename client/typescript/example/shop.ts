@@ -24,8 +24,11 @@ const account = await Account.open({
 });
 const secret = readFileSync(setting("SECRET"), "utf8");
 
-/** `payments` has the id of each line that paid it. So a webhook that comes twice changes nothing. */
-type Order = Sale & { page: string; payments: string[] };
+/**
+ * `payments` has the id of each line that paid it. So a webhook that comes twice changes nothing. `forgotten` has the export
+ * and payer of each payment from abroad that a restore took back. `inDoubt` means that the buyer may have paid all the same.
+ */
+type Order = Sale & { page: string; payments: string[]; forgotten?: string[]; inDoubt?: boolean };
 
 const ordersFile = process.env.ORDERS ?? "orders.json";
 const orders = existsSync(ordersFile) ? (JSON.parse(readFileSync(ordersFile, "utf8")) as Order[]) : [];
@@ -52,15 +55,26 @@ function newOrder(): Order {
 }
 
 function hear(event: Event): void {
+  const { type, data } = event;
+  const { export: exported, counterparty } = data.corrects ?? data;
+  const crossing = `${exported} ${counterparty}`;
+  // The trustees make a forgotten payment good by a correction, which names its export and not its sale.
+  const priced = type === "line.added" && data.corrects && data.purpose === "payment" ? orders.filter(({ amount }) => amount === data.amount) : [];
+  const madeGood = priced.find(({ forgotten }) => forgotten?.includes(crossing));
+  if (!madeGood) for (const order of priced) order.inDoubt ||= !order.payments.length;
   for (const order of orders) {
-    if (pays(event, order)) order.payments = [...new Set([...order.payments, event.data.id])];
-    if (event.type === "line.forgotten") order.payments = order.payments.filter((id) => id !== event.data.id);
+    if (pays(event, order) || order === madeGood) order.payments = [...new Set([...order.payments, data.id])];
+    if (type !== "line.forgotten" || !order.payments.includes(data.id)) continue;
+    order.payments = order.payments.filter((id) => id !== data.id);
+    order.inDoubt = true;
+    if (exported) order.forgotten = [...(order.forgotten ?? []), crossing];
   }
   save();
 }
 
-function describe({ payments, link, code, amount }: Order): string {
+function describe({ payments, inDoubt, link, code, amount }: Order): string {
   if (payments.length) return `<h2>Paid</h2><p>Thank you.${payments.length > 1 ? " It was paid more than once: ask us for a refund." : ""}`;
+  if (inDoubt) return `<meta http-equiv="refresh" content="2"><h2>Not confirmed</h2><p>The ledger has been restored, and this may have been paid. Ask us before you pay again.`;
   return `<meta http-equiv="refresh" content="2"><h2>Waiting for payment</h2>
     <p><a href="${link.replaceAll("&", "&amp;")}" target="_blank">Pay ${account.format(amount)} in your wallet</a><p>Or type <b>${code}</b>`;
 }
