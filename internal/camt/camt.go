@@ -202,7 +202,7 @@ func endToEnd(line client.Line, reference string, taken map[string]bool) string 
 	default:
 		return "NOTPROVIDED"
 	}
-	if taken[id] || line.Kind == client.KindReturned || line.Kind == client.KindCorrected && line.Export != nil {
+	if taken[id] || line.Kind == client.KindReturned || line.Corrects.Counterparty != "" {
 		return reference
 	}
 	taken[id] = true

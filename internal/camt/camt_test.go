@@ -81,7 +81,10 @@ func TestNoTwoEntriesShareAnEndToEndID(t *testing.T) {
 	payroll, export := order.ID{1}, &client.ExportID{Source: 1, Destination: 2}
 	entries := entriesOf(t, statementOf(-3, client.Line{Seq: 1, Amount: -1, Order: payroll}, client.Line{Seq: 2, Amount: -1, Order: payroll}, client.Line{Seq: 3, Amount: -1, Export: export}))
 	entries = append(entries, entriesOf(t, statementOf(1, client.Line{Seq: 4, Amount: 1, Kind: client.KindReturned, Export: export}))...)
-	for i, want := range []string{payroll.String(), entries[1].Reference, export.String(), entries[3].Reference} {
+	corrected := client.Line{Seq: 5, Amount: 1, Kind: client.KindCorrected, Order: order.ID{2}}
+	corrected.Corrects = client.Correction{Export: *export, Counterparty: "holm-1-abcd"}
+	entries = append(entries, entriesOf(t, statementOf(1, corrected))...)
+	for i, want := range []string{payroll.String(), entries[1].Reference, export.String(), entries[3].Reference, entries[4].Reference} {
 		if entries[i].EndToEnd != want {
 			t.Errorf("entry %d has %s, want %s", i, entries[i].EndToEnd, want)
 		}

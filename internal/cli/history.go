@@ -96,9 +96,13 @@ func (s *session) reportLine(line client.Line) error {
 // otherParty gives only the region for an export to account 0, since that also
 // stands for a purse, whose number its region chooses.
 func (s *session) otherParty(line client.Line) string {
-	address, err := s.charter.ParseAddress(line.Counterparty)
-	if err == nil && line.Export != nil && line.Export.Destination == address.Region && address.Account == charter.Treasury {
+	party, export := line.Counterparty, line.Export
+	if line.Corrects.Counterparty != "" { // The line's own is the treasury.
+		party, export = line.Corrects.Counterparty, &line.Corrects.Export
+	}
+	address, err := s.charter.ParseAddress(party)
+	if err == nil && export != nil && export.Destination == address.Region && address.Account == charter.Treasury {
 		return s.regionName(address.Region)
 	}
-	return line.Counterparty
+	return party
 }

@@ -41,7 +41,7 @@ func (c refundCommand) Run(s *session, member *actor) error {
 	if refund.Level() < charter.Level3 { // A new purse would refund its own line of that number.
 		member = payee
 	}
-	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), payment.Counterparty)
+	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), s.otherParty(payment))
 }
 
 // dateForRefund returns a payment's time if the region is of a level to check it, and otherwise zero.
