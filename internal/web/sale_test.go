@@ -34,6 +34,27 @@ func TestASaleIsPaidOnceByTwoDevicesAfterARefusal(t *testing.T) {
 	ada.has(200_00)
 }
 
+func TestARefundedSaleIsNotCalledPaid(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	tablet := ada.anotherDevice()
+	link := bram.till().charge("12.40", "Herring")
+	ada.open(link)
+	ada.press("Pay 12.40")
+	ada.see("Paid 12.40 KSD")
+	line := bram.newestLine()
+	bram.orders(order.Refund{Posting: line, Amount: 2_40})
+	ada.open(link)
+	ada.see("Partly refunded 2.40 KSD")
+	bram.orders(order.Refund{Posting: line, Amount: 10_00})
+	ada.open(link)
+	ada.see("Refunded 12.40 KSD", "ask for a new code")
+	tablet.open(link)
+	tablet.press("Pay 12.40")
+	tablet.see("Refunded 12.40 KSD", "ask for a new code")
+	ada.has(100_00)
+}
+
 func TestTheWalletTheTillAndGoProgramsAgreeOnASale(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")

@@ -220,6 +220,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
+- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
@@ -231,6 +233,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [The wallet called a refunded sale paid](a-refunded-sale-was-called-paid.md)
+- [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
+- [The receipt for a corrected sale's refund named no export](a-corrected-sales-refund-had-no-export.md)
+- [The list of awaited sales said "Not here yet" of one that a correction had credited](a-corrected-sale-was-not-here-yet.md)
+- [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
+- [A sale that was unloaded again after a rollback was in two closings](a-sale-unloaded-again-was-in-two-closings.md)
+- [The wallet showed a purse whose homecoming a correction had booked](a-corrected-homecoming-showed-twice.md)
+- [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
 - [The last release's closing missed a sale after a rollback, and counted a corrected one twice](an-old-closing-was-trusted-after-a-loss.md)
 - [A second till's first closing counted yesterday's sales again](a-second-till-closed-yesterdays-sales.md)
 - [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)

@@ -18,7 +18,7 @@ const trustFor = 60 * 1000;
 if (performance.getEntriesByType("navigation")[0]?.type !== "reload") sessionStorage.removeItem("sending");
 
 const failed = ({ state }) => ["refused", "declined", "lost"].includes(state);
-const unheard = { current: false, paidBy: undefined };
+const unheard = { current: false, paidBy: undefined, refunded: undefined };
 
 /** What the ledger says of an order's ending, as long as its screen is in view. */
 class Inquiry extends EventTarget {
@@ -26,23 +26,33 @@ class Inquiry extends EventTarget {
   current;
   /** For a sale that this order did not pay: { name, paid } of the account that did, false if none did, or else undefined. */
   paidBy;
+  /** How much the payee has given back of an order that `mayBeRefunded`, once the region has said. */
+  refunded;
   /** The account, if it turned the order away because this device has been removed from it. */
   removedFrom;
   #app;
   #id;
   #asking = false;
+  #isNew;
   #checked = performance.now();
 
-  constructor(app, id, signal) {
+  constructor(app, id, isSending, signal) {
     super();
     this.#app = app;
     this.#id = id;
     this.current = app.outbox.get(id).state === "unknown";
+    this.#isNew = isSending && this.current;
     whileVisible(signal, (shown) => {
       shown.addEventListener("abort", () => this.#learn(unheard));
       app.outbox.addEventListener("change", () => this.#ask(), { signal: shown });
       poll(shown, askEvery, () => this.#ask());
     });
+  }
+
+  /** Whether the order paid a sale before this screen opened. */
+  get mayBeRefunded() {
+    const { about, state, receipt } = this.#app.outbox.get(this.#id);
+    return about.sale && state === "done" && (!this.#isNew || receipt.foreign);
   }
 
   async #ask() {
@@ -57,6 +67,7 @@ class Inquiry extends EventTarget {
       const mayChange = ["done", "lost"].includes(entry().state);
       if (mayChange && isDue) await outbox.recheck(this.#id);
       if (!mayChange || isDue) this.#checked = performance.now();
+      if (this.mayBeRefunded && (isDue || this.refunded === undefined)) this.#learn({ refunded: await this.#app.refundsOf(entry()) });
       this.#learn({ current: true });
       // Another tab or device can pay the sale at any time, so that question is never settled.
       if (entry().about.sale && failed(entry())) this.#learn({ paidBy: await this.#app.whoPaid(entry()) });
@@ -80,8 +91,21 @@ class Inquiry extends EventTarget {
   }
 }
 
+const askForNewCode = () => h("p", "Nothing was paid now. To pay again, ask for a new code.");
+
+/** @param {number} paid @param {number} refunded */
+const givenBack = (paid, refunded) =>
+  verdict(
+    "plain",
+    refunded < paid ? "Partly refunded" : "Refunded",
+    figure(refunded),
+    h("p", `The shop has given this back, of the ${money.format(paid)} that you paid for this code.`),
+    askForNewCode(),
+  );
+
 export function alreadyPaid({ name, paid }) {
   if (paid === "paid") return verdict("good", "Already paid", h("p", `${name} has paid this code.`));
+  if (paid === "refunded") return verdict("plain", "Refunded", h("p", `${name} paid this code, and the shop has given some or all of it back.`), askForNewCode());
   return verdict(
     "wait",
     "Already sent",
@@ -95,19 +119,22 @@ export function orderScreen(app, { id }, signal) {
   if (!outbox.get(id))
     throw new Error("This device has no record of that order. The account's history does, if it was made.");
   // Only the form sets these. They outlast a reload, but no link, and no step back, can have an abandoned order sent.
-  if (history.state?.given && sessionStorage.getItem("sending") === id) outbox.send(id, signal);
+  const isSending = history.state?.given && sessionStorage.getItem("sending") === id;
+  if (isSending) outbox.send(id, signal);
   signal.addEventListener("abort", () => sessionStorage.removeItem("sending"));
   const { about, address } = outbox.get(id);
-  const inquiry = new Inquiry(app, id, signal);
+  const inquiry = new Inquiry(app, id, isSending, signal);
   function outcome() {
     const entry = outbox.get(id);
     if (entry.state === "unknown") return unconfirmed(entry, outbox.doing(id));
     if (entry.state === "done" && !inquiry.current) return remembered(entry);
+    if (inquiry.mayBeRefunded && inquiry.refunded === undefined) return remembered(entry);
     if (!entry.seen && !document.hidden) outbox.markSeen(id).catch(console.warn);
     if (failed(entry) && inquiry.removedFrom)
       return verdict("bad", "Not accepted", h("p", whyRemoved(inquiry.removedFrom)), h("p", "This try did nothing."));
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
+    if (inquiry.mayBeRefunded && inquiry.refunded > 0) return givenBack(about.amount, inquiry.refunded);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
     return sent ? replace("export", { address, id: sent }) : endings[entry.state](entry);
   }

@@ -38,6 +38,13 @@ const hasArrived = (day, sale) => day.paymentsOf(memoOf(sale), money.parse(sale.
 /** Whether the till would have seen a sale's money. @param {any} day @param {Sale} sale */
 const canTell = (day, sale) => day.account.contact === "live" && day.whole && !day.lacksFrom(placeOf(sale)) && !day.account.isBehind;
 
+/** Why a sale that shows no payment may have had one. A correction does not bear its memo. @param {any} day @param {Sale} sale */
+function doubtOf(day, sale) {
+  const place = placeOf(sale);
+  if (day.mayBeCorrected(money.parse(sale.amount), place)) return "May have arrived";
+  return (day.account.summary.history ?? "") === place.history ? undefined : "Ledger restored";
+}
+
 /** @param {any} till @param {AbortSignal} signal */
 export async function awaitedLink(till, signal) {
   const { day } = till;
@@ -46,7 +53,8 @@ export async function awaitedLink(till, signal) {
     const due = sales.filter((sale) => !hasArrived(day, sale));
     if (!due.every((sale) => canTell(day, sale))) return "Awaiting a boat: checking";
     const arrived = sales.length - due.length;
-    return `Awaiting a boat: ${due.length}${arrived ? ` (${arrived} arrived)` : ""}`;
+    const doubtful = due.filter((sale) => doubtOf(day, sale)).length;
+    return `Awaiting a boat: ${due.length}${doubtful ? ` (${doubtful} in doubt)` : ""}${arrived ? ` (${arrived} arrived)` : ""}`;
   }
   return sales.length > 0 && live(h("a.button.quiet", { href: "#awaited" }), day, signal, label);
 }
@@ -59,7 +67,9 @@ export async function awaited(till, _, signal) {
   /** Only the sale's own screen says Paid, since that takes more to know. @param {Sale} sale */
   function stateOf(sale) {
     if (hasArrived(day, sale)) return badge("good", "Arrived");
-    return canTell(day, sale) ? badge("wait", "Not here yet") : badge("plain", "Checking");
+    if (!canTell(day, sale)) return badge("plain", "Checking");
+    const doubt = doubtOf(day, sale);
+    return doubt ? [badge("wait", doubt), h("small", "Ask before you charge again.")] : badge("wait", "Not here yet");
   }
   /** @param {Sale} sale */
   const row = (sale) =>

@@ -21,8 +21,8 @@ import { partyOf } from "/till/trade.js";
  * @property {number} since
  * @property {number} time
  * @property {number[]} [digests] of the account's newest lines, which end with its own last
- * @property {string[]} [crossings] the newest sales from abroad that this closing or an earlier one counted
- * @property {number[]} [repeats] the seqs of its corrections that brought back such a sale
+ * @property {string[]} [crossings] the newest sales from abroad, and refunds of them, that this closing or an earlier one counted
+ * @property {number[]} [repeats] the seqs of its lines that brought one of those back
  * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
  */
 
@@ -81,7 +81,7 @@ function lostUnknownLines(closings) {
 /** Only the newest closing needs more than its last line's digest. @param {Closing} closing */
 const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1), crossings: undefined });
 
-/** What a sale from abroad shares with the correction that credits it again after a restore. @param {Line} line */
+/** What a sale from abroad, or its refund, shares with the line that books it again after a restore or a rollback. @param {Line} line */
 function crossingOf(line) {
   const id = line.corrects?.export ?? line.export;
   return id ? [id, partyOf(line), line.amount].join() : "";
@@ -98,15 +98,21 @@ export async function closeDay(till, _, signal) {
   const bounds = { after, before: seq + 1, history };
   const counted = new Set(last?.crossings);
   const mayHaveCountedAny = lostUnknownLines([...earlier, { bounds }]);
-  const isRepeat = (/** @type {Line} */ line) => Boolean(line.corrects) && (mayHaveCountedAny || counted.has(crossingOf(line)));
-  const { totals, whole, lines, sales } = await readReport(day, bounds, signal, isRepeat);
+  // While no line has been lost here, an export's id can come twice only because its source has used it again.
+  const hasLostLines = [...earlier, { bounds }].some(({ bounds }, i) => i > 0 && (bounds.after ?? 0) < earlier[i - 1].bounds.before - 1);
+  /** @param {Line} line */
+  function isRepeat(line) {
+    if (line.corrects) return mayHaveCountedAny || counted.has(crossingOf(line));
+    return hasLostLines && line.kind === "imported" && counted.has(crossingOf(line));
+  }
+  const { totals, whole, lines, sales, refunds } = await readReport(day, bounds, signal, isRepeat);
   const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
     const inherited = last && whole ? digestsUpTo(last, after) : [];
     // A restore may reach back beyond the beginning of a first closing.
     const before = last || !after || !whole ? [] : (await readLines(day.account, { before: after + 1, history }, signal)).lines;
     const digests = inherited.concat(await Promise.all([...before, ...lines].map(digestOf))).slice(-mostLines);
-    const crossings = [...counted, ...sales.map(crossingOf).filter(Boolean)].slice(-mostLines);
+    const crossings = [...counted, ...[...sales, ...refunds].map(crossingOf).filter(Boolean)].slice(-mostLines);
     const repeats = lines.filter(isRepeat).map((line) => line.seq);
     const closed = { bounds, since, time, digests, crossings, repeats, totals: whole ? totals : undefined };
     const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all.map(superseded), closed] : all);

@@ -1,6 +1,6 @@
 import { largestPage } from "/lib/account.js";
 import { poll } from "/lib/wait.js";
-import { cameIn, isCharge, isSale, needsAsking, referenceIn, saleRefundedBy } from "/till/trade.js";
+import { cameIn, isCharge, isSale, needsAsking, partyOf, referenceIn, saleRefundedBy } from "/till/trade.js";
 
 const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
 const saleOf = (memo) => referenceIn(memo) ?? memo;
@@ -76,7 +76,8 @@ export class Day extends EventTarget {
   }
 
   get totals() {
-    const { taken, charged, goneOut } = this.#addUp();
+    const { taken, charges, goneOut } = this.#addUp();
+    const charged = -sum(charges.filter((line) => !this.refundOf(line)));
     const refunded = -sum(goneOut.filter((line) => this.refundOf(line)));
     return { taken, refunded, charged, net: taken - refunded };
   }
@@ -206,7 +207,7 @@ export class Day extends EventTarget {
     const { midnight } = this;
     const { lines } = this.account;
     if (this.#tally?.midnight !== midnight || this.#tally.lines !== lines)
-      this.#tally = { midnight, lines, next: 0, taken: 0, charged: 0, sales: [], goneOut: [] };
+      this.#tally = { midnight, lines, next: 0, taken: 0, charges: [], sales: [], goneOut: [] };
     const tally = this.#tally;
     const nextMidnight = new Date(midnight).setHours(24);
     for (; tally.next < lines.length; tally.next++) {
@@ -214,7 +215,7 @@ export class Day extends EventTarget {
       if (line.time >= midnight && line.time < nextMidnight) tally.first ??= tally.next;
       if (tally.first === undefined) continue;
       if (mayBeRefund(line)) tally.goneOut.push(line);
-      if (isCharge(line)) tally.charged -= line.amount;
+      if (isCharge(line)) tally.charges.push(line);
       if (!this.isSale(line)) continue;
       tally.sales.push(line);
       tally.taken += line.amount;
@@ -240,7 +241,7 @@ export class Day extends EventTarget {
 
   #mayRefund(payments) {
     return this.#unasked(this.#goneOut).filter((line) =>
-      payments.some(({ seq, counterparty }) => seq < line.seq && counterparty === line.counterparty),
+      payments.some((payment) => payment.seq < line.seq && partyOf(payment) === partyOf(line)),
     );
   }
 

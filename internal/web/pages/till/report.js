@@ -16,7 +16,7 @@ import { needsAsking, saleRefundedBy } from "/till/trade.js";
  * @param {any} day
  * @param {import("/lib/period.js").Bounds} bounds
  * @param {AbortSignal} [signal]
- * @param {(line: Line) => boolean} [isRepeat] whether a line brings back a sale that has been counted before
+ * @param {(line: Line) => boolean} [isRepeat] whether a line brings back a sale or a refund that has been counted before
  */
 export async function readReport(day, bounds, signal, isRepeat) {
   const { account, items } = day;
@@ -29,7 +29,7 @@ export async function readReport(day, bounds, signal, isRepeat) {
     asked.set(line, await saleRefundedBy(account, line));
   }
   const isSale = (/** @type {Line} */ line) => day.isSale(line) && !isRepeat?.(line);
-  const refundOf = (/** @type {Line} */ line) => asked.get(line) ?? line.refunds ?? 0;
+  const refundOf = (/** @type {Line} */ line) => (isRepeat?.(line) ? 0 : (asked.get(line) ?? line.refunds ?? 0));
   const sales = lines.filter(isSale);
   const refunds = lines.filter(refundOf);
   /** @type {Totals} */
@@ -43,7 +43,7 @@ export async function readReport(day, bounds, signal, isRepeat) {
   /** How much of one sale these lines gave back. @param {number} seq */
   const givenBack = (seq) => -sum(refunds.filter((line) => refundOf(line) === seq));
   const lateRefunds = refunds.filter((line) => refundOf(line) < lines[0].seq);
-  return { account, items, lines, whole, isSale, refundOf, sales, lateRefunds, totals, givenBack };
+  return { account, items, lines, whole, isSale, refundOf, sales, refunds, lateRefunds, totals, givenBack };
 }
 
 /** @param {Totals} totals */

@@ -22,7 +22,7 @@ const mostKept = 100;
  * @property {number} [settled] when its sender heard that it had arrived
  */
 
-/** @typedef {{ seq: number, time: number, kind: string, amount: number, counterparty?: string, export: string, purpose?: string, history?: string }} Line */
+/** @typedef {{ seq: number, time: number, kind: string, amount: number, counterparty?: string, export: string, purpose?: string, history?: string, corrects?: { export: string, counterparty: string } }} Line */
 
 /** The moves in one account's history, kept on the device. It reads on whenever the account has been read. */
 export class Moves extends EventTarget {
@@ -106,7 +106,8 @@ export class Moves extends EventTarget {
   }
 
   /** @param {Line} line */
-  #note({ kind, counterparty = "", export: id, amount, seq, time, purpose }) {
+  #note({ kind, counterparty: booked = "", export: crossed, corrects, amount, seq, time, purpose }) {
+    const { export: id, counterparty } = corrects ?? { export: crossed, counterparty: booked };
     const [region, number] = counterparty.split("-");
     const isOwn = purpose === "own" || this.#wallet.owns(counterparty);
     const move = { id, region, counterparty, amount: Math.abs(amount), seq, time, purpose };
@@ -115,6 +116,10 @@ export class Moves extends EventTarget {
     if (kind === "exported" && (isOwn || (purpose ? purpose === "load" : number === "0"))) this.all.push({ ...move, state: "pending" });
     const returned = kind === "returned" && this.all.find((move) => move.id === id);
     if (returned) returned.state = "refunded";
+    if (!corrects || !(isOwn || purpose === "load" || purpose === "homecoming")) return;
+    // A correction credits what came here, or charges for what the other end has been credited with.
+    const wasSent = Number(id.split("-")[0]) === this.#account.region.id;
+    if (wasSent || amount > 0) this.all = [...this.all.filter((other) => other.id !== id), { ...move, state: wasSent ? "imported" : "received" }];
   }
 
   /** @param {{ seq: number, pending: { id: string }[] }} summary */

@@ -4,6 +4,7 @@ import { sleep } from "/lib/wait.js";
 import { noteReplaced } from "/wallet/anchors.js";
 import { Moves } from "/wallet/moves.js";
 import { whoPaid } from "/wallet/payer.js";
+import { refundsOf } from "/wallet/sale.js";
 import { Recent } from "/wallet/recent.js";
 
 // An island that takes longer to say where a purse is may be out of reach, and the last address known will do.
@@ -72,6 +73,11 @@ export class Wallet {
 
   whoPaid(entry) {
     return whoPaid(this, entry);
+  }
+
+  /** @param {{ address: string, receipt: any }} entry */
+  async refundsOf({ address, receipt }) {
+    return refundsOf(await this.account(address), receipt);
   }
 
   /** Where purses have been sent, by home's last word and by what this device has sent since. */

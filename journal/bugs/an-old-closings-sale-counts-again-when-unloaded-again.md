@@ -1,0 +1,21 @@
+# A sale that the last release closed counts again if it is unloaded again
+
+- Kind: wrong answer
+- State: open
+- Test: `web.TestASaleThatTheLastReleaseClosedIsInOneClosingThoughUnloadedAgain`
+
+## How it showed
+
+A model found it while fixing [the same for today's closings](a-sale-unloaded-again-was-in-two-closings.md). After a rollback, a sale from abroad that comes again is in a second closing.
+
+## What causes it
+
+The last release's closings kept no export ids, so such a line looks like any new sale from abroad.
+
+## What was tried
+
+Corrections count as other money on such a device. To treat imports so would leave every later sale from abroad out of its closings.
+
+## Known issue
+
+It is in [the limits](../../docs/limits.md#known-issues).
