@@ -15,3 +15,7 @@ The wallet's moves left out corrected lines.
 ## How it was fixed
 
 A correction that credits or charges for a load, a homecoming or a payment between her own accounts is a move.
+
+## What it cost
+
+Nothing.

@@ -15,3 +15,7 @@ The API and the command took the line's own counterparty, which is the treasury.
 ## How it was fixed
 
 The API asks the ledger where the refund goes, and the command names the payer.
+
+## What it cost
+
+Nothing.

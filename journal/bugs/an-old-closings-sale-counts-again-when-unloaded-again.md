@@ -8,7 +8,7 @@
 
 A model found it while fixing [the same for today's closings](a-sale-unloaded-again-was-in-two-closings.md). After a rollback, a sale from abroad that comes again is in a second closing.
 
-## What causes it
+## What caused it
 
 The last release's closings kept no export ids, so such a line looks like any new sale from abroad.
 

@@ -15,3 +15,7 @@ Both read fields that a corrected line has only under `corrects`.
 ## How it was fixed
 
 Both read `corrects`.
+
+## What it cost
+
+Such a line has another party and `EndToEndId` than in a statement of the last release.

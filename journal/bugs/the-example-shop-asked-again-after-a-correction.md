@@ -15,3 +15,7 @@ The shop dropped a forgotten payment, kept no doubt, and ignored corrections.
 ## How it was fixed
 
 An order remembers a forgotten export, and its correction pays it. Until then the page says to ask. A corrected payment that no order knows puts the unpaid orders of its price in doubt.
+
+## What it cost
+
+Nothing.
