@@ -14,9 +14,14 @@ A model acting as a tester saw `Cents`, `Hours` and `Amount (000s)` read as sums
 
 ## How it was fixed
 
-There is one rule for every heading: it is refused if it names a unit other than the network's currency, or dates. Currencies' codes come from ISO 4217.
+Every heading is refused if it names a unit other than the network's currency, or dates. Currencies' codes come from ISO 4217.
+One with a word for money must still have only known words, and more are known.
+
+The first fix dropped that demand, for the list of units alone. Its tester, also a model, then had `amount_usd` paid, and `Amount (yen)`, `Pay grade` and `Hourly pay` read as sums.
+No list of units is ever whole. A refusal costs a renamed column, and a wrong reading costs money, so the demand went back.
 To demand a word for money would need no list of units, but would refuse every header in another language.
 
 ## What it cost
 
-A unit that is not known, such as `Timer` or `Amount (yen)`, is read as the currency, as in 5bbbacc2. `Amount ($)` is refused, since a charter gives its currency no sign.
+A heading with no word for money and no known unit, such as `Timer`, is read as the currency, as in 5bbbacc2.
+Some sound headings, such as `Pay for hours worked` or `Amount ($)`, are refused, with the word that caused it.
