@@ -3,6 +3,18 @@
 [docs/performance.md](../docs/performance.md) has one commit's figures. This entry has the runs behind those, and the figures that they replaced.
 Each section was measured on machines of its own, so compare only within one.
 
+## What the fixes of 0.3.0 cost
+
+[The manual](../docs/performance.md) has the figures. Each drill had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
+
+| Drill | Seeds of 5bbbacc2 | Commit, and its seeds |
+|---|---|---|
+| `flood --phones --lines 100000` | 745398114731, 789776348729, 540686060120 | 2cc492d9: 367248602498, 981570095413, 54280348659 |
+| `steady` | 359871471456, 868859650004, 992495249967 | 1a26dbce: 732479069275, 930093746932, 957599579001 |
+
+In the floods a payment cost the nodes 1.98, 1.96 and 1.91 ms, against 1.98, 1.96 and 1.93. Each flood of 2cc492d9 had one election, and those of 5bbbacc2 had 0, 1 and 0.
+The drill's traders have no purses, so it missed [what the meaning of lines cost those who have](bugs/sales-waited-behind-a-flood-if-the-trader-had-a-purse.md).
+
 ## The runs of 4ed9dd52
 
 One machine had 24 GiB of its memory touched, and a minute of `flood --phones --days 7` that was stopped without a figure. Then 4ed9dd52 ran with seed 810648192924, and e1dfa224 with 118925214194.
