@@ -123,9 +123,6 @@ func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []by
 	if err := s.readExport(ctx, in, func(_ *store.View, found ledger.Export) error { export = found; return nil }); err != nil {
 		return nil, err
 	}
-	if export.State == ledger.Cancelling {
-		return nil, refuse(client.CodeCannot, "that export is being cancelled, and its certificate could arrive ahead of the cancel")
-	}
 	signed, err := s.node.Certify(ctx, certificate.Stream{Source: s.node.Region(), Destination: export.Destination, Kind: certificate.Exports})
 	if err != nil {
 		return nil, errUnavailable
@@ -133,7 +130,19 @@ func (s *Server) getCertificate(ctx context.Context, in *exportPath) (proof []by
 	if signed[0].Size>>certificate.GenerationLevel != export.Index>>certificate.GenerationLevel {
 		return nil, refuse(client.CodeCannot, "the trustees have since closed that export's stream, so it can no longer be delivered")
 	}
+	if err := s.catchUp(ctx); err != nil { // Signing may have waited long for the backup follower.
+		return nil, err
+	}
 	err = s.work(ctx, func() (err error) {
+		if err := s.node.View(func(view *store.View) error {
+			export, _ = view.Export(export.Destination, export.Index)
+			return nil
+		}); err != nil {
+			return errUnavailable
+		}
+		if export.State == ledger.Cancelling {
+			return refuse(client.CodeCannot, "that export is being cancelled, and its certificate could arrive ahead of the cancel")
+		}
 		proof, _, err = s.node.Cut(signed[0], certificate.Interval{First: export.Index, End: export.Index + 1})
 		return err
 	})

@@ -14,8 +14,9 @@ The route signed a certificate whatever the export's state. Links and drives put
 
 ## How it was fixed
 
-An export that waits for the answer to its cancel gets `cannot`. A certificate that was asked for before the cancel can still arrive first, as any export that has left can.
+An export that waits for the answer to its cancel gets `cannot`. The first fix looked before the signing, which may wait for the backup follower, and the next tester cancelled meanwhile. It now looks afterwards.
+A certificate that was handed out before the cancel can still arrive first, as any export that has left can.
 
 ## What it cost
 
-A payer who has cancelled has no certificate until the outcome is known.
+A payer who has cancelled has no certificate until the outcome is known. Each certificate takes one more round among the nodes.
