@@ -346,7 +346,7 @@
 // cap is set again, delivering a stranded export makes no room, since the lost history may have
 // counted it. Other deliveries do. A count under the charter's cap stays as the books have it.
 // From level 3 that cap has no room until the pair is reconciled or the cap renewed, and what corrections
-// credit meanwhile counts against it, less what they charge after a restore that forgot no renewal. A pair that a lift returns to the charter's cap counts as full.
+// credit meanwhile counts against it. A pair that a lift returns to the charter's cap counts as full.
 //
 // The source learns which are held from the destination's statement. Once it has every control
 // record that the statement counts, an export which that statement acknowledges, and which is still

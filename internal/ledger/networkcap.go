@@ -64,8 +64,7 @@ func (l *Ledger) beginCap(from *peer, own charter.Amount) {
 		l.books.Delete(networkCappedTable, key(uint64(from.Region)))
 	}
 	from.Inflow = 0
-	from.capFilled = false
-	from.trustCount()
+	from.capFilled, from.Uncounted = false, false
 	from.sweep = sweep{all: from.leastWaiting != 0}
 	l.changed(from)
 }

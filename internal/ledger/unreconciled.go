@@ -41,5 +41,7 @@ func (l *Ledger) markReconciled(pair order.Pair) {
 		l.books.Delete(unreconciledTable, key(uint64(pair.Peer)))
 		l.peer(pair.Peer).unreconciled = false
 	}
-	l.peer(pair.Peer).trustCount()
+	if with := l.peer(pair.Peer); with.Uncounted {
+		with.Uncounted, with.unsaved = false, true
+	}
 }

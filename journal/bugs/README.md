@@ -7,11 +7,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 170 | 4 | 6 |
-| Wrong answers | 298 | 4 | 1 |
-| Crashes, hangs, and what stays stuck | 155 | 7 | 0 |
+| Money or keys lost, doubled or taken | 175 | 7 | 6 |
+| Wrong answers | 311 | 5 | 1 |
+| Crashes, hangs, and what stays stuck | 157 | 8 | 0 |
 | Security | 93 | 5 | 1 |
-| Under load | 32 | 0 | 0 |
+| Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -19,12 +19,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
-- [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
-- [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
+- [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
 - [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
@@ -38,10 +37,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
-- [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
-- [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
-- [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -64,6 +59,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
+- [A half-copied follower passed as a nightly backup](a-half-copied-follower-passed-as-a-nightly.md)
+- [A hand-over that was run again confirmed what the follower lacked](a-hand-over-run-again-confirmed-what-the-follower-lacked.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
@@ -87,6 +84,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
+- [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
 - [A refund that was made again cost the trader the whole price](a-refund-made-again-cost-the-whole-price.md)
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
@@ -150,9 +148,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [`excuse` lost a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
+- [An import on a home from before the migration moved a live ledger aside](an-import-on-an-old-home-moved-a-live-ledger.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
+- [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
@@ -212,18 +212,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
-- [A hand-over that was run again confirmed what the follower lacked](a-hand-over-run-again-confirmed-what-the-follower-lacked.md)
-- [A half-copied follower passed as a nightly backup](a-half-copied-follower-passed-as-a-nightly.md)
-- [An import on a home from before the migration moved a live ledger aside](an-import-on-an-old-home-moved-a-live-ledger.md)
 
 ## Wrong answers
 
 **Open**
 
-- [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
-- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
+- [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 
@@ -233,19 +229,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [The wallet called a refunded sale paid](a-refunded-sale-was-called-paid.md)
-- [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
-- [The receipt for a corrected sale's refund named no export](a-corrected-sales-refund-had-no-export.md)
-- [The list of awaited sales said "Not here yet" of one that a correction had credited](a-corrected-sale-was-not-here-yet.md)
-- [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
-- [A sale that was unloaded again after a rollback was in two closings](a-sale-unloaded-again-was-in-two-closings.md)
-- [The wallet showed a purse whose homecoming a correction had booked](a-corrected-homecoming-showed-twice.md)
-- [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
-- [The last release's closing missed a sale after a rollback, and counted a corrected one twice](an-old-closing-was-trusted-after-a-loss.md)
-- [A second till's first closing counted yesterday's sales again](a-second-till-closed-yesterdays-sales.md)
-- [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
-- [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
-- [`backup verify` passed a damaged note](backup-verify-passed-a-damaged-note.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -258,8 +241,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
+- [The wallet showed a purse whose homecoming a correction had booked](a-corrected-homecoming-showed-twice.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)
+- [The list of awaited sales said "Not here yet" of one that a correction had credited](a-corrected-sale-was-not-here-yet.md)
+- [The receipt for a corrected sale's refund named no export](a-corrected-sales-refund-had-no-export.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
 - [An export passed a relay's lost cancel that no statement counted](a-damaged-cancel-that-no-statement-counts-is-passed.md)
@@ -272,6 +258,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive's export passed its cancel, which had just been skipped](a-drives-export-passed-its-skipped-cancel.md)
 - [A drive's files of notices collided by prefix](a-drives-notices-collided-by-prefix.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
+- [A feed called a member's own money a payment](a-feed-called-own-money-a-payment.md)
 - [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
 - [A device's first closing counted every earlier day](a-first-closing-counted-every-earlier-day.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
@@ -328,6 +315,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund was charged though its payment went back to the payer](a-refund-was-charged-though-its-payment-went-back.md)
 - [A refund was refused because another history's payment had come back](a-refund-was-refused-for-another-historys-return.md)
 - [A sale that had been given back still turned its other payment away](a-refunded-sale-turned-its-other-payment-away.md)
+- [The wallet called a refunded sale paid](a-refunded-sale-was-called-paid.md)
 - [A refunded sale's new code was called just paid](a-refunded-sales-new-code-was-called-just-paid.md)
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
@@ -350,10 +338,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
+- [A revocation at a purse exited "busy" though it was applied](a-revocation-at-a-purse-exited-busy-though-applied.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
 - [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
+- [A sale that was unloaded again after a rollback was in two closings](a-sale-unloaded-again-was-in-two-closings.md)
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
 - [A salvage of a half-mended log passed for whole](a-salvage-of-a-half-mended-log-passed-for-whole.md)
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
@@ -363,6 +353,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
+- [A second till's first closing counted yesterday's sales again](a-second-till-closed-yesterdays-sales.md)
 - [A standing row that was once paid by itself was left out of later weeks](a-standing-row-was-left-out-of-later-weeks.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
@@ -400,6 +391,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
 - [An heir was told "inherited", and could not pay](an-heir-was-told-inherited-and-could-not-pay.md)
 - [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
+- [The last release's closing missed a sale after a rollback, and counted a corrected one twice](an-old-closing-was-trusted-after-a-loss.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
 - [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
@@ -490,6 +482,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
+- [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
 - [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
 - [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
@@ -512,6 +505,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
+- [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
@@ -521,6 +515,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
 - [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
+- [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
 - [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
 - [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
@@ -542,11 +537,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
-- [A feed called a member's own money a payment](a-feed-called-own-money-a-payment.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
 - [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
-- [A revocation at a purse exited "busy" though it was applied](a-revocation-at-a-purse-exited-busy-though-applied.md)
 
 ## Crashes, hangs, and what stays stuck
 
@@ -555,6 +548,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
+- [Corrections fill a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
@@ -562,8 +556,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
-- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -578,6 +570,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After many power cuts, most of a sound drive was skipped](a-drive-was-half-skipped-after-many-power-cuts.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
+- [A follower never mended a history with no state and no key id](a-follower-never-mended-a-history-with-no-state-or-key-id.md)
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A forgotten statement hid a halt from the peer](a-forgotten-statement-hid-a-halt.md)
@@ -604,6 +597,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
+- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
@@ -634,6 +628,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An emptied node never started if `relay_through` named a region that had joined later](an-emptied-node-refused-its-own-hub.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
 - [An interrupted import could not be repeated once the node had started](an-interrupted-import-could-not-be-repeated.md)
+- [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
@@ -644,7 +639,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Cargo never crossed two relays if every region was off between its windows](cargo-never-crossed-two-relays-that-were-off-between-windows.md)
 - [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
-- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
@@ -719,8 +713,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 - [Webhooks ended when a purse was replaced](webhooks-end-when-a-purse-is-replaced.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
-- [A follower never mended a history with no state and no key id](a-follower-never-mended-a-history-with-no-state-or-key-id.md)
-- [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
 
 ## Security
 
@@ -858,16 +850,16 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
 - [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
 - [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
+- [Sales waited behind a flood at the tills of traders who had a purse abroad](sales-waited-behind-a-flood-if-the-trader-had-a-purse.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
-- [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
-- [Sales waited behind a flood at the tills of traders who had a purse abroad](sales-waited-behind-a-flood-if-the-trader-had-a-purse.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 - [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)
 

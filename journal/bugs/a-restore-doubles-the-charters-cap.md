@@ -23,8 +23,5 @@ A pair that a lift returns to the charter's cap counts as full. The loss search 
 ## What it cost
 
 After a restore or a fork, a peer's payments wait until its corrections are booked, or the trustees renew the cap. `cap_reached` says so.
-Forgotten payments the other way [offset those credits only after a restore](corrections-filled-a-cap-with-balanced-trade.md). So the count may be too high until the next renewal.
+Forgotten payments the other way make no room, since that would rest on the peer's word. So the count may be too high until the next renewal.
 A rollback that nobody has noticed yet still takes a second cap, as does a region below level 3.
-
-The outside check's `debts` breaks its promise 48 for this cost. It lifts the fence with no corrections, and then demands that nothing is pending before it begins their first round.
-The manual asks for no such wait, and no rule can grant it under promise 52: the restored books are the same whether the lost history took nothing or the whole cap.

@@ -1,8 +1,8 @@
-# Corrections filled a cap though the forgotten trade was balanced
+# Corrections fill a cap though the forgotten trade was balanced
 
 - Kind: crash or hang
-- State: fixed
-- Test: `audit.TestForgottenTradeCountsNetUnderTheChartersCap`
+- State: open
+- Test: `audit.TestBalancedTradeThatWasForgottenLeavesRoomUnderTheCap`
 
 ## How it showed
 
@@ -12,12 +12,15 @@ A model acting as a tester found it. Under a cap of 30.00, a restore forgot 49.0
 
 [Corrections counted what they credited](a-restore-doubles-the-charters-cap.md), and not what they charged. We thought that room must not rest on the peer's word, but every delivery does.
 
-## How it was fixed
+## What was tried
 
-A charge for a forgotten delivery offsets forgotten credits. It never takes the count below the backup's, since the deep audit counts no correction.
+In 02e17bd4 a charge for a forgotten delivery offset forgotten credits, unless the cap had been renewed since the backup. Its tester, also a model, passed the cap in two ways, twice each:
 
-A correction has no date. So a charge offsets nothing if the cap was renewed after the backup, since the delivery may belong to the count before. Nor does it after a rollback, whose books cannot tell when they first heard a renewal.
+- The region was restored, its cap renewed, and the region lost again before its corrections. The first loss's charge offset the second's credits, and 55.00 came in under a cap of 30.00.
+- One restore forgot a `cap` order, which begins a new count and does not come back as an amendment does.
 
-## What it cost
+A correction has no date, so the books cannot tell to which count it belongs. A cap that is passed is worse than one that is full, so the change was undone.
 
-In those two cases the count may still be too high until the next renewal. A peer's row has two more fields during a recovery, from level 3.
+## Known issue
+
+After a restore, imports can wait under a cap that seems full. `cap_reached` says so. Renew the cap.
