@@ -103,6 +103,28 @@ func TestEachSumShowsOnceOnItsWayToAPurseAndBack(t *testing.T) {
 	ada.sumsAre("100.00", "0.00")
 }
 
+func TestALoadShowsOnceWhileItsPursesHistoryIsUnread(t *testing.T) {
+	w := rough(t)
+	ada := w.memberWithALoadAtSea(t)
+	ada.open(ada.origin + "/wallet#contacts")
+	sail(t, w.skerry, w.holm) // Skerry still has it as pending.
+	ada.beforeEachPage(`{ const real = fetch;
+		window.fetch = (url, options) => {
+			if (!url.includes("holm.") || window.mayRead) return real(url, options);
+			if (url.includes("/history")) return (window.wasAsked = true), Promise.reject(new TypeError());
+			window.lookedAgain ||= window.wasAsked && url.includes("/v1/accounts?home=");
+			return real(url, options);
+		} }`)
+	ada.open(ada.origin + "/wallet")
+	ada.await(`return window.lookedAgain`) // So the purse's balance has been read.
+	ada.see("To Holm")
+	ada.sumsAre("60.00", "40.00")
+
+	ada.await(`return (window.mayRead = true)`)
+	ada.see("Holm Ready to spend there 40.00", "Sent arrived")
+	ada.sumsAre("60.00", "40.00")
+}
+
 func TestARecallIsShownAndItsSumIsCountedOnceWithTheIslandOutOfReach(t *testing.T) {
 	w := rough(t)
 	ada := w.traveller(t)

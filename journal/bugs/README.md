@@ -372,6 +372,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A till lost the item of a typed payment, or gave no hint of it](a-typed-payment-was-hard-to-match.md)
 - [A load that waited for the follower left a cancel behind](a-waiting-load-left-a-cancel-behind.md)
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
+- [A wallet showed a load twice as it opened](a-wallet-showed-a-load-twice-as-it-opened.md)
 - [A webhook left a standing payment forgotten](a-webhook-left-a-standing-payment-forgotten.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)

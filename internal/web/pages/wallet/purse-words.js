@@ -65,7 +65,10 @@ export function whyUnread(wallet, { region, contact }) {
  * @returns {{ words: string, balance?: number }}
  */
 export function describePurse(wallet, watch, { balance, since }) {
-  const { account, contact } = watch;
+  const { account, contact, region } = watch;
+  // Until its history is read, its balance may hold a load that is also shown as on its way.
+  const isAwaited = wallet.home.summary?.pending.some((/** @type {{ region: string }} */ sent) => sent.region === region.name);
+  if (contact === "live" && isAwaited && !account.moves.isLevel) return { words: "Looking…" };
   if (contact === "live" && !since.length) return { words: readiness(account.summary), balance };
   const isUnread = (contact !== "live" && contact !== "unreachable") || wallet.home.moves.reading;
   const known = account?.balance(wallet.outbox);
