@@ -50,13 +50,18 @@ func (resendCommand) Run(s *session) error {
 
 // oldestFirst goes by the dates of the orders' files, since an id that was given says nothing of its age.
 func (s *session) oldestFirst(saved []*order.Signed) []*order.Signed {
+	savedAt := s.savingTimes(saved)
+	return slices.SortedStableFunc(slices.Values(saved), func(a, b *order.Signed) int { return savedAt[a].Compare(savedAt[b]) })
+}
+
+func (s *session) savingTimes(saved []*order.Signed) map[*order.Signed]time.Time {
 	savedAt := map[*order.Signed]time.Time{}
 	for _, signed := range saved {
 		if info, err := os.Stat(s.path("orders", filePrefix(signed)+signed.ID.String()+".order")); err == nil {
 			savedAt[signed] = info.ModTime()
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(saved), func(a, b *order.Signed) int { return savedAt[a].Compare(savedAt[b]) })
+	return savedAt
 }
 
 func (s *session) resend(signed *order.Signed) error {

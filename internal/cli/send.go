@@ -69,14 +69,17 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 			return client.Receipt{}, err
 		}
 	}
-	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() error {
+	var dropped droppedInDoubt
+	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() (err error) {
 		if flags.ID != nil { // Otherwise spend has asked.
 			if err := cmp.Or(s.checkNotMistyped(by, signed, box), s.checkNotProposed(by, signed.Order)); err != nil {
 				return err
 			}
 		}
-		return s.forgetSuperseded(by, signed, box, flags.ID != nil)
+		dropped, err = s.forgetSuperseded(by, signed, box, flags.ID != nil)
+		return err
 	})
+	err = cmp.Or(s.saveAgainIfRetry(dropped, receipt), err)
 	if err == nil && (flags.ID == nil || !receipt.Replayed) {
 		return receipt, s.forgetSaved(s.readOutbox().supersededBy(signed), signed)
 	}

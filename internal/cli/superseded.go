@@ -2,9 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -86,19 +89,52 @@ func (s *session) checkNoLowerLimitSaved(by *actor, later *order.Signed, box out
 	return nil
 }
 
+// droppedInDoubt are the saved orders that were ended by one which may yet prove to be a retry.
+type droppedInDoubt struct {
+	savedAt map[*order.Signed]time.Time
+	at      charter.Time // by the region's clock
+}
+
 // forgetSuperseded comes before an order is sent, whose own answer may be lost too. A retry ends nothing,
 // since it may be the older. A saved protection stays until the receipt, since the order may be refused.
-func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) error {
+func (s *session) forgetSuperseded(by *actor, later *order.Signed, box outbox, mayBeRetry bool) (dropped droppedInDoubt, _ error) {
 	if err := s.checkNoLowerLimitSaved(by, later, box, mayBeRetry); err != nil {
-		return err
+		return dropped, err
 	}
 	ended := slices.DeleteFunc(box.supersededBy(later), func(saved *order.Signed) bool { return protects(saved.Body, later.Body) })
 	if len(ended) > 0 && mayBeRetry {
-		if isRetry, _ := s.isDecided(by, later.ID); isRetry { // A registrar may not ask. In doubt, what loosens a guard is dropped.
-			return nil
+		isRetry, err := s.isDecided(by, later.ID)
+		if isRetry {
+			return dropped, nil
+		}
+		if err != nil { // A registrar may not ask, so only the receipt will tell.
+			now, err := by.Time(s.patience())
+			if err != nil {
+				return dropped, err
+			}
+			dropped = droppedInDoubt{s.savingTimes(ended), now.Time}
 		}
 	}
-	return s.forgetSaved(ended, later)
+	return dropped, s.forgetSaved(ended, later)
+}
+
+// saveAgainIfRetry goes by the receipt's time, since the command's own second attempt is a replay too.
+func (s *session) saveAgainIfRetry(dropped droppedInDoubt, receipt client.Receipt) error {
+	if !receipt.Replayed || receipt.Time >= dropped.at {
+		return nil
+	}
+	for signed, savedAt := range dropped.savedAt {
+		saved, err := s.save(signed)
+		if err != nil {
+			return err
+		}
+		saved.Close()
+		if err := os.Chtimes(saved.Name(), time.Time{}, savedAt); err != nil {
+			return err
+		}
+		fmt.Fprintf(s.stderr, "This was only a retry, so that order is saved again for \"islandline resend\": %s\n", s.describe(signed.Order))
+	}
+	return nil
 }
 
 func (s *session) forgetSaved(ended []*order.Signed, later *order.Signed) error {

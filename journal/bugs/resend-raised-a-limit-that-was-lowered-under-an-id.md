@@ -18,4 +18,4 @@ They are sent in the order of their files' dates. An order that cannot be shown 
 
 ## What it cost
 
-A registrar's true retry of a lowering or a freeze drops her later raise or thaw that has had no answer. The command says so.
+A registrar's true retry of a lowering or a freeze dropped her later order that had no answer, which was [a bug of its own](a-registrars-retry-dropped-her-saved-lowering.md).
