@@ -175,11 +175,13 @@ func (p *Payroll) addDraft(found *past, draft *order.Signed) {
 var periodLabel = regexp.MustCompile(`\[[^[]*\]$`)
 
 // addUnnamed takes a payment that is in none of the ledger's runs. A period that it was given serves as its run's name.
+// But the brackets may be the memo's own: so another run's name is believed neither of a recent payment, nor if the file has such memos.
 func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
 	_, isRow := p.rowOf[paid.payment]
 	if label := periodLabel.FindString(paid.Memo); label != "" && !isRow {
 		paid.memo = fold(strings.TrimSuffix(paid.Memo, label))
-		if id.IsPayroll() || id.IsDraft() {
+		mayBeMemos := fold(label) != p.run && (p.hasBracketedMemo || paid.Time > found.began()-Lately)
+		if (id.IsPayroll() || id.IsDraft()) && !mayBeMemos {
 			paid.Run = fold(label)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -89,4 +90,22 @@ func TestAnOldSavedPayrollOfOneRowAbroadIsNotPaidAfterItsRun(t *testing.T) {
 	o.pay("May", "cai,30,Wages", "")
 	skerry.Submit(saved)
 	o.hasPaid(0, 0, 30)
+}
+
+func TestAnOldPayrollWhoseOwnMemosEndInBracketsHoldsItsPayees(t *testing.T) {
+	for _, story := range []struct {
+		later charter.Time
+		memo  string
+		want  payroll.State
+	}{{30 * day, "Wages[net]", similar}, {day, "Wages", similar}, {7 * day, "Wages", due}} {
+		o := newOffice(t, ledgertest.NewAtLevel2(2))
+		skerry := o.payer.Region
+		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 9_00, Memo: "Wagse[net]"}}}).Order
+		old.ID = old.ID.AsPayroll()
+		signed, _ := old.Sign(o.payer.Secret)
+		skerry.Submit(signed)
+		skerry.Activate()
+		o.network.Now += story.later
+		o.plan("May", "ann,10,"+story.memo+" bo,20,"+story.memo, "", story.want, due)
+	}
 }
