@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	tillsale "kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -127,7 +128,7 @@ func readDeals(known *charter.Charter, view ledger.View) *deals {
 		ds.add(c)
 		ds.addTaken(known, c)
 	}
-	ds.addRivals()
+	ds.addRivals(known)
 	ds.addRobbedPurses(known)
 	for key, d := range ds.all {
 		d.record = view.Case(key)
@@ -251,7 +252,7 @@ func (ds *deals) addCameBack(c ledger.Crossed) {
 }
 
 // addRivals finds the other payments of each sale that a loss has touched.
-func (ds *deals) addRivals() {
+func (ds *deals) addRivals(known *charter.Charter) {
 	sales := map[sale]bool{}
 	payees := map[charter.AccountID]bool{}
 	for _, d := range ds.all {
@@ -269,9 +270,10 @@ func (ds *deals) addRivals() {
 	}) {
 		ds.add(c)
 	}
+	atLevel3 := ds.view.Level() >= charter.Level3
 	for payee := range payees {
 		for line := range ds.view.LinesInReach(payee, &ds.partial) {
-			if s, pays := ds.saleOf(&line); pays && sales[s] {
+			if s, pays := ds.saleOf(known, &line, atLevel3); pays && sales[s] {
 				ds.addLocal(&line, s)
 			}
 		}
@@ -282,12 +284,18 @@ func (ds *deals) addRivals() {
 }
 
 // saleOf returns the sale that a line's local payment would be for, unless it was part of a payroll.
-func (ds *deals) saleOf(line *ledger.Posting) (s sale, pays bool) {
-	if line.Kind != ledger.Received || line.Order.Sale() == 0 {
+func (ds *deals) saleOf(known *charter.Charter, line *ledger.Posting, atLevel3 bool) (s sale, pays bool) {
+	if line.Kind != ledger.Received {
+		return s, false
+	}
+	made := order.Order{Region: ds.region, Account: line.Counterparty.Account, ID: line.Order}
+	pay := order.Pay{To: charter.Address{Region: ds.region, Account: line.Account}, Amount: line.Amount, Memo: line.Memo}
+	name := tillsale.PaidBy(known, &made, pay, atLevel3)
+	if name == 0 {
 		return s, false
 	}
 	payer, _ := ds.view.Account(line.Counterparty.Account)
-	return sale{cmp.Or(payer.Home, line.Counterparty), line.Account, line.Amount, line.Order.Sale()}, true
+	return sale{cmp.Or(payer.Home, line.Counterparty), line.Account, line.Amount, name}, true
 }
 
 func (ds *deals) addLocal(line *ledger.Posting, s sale) {

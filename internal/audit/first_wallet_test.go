@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
@@ -15,13 +16,17 @@ import (
 
 // twoPhones returns functions by which Ada pays one sale of 15: with the first release's pages, and with today's.
 func (d *disaster) twoPhones(stall charter.Address) (old, today func()) {
+	return d.phonesOf(d.ada, stall)
+}
+
+func (d *disaster) phonesOf(payer ledgertest.Member, stall charter.Address) (old, today func()) {
 	pay := order.Pay{To: stall, Amount: 15, Memo: "Fish #0badcafe"}
 	under := func(id order.ID) func() {
 		return func() {
-			payment := d.skerry.Sign(d.ada.Account, pay).Order
+			payment := payer.Region.Sign(payer.Account, pay).Order
 			payment.ID = id
-			signed, _ := payment.Sign(d.ada.Secret)
-			if _, _, err := d.skerry.Submit(signed); err != nil {
+			signed, _ := payment.Sign(payer.Secret)
+			if _, _, err := payer.Region.Submit(signed); err != nil {
 				d.Fatal(err)
 			}
 			d.Settle()
@@ -46,6 +51,23 @@ func TestASaleIsPaidOnceByTheFirstWalletAndTodays(t *testing.T) {
 		}
 		d.ends(70, 115, 115)
 	}
+}
+
+func TestASaleThatAFirstWalletPaidAgainAfterARestoreIsGivenBack(t *testing.T) {
+	d, purse := atCaisTill(t)
+	backup := d.holm.Books.Clone()
+	fromHome, _ := d.twoPhones(d.cai.Address())
+	fromHome()
+	d.skerry.Unload(d.restore(d.holm, backup))
+	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.Settle()
+	fromPurse, _ := d.phonesOf(purse, d.cai.Address())
+	fromPurse()
+	if got := purse.Balance(); got != 25 {
+		t.Fatalf("the purse has not paid: it holds %d", got)
+	}
+	d.correct(d.holm)
+	d.ends(45, 100, 115)
 }
 
 // Any other outcome than the bug's, or a finding of the deep audit, would show that level 2's rules had changed.

@@ -37,6 +37,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
+- [An old payroll whose memos end in brackets was paid again](an-old-payroll-with-bracketed-memos-was-paid-again.md)
+- [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
+- [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
+- [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
+- [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -808,6 +814,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
 - [`resend` raised a limit that a registrar had lowered under `--id`](resend-raised-a-limit-that-was-lowered-under-an-id.md)
+- [A registrar's retry dropped her saved lowering](a-registrars-retry-dropped-her-saved-lowering.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
