@@ -143,7 +143,7 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 func paysAbroad(view *store.View, draft *order.Signed) bool {
 	if refund, is := draft.Body.(order.Refund); is {
 		original, found := view.Posting(charter.Treasury, refund.Posting)
-		return found && original.Counterparty.Region != draft.Region
+		return found && view.RefundedTo(original).Region != draft.Region
 	}
 	return slices.ContainsFunc(order.PaymentsOf(draft.Body, draft.Region), func(row order.RunRow) bool { return row.To.Region != draft.Region })
 }
@@ -176,7 +176,7 @@ func (s *Server) paymentsOf(view *store.View, body order.Body) (payments []clien
 	switch body := body.(type) {
 	case order.Refund:
 		original, _ := view.Posting(charter.Treasury, body.Posting)
-		add(original.Counterparty, body.Amount, body.Memo)
+		add(view.RefundedTo(original), body.Amount, body.Memo)
 	case order.Standing:
 		add(charter.Address{Region: body.Region}, body.Cap, "")
 	}

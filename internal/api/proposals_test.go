@@ -92,3 +92,23 @@ func TestAProposalThatCouldOnlyComeBackHasAnObstacle(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposedRefundOfACorrectedLineNamesItsPayer(t *testing.T) {
+	r := start(t)
+	peer := *r.Network.Charter.Region(r.ID + 1)
+	peer.Generation++
+	limited := r.Network.Charter.Next(charter.Amendment{TreasuryLimit: 100, Region: &peer})
+	must(0, r.client.PostNotice(r.ctx, r.Network.Sign(limited.Draft())))(t)
+	payer := charter.Address{Region: peer.ID, Account: 7}
+	credit := order.ExportCorrection{Remedy: order.CreditPayee, Peer: peer.ID, Generation: 1, Index: 1, Mark: 1, Payer: payer.Account, Payee: charter.Treasury, Amount: 200}
+	r.decree(order.Reconcile{Exports: []order.ExportCorrection{credit}, Reason: "fire"}, r.Network.Trustees[:2]...)
+	line := must(r.client.As(r.officers.Treasurer).Account(r.ctx, charter.Treasury))(t).Seq
+	draft := order.Order{
+		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindRefund), Body: order.Refund{Posting: line, Amount: 200},
+		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+	}
+	r.decree(order.Propose{Orders: must(draft.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	if got, want := r.newestProposal(t).Orders[0].Payments[0].To, r.Network.Charter.FormatAddress(payer); got != want {
+		t.Errorf("the refund is shown as for %s, want %s", got, want)
+	}
+}

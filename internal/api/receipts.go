@@ -166,7 +166,7 @@ func (s *Server) lookUpDestination(signed *order.Signed) (region charter.RegionI
 	err = s.node.ViewStale(func(view ledger.View) error {
 		if refund, ok := signed.Body.(order.Refund); ok {
 			original, _ := view.Posting(firstGiver(view, signed).ID, refund.Posting)
-			region = view.RefundedTo(original)
+			region = view.RefundedTo(original).Region
 		} else if account, _ := view.Account(signed.Account); account.Visitor() {
 			region = account.Home.Region
 		}

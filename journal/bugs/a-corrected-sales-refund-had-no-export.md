@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `web.TestThePagesReadWhatACorrectionBooks`
+- Test: `web.TestThePagesReadWhatACorrectionBooks`, `api.TestAProposedRefundOfACorrectedLineNamesItsPayer`
 
 ## How it showed
 
@@ -14,7 +14,7 @@ The API and the command took the line's own counterparty, which is the treasury.
 
 ## How it was fixed
 
-The API asks the ledger where the refund goes, and the command names the payer.
+The API asks the ledger where the refund goes, and the command names the payer. So does a proposal of such a refund, which had shown the second officer the treasury as its payee.
 
 ## What it cost
 
