@@ -1172,3 +1172,7 @@ since the restored books cannot know what the lost history took. That release di
 - Before the first round, every node must count as pending exactly what the restored region says that it holds, and nothing on any other route. If it holds any, its nodes must raise `cap_reached`.
 - After the first round nothing may be pending, as before. The rounds, the balances and the audits are unchanged, and so is every other recovery.
 - `sales-paid-again` keeps its old wait and its order of events, because the trustees now renew the cap. The new `sales-held` plays it with no renewal.
+
+## The route to other islands
+
+`web.TestARequestToAnotherIslandPassesTheServiceWorkerBy` is expected to fail, since [its fix was taken out](bugs/a-polling-wallet-kept-the-old-pages.md). It makes the same check of the real worker, but starts no nodes. It passes with that fix.

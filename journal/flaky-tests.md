@@ -18,6 +18,7 @@ For part of that time, node processes were also paused at random for 150 to 500 
 | In the same run the small network's drill collapsed, with 93,758 unanswered and no money lost | Twenty nodes shared three such cores. They fell behind, held elections without end, and did not recover while the load went on | The same eight cores. The collapse itself is not fixed |
 | A bare request was answered busy | An election | It is asked again if the node was unfit or its term changed |
 | Two stories across a restore were told that their region was not answering | Most likely, twelve stories used one browser at once, where other tests allow six | They take the same seats |
+| A tab stopped answering as its member was enrolled | **Not traced.** Its process had most likely crashed or hung | [A new route of the service worker](bugs/a-polling-wallet-kept-the-old-pages.md) was taken out, as a precaution |
 | In `resealed`, one node stopped just after its region was founded | **Not traced.** That run kept no logs | None. It did not come again in 192 foundings, or in later runs of the scripts |
 
 For the last, the other nodes' status shows that the node had started and sent its share. A port that was taken would fit.

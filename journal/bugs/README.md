@@ -552,6 +552,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
@@ -563,6 +564,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
