@@ -223,11 +223,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [An export that a cap holds can pass its cancel](a-held-export-can-pass-its-cancel.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
+- [A refund names no payment until its volume is back](a-refund-names-no-payment-until-a-refill.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
+- [Two payers can share an `EndToEndId` across statements](two-payers-share-an-end-to-end-id.md)
 
 **Limits**
 
@@ -728,6 +731,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [Below level 3, a plain phone's key has every right](a-plain-phones-key-has-every-right-at-level-2.md)
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
