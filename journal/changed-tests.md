@@ -1078,7 +1078,7 @@ Each failed on cores shared with several other test processes. **Nobody else has
 - `web.TestAPaymentCanBeCalledOffOnceItsPurseIsReplaced` paid from home if Holm answered 200 ms after Skerry, and then showed no bug. It now waits until the purse is offered.
 - `web.TestATillShowsASaleBeforeItHasReadAFloodAndEndsWithEveryLine` wanted "Waiting for payment" while it held the history back. A feed that breaks in the flood rightly leaves the till saying that it cannot see payments. The test now takes that too, but only if the page has opened another feed. With a break forced, the old test failed and the new one passed.
 - That was not the whole cause: it failed again with no break. A standby that opens in the flood has the same effect, and standbys open at random moments. They now open only once the history is released. With one forced into the flood, the test failed twice without that and passed twice with it.
-- That test again demands "Waiting for payment", with no exception. If the feed is opened again while the history is held, the test marks its skips as imports only, which they are. An unbroken feed must still say so itself. **Nobody else has checked it.**
+- That test again demands "Waiting for payment", with no exception. If the feed is opened again while the history is held, the test marks its skips as imports only, which they are. An unbroken feed must still say so itself. Two independent readers, both models, found it stricter, though it does not check that mark on a reopened feed.
 - `api.TestSendDoesNotPayAgainWhatALostHistoryPaid` wanted a refusal from one call, which is rightly `unknown` if one attempt goes unanswered. It now wants the first definite answer to be that refusal.
 
 ## Payrolls that are now held
@@ -1147,11 +1147,11 @@ The reader wrote none of them, and judged from their diffs. No bug was planted. 
 One that ends between the two collections leaves about 5 KB in a pool, which was charged to the connections. With 400 more allowed, it failed by the 500 KB that had been seen.
 It now waits for every stream and its goroutines, and every test of `httpd` that weighs memory first waits until no goroutine can run.
 The two tests of what is left behind no longer count stacks, which moved by up to 80 KiB a connection, and allow 160 KiB where they allowed 200.
-Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else has checked this.**
+Both still fail if the room is not counted, by 905 and 345 KiB. An independent reader, a model, found them tighter on the heap, and **blind to stacks.**
 
 ## Payrolls from a purse, and a raise past a saved lowering
 
-**Nobody else has checked these.**
+An independent reader, a model, found these as strict as before.
 
 - `later_orders.txtar` and `replaced_purse.txtar` give `--only-here` where a purse pays a payroll. The first also wants the refusal without it.
 - `later_orders.txtar` wanted a member's raise to be accepted and to leave her saved lowering. [That let `resend` end the raise](bugs/a-saved-lowering-ended-a-later-limit.md). It now wants the raise refused, the lowering resent, and then both in force.
@@ -1163,7 +1163,8 @@ Both still fail if the room is not counted, by 905 and 345 KiB. **Nobody else ha
 
 ## The outside check's wait before the first corrections
 
-`debts`, `sales-paid-again` and `sites` broke promise 48 at 2cc492d9, with seeds 3465968277, 3926575300 and 2036668940. The check's keeper, who writes none of the product, judged them wrong. **Nobody has checked the replacement.**
+`debts`, `sales-paid-again` and `sites` broke promise 48 at 2cc492d9, with seeds 3465968277, 3926575300 and 2036668940. The check's keeper, who writes none of the product, judged them wrong.
+An independent reader, a model, found the replacement **looser before the first round,** with reason: it excuses any hold that raises `cap_reached`, even where there is room.
 
 Each lifts the fence with no corrections booked, and then wanted nothing pending before the first round. Promise 48 speaks only of the end of the corrections.
 The runbook of 5bbbacc2 puts the first round before the lift, asks for no such wait, and says that cargo may stay pending under a cap. Promise 52 needs [the hold](bugs/a-restore-doubles-the-charters-cap.md),
