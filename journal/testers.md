@@ -99,3 +99,16 @@ The 132 failing tests with which the round began were run at ef968b82, and 103 p
 
 1,515 fresh seeds of the simulation passed at b85b3349, and 2,517 at c308d47c, whose program is the final one. None failed. That is far short of the 50,000 that were asked for.
 The second soak ran on twelve other cores of the machine while the [last outside check](outside-check.md) did.
+
+## The last three, at 2cc492d9
+
+Each was a model that had written none of the code. None made the core lose or double money, and each found new bugs.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Five. The worst [made local sales wait behind a flood](bugs/sales-waited-behind-a-flood-if-the-trader-had-a-purse.md) | 39,000 recorded orders, and a storm of 74,000 payments, under kills, cuts, old disks and boats |
+| Clients and connectors | Eight false statements about money, six of them about corrected lines | 420 commands, 168 payments by phone and 394 webhooks under faults |
+| The operator's tools | Four. The worst confirmed a recovery that the follower lacked | Upgrades and migrations from all four releases; 57 rollbacks, each detected |
+
+Five testers then took the fixes, and four of them found regressions. One fix [let inflow pass the cap](bugs/corrections-filled-a-cap-with-balanced-trade.md), and was undone.
+The small fixes that followed from their finds had their testers' scripts run again, but no new tester.

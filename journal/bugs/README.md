@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 175 | 7 | 6 |
-| Wrong answers | 311 | 5 | 1 |
-| Crashes, hangs, and what stays stuck | 157 | 8 | 0 |
-| Security | 93 | 5 | 1 |
+| Money or keys lost, doubled or taken | 177 | 7 | 6 |
+| Wrong answers | 312 | 9 | 1 |
+| Crashes, hangs, and what stays stuck | 156 | 9 | 0 |
+| Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -37,12 +37,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
-- [An old payroll whose memos end in brackets was paid again](an-old-payroll-with-bracketed-memos-was-paid-again.md)
-- [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
-- [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
-- [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
-- [A rollback to before the first order raised no alarm](a-rollback-to-before-the-first-order-raises-no-alarm.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -55,6 +49,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
+- [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
@@ -156,6 +151,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An import on a home from before the migration moved a live ledger aside](an-import-on-an-old-home-moved-a-live-ledger.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
+- [An old payroll whose memos end in brackets was paid again](an-old-payroll-with-bracketed-memos-was-paid-again.md)
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
 - [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
@@ -230,6 +226,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 - [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
+- [Some headings in other units are read as sums](some-headings-in-other-units-are-read-as-sums.md)
 - [Two payers can share an `EndToEndId` across statements](two-payers-share-an-end-to-end-id.md)
 
 **Limits**
@@ -555,8 +552,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
+- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Corrections fill a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
@@ -567,7 +564,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [Corrections filled a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -609,7 +605,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
-- [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
@@ -767,6 +762,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A refused order dropped a saved revocation](a-refused-order-dropped-a-saved-revocation.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
+- [A registrar's retry dropped her saved lowering](a-registrars-retry-dropped-her-saved-lowering.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
 - [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
@@ -820,7 +816,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Another region's empty purses took every feed](purses-took-every-feed.md)
 - [Registrars could recover a purse that a thief had made up](registrars-recovered-a-purse-that-a-thief-made-up.md)
 - [`resend` raised a limit that a registrar had lowered under `--id`](resend-raised-a-limit-that-was-lowered-under-an-id.md)
-- [A registrar's retry dropped her saved lowering](a-registrars-retry-dropped-her-saved-lowering.md)
 - [Retired keys could halt a stream for ever after](retired-keys-could-halt-a-stream.md)
 - [Retired keys can forge an export of their own time that has yet to arrive](retired-keys-forge-what-is-still-at-sea.md)
 - [Retired keys could make a parcel that was early for ever](retired-keys-made-a-parcel-that-was-early-for-ever.md)
