@@ -30,7 +30,8 @@ func (h *Home) Migrate(papers *Papers, m *node.Migration, absent ...charter.Node
 	if err != nil {
 		return "", fmt.Errorf("%w. Nothing was changed", err)
 	}
-	if held == nil && config.Dir().HoldsLogOf(config.Owner()) {
+	pin, _ := config.Pin() // One that cannot be read excuses no log.
+	if held == nil && config.Dir().HoldsLogOf(config.Owner(), uint64(pin.ClusterID)) {
 		return "", fmt.Errorf("this node's charter is from before the migration, but the ledger in %s is from after it. Put back a later copy of its home. Nothing was changed", config.Dir().Path)
 	}
 	if held != nil {

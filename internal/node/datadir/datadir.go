@@ -73,9 +73,10 @@ func (d Dir) HoldsLedger() bool {
 }
 
 // HoldsLogOf reports whether the log is in this release's format, and is an owner's in a founded region.
-func (d Dir) HoldsLogOf(owner string) bool {
+// An empty one of the pinned cluster id does not count: any start on an empty disk makes that.
+func (d Dir) HoldsLogOf(owner string, pinned uint64) bool {
 	log, err := raftlog.Peek(d.FS, d.Log())
-	return err == nil && log.Owner == owner && log.ClusterID != 0
+	return err == nil && log.Owner == owner && log.ClusterID != 0 && (log.Commit > 0 || log.ClusterID != pinned)
 }
 
 // StartedEmpty reports whether the node has run with no ledger and no cluster id. It has then made a log that holds nothing.
