@@ -50,7 +50,7 @@ func (r *auditResult) isHeldUp() bool {
 
 func (c auditCommand) Run(s *session) error {
 	if c.Backup != "" {
-		return s.auditBackup(c.Backup, c.Key)
+		return s.auditBackup(c.Backup, c.Key, false)
 	}
 	result, err := c.auditSupply(s)
 	if err != nil {

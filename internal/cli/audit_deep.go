@@ -14,11 +14,11 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 )
 
-func (s *session) auditBackup(path string, key backupKeyFlag) error {
+func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) error {
 	if err := s.readCharter(); err != nil {
 		return err
 	}
-	snapshot, err := key.open(s, path, true)
+	snapshot, err := key.replay(s, path, true, untilDamage)
 	if err != nil {
 		return err
 	}

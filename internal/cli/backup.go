@@ -100,7 +100,7 @@ type verifyBackupCommand struct {
 }
 
 func (c verifyBackupCommand) Run(s *session) error {
-	return s.auditBackup(c.From, c.Key)
+	return s.auditBackup(c.From, c.Key, false)
 }
 
 type restoreBackupCommand struct {

@@ -150,6 +150,11 @@ func (f backupFile) Read(into []byte) (int, error) {
 
 // open returns all that a backup holds as one snapshot. For a follower's copy it replays the log, in a temporary directory.
 func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadCloser, error) {
+	return f.replay(s, path, history, false)
+}
+
+// replay is open, and can end at damage to a follower's log.
+func (f backupKeyFlag) replay(s *session, path string, history, untilDamage bool) (io.ReadCloser, error) {
 	base, err := f.openBase(s, path, history)
 	if err != nil || base.followed == nil {
 		return base.ReadCloser, err
@@ -163,7 +168,7 @@ func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadClose
 		return nil, err
 	}
 	s.cleanUp = append(s.cleanUp, func() { os.RemoveAll(scratch) })
-	return base.log(s, false).Replayed(s.papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
+	return base.log(s, untilDamage).Replayed(s.papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
 }
 
 // log returns what follows the snapshot, or nil.

@@ -39,7 +39,7 @@ func (c recoverRegionCommand) rehearse(s *session) error {
 	if os.RemoveAll(scratch); err != nil {
 		return err
 	}
-	if err := s.auditBackup(c.Backup, c.Key); err != nil {
+	if err := s.auditBackup(c.Backup, c.Key, c.UntilDamage); err != nil {
 		return err
 	}
 	return s.report(fields{"stage": "rehearsed", "region": region.Name, "backup": note.From, "restore_seconds": took.Seconds()},
