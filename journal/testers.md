@@ -111,4 +111,4 @@ Each was a model that had written none of the code. None made the core lose or d
 | The operator's tools | Four. The worst confirmed a recovery that the follower lacked | Upgrades and migrations from all four releases; 57 rollbacks, each detected |
 
 Five testers then took the fixes, and four of them found regressions. One fix [let inflow pass the cap](bugs/corrections-filled-a-cap-with-balanced-trade.md), and was undone.
-The small fixes that followed from their finds had their testers' scripts run again, but no new tester.
+A sixth took the fixes of those, and found two smaller regressions, which are [open](bugs/a-registrars-retry-dropped-her-saved-lowering.md).

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/api"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -98,6 +101,35 @@ func TestACancelledExportComesBackWithItsRefusal(t *testing.T) {
 	must(certificate.Verify(home.Network.Charter, must(home.as(alice).Refusal(home.ctx, alice, id))(t)))(t)
 	if line := home.history(alice, client.HistoryQuery{NewestFirst: true})[0]; line.Kind != client.KindReturned || *line.Export != id || line.Balance != opening {
 		t.Errorf("%+v", line)
+	}
+}
+
+// A slowSigner lets something happen while its signatures wait for the backup follower.
+type slowSigner struct {
+	api.Node
+	meanwhile func()
+}
+
+func (n slowSigner) Certify(ctx context.Context, streams ...certificate.Stream) ([]certificate.SignedCheckpoint, error) {
+	defer n.meanwhile()
+	return n.Node.Certify(ctx, streams...)
+}
+
+func TestACancelThatComesDuringTheSigningStopsACertificate(t *testing.T) {
+	r := start(t)
+	id := *r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: bob}, Amount: 1}).Export
+	cancel := sync.OnceFunc(func() { r.give(alice, order.Cancel{Destination: id.Destination, Index: id.Index}) })
+	r.beneath = func(n api.Node) api.Node { return slowSigner{n, cancel} }
+	r.crash(1)
+	r.restart(1)
+	path := fmt.Sprintf("GET /v1/accounts/%s/exports/%s/certificate", r.address(alice), id)
+	var status int
+	nodetest.Eventually(t, "a definite answer", func(context.Context) bool {
+		status = r.request(path, r.pass(r.Member(alice)), nil).StatusCode
+		return status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests
+	})
+	if status != http.StatusConflict {
+		t.Errorf("it was answered %d", status)
 	}
 }
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `api.TestACancelledExportComesBackWithItsRefusal`
+- Test: `api.TestACancelledExportComesBackWithItsRefusal`, `api.TestACancelThatComesDuringTheSigningStopsACertificate`
 
 ## How it showed
 

@@ -21,3 +21,6 @@ To drop nothing until the receipt was weighed. But if a new lowering is applied 
 ## What it cost
 
 One more request in that case. If the region fails between the question and the receipt, or the command is killed there, the saved order stays dropped. The command has said so by then.
+
+Its tester, a model, found two more ways for `resend` to apply a saved raise, both of which 5bbbacc2 has too. A lowering under `--id` that fails in an outage leaves the raise saved.
+And a lowering that another desk applied, retried under its id at this one, saves the raise again. Neither was judged worse than the bug, so the fix stays, and both are listed as open.
