@@ -1252,3 +1252,28 @@ Four earlier starts of `migration`, and one each of `letters`, `wallet` and `sti
 
 `history-later` 3901785896, at cacc1e5e, broke 1, 7 and 29. Before the refill, two reads gave a `refund_received` line with no `about`, and the final history has one.
 A trial judge that ignored just that field passed the kept record, so nothing was rolled back and no sum differed. The API's manual allows the omission, but promise 29 says that lines never change. So the judge stays as it is.
+
+## 950f2ead
+
+The full run on the program of 0.3.0: all 79 scenarios, with fresh seeds, on 32 quiet cores. It took 18 minutes, and each was played to its end.
+A full run at 2cc492d9 had also broken 11 and 48 (the old wait), 96 and 101. Those hold now.
+
+| Scenario | Seed | Broke | Known as |
+|---|---|---|---|
+| `silent-leavers` | 748470824 | **43** | [Two disks lost before a dead node's successor votes stop the region](bugs/two-disks-lost-before-a-successor-votes.md) |
+| `early-return` | 2261278731 | **47** | [Machines given up for lost still spend, if they cannot know that they were long off](bugs/lost-machines-that-cannot-know-still-spend.md) |
+| `history-later` | 2378119016 | **1, 7, 29** | [A refund names no payment until its volume is back](bugs/a-refund-names-no-payment-until-a-refill.md) |
+| `old-backup-early-return` | 2677776329 | **47** | [Machines given up for lost still spend, if they cannot know that they were long off](bugs/lost-machines-that-cannot-know-still-spend.md) |
+| `false-courier` | 3368108333 | **62** | [A drive gives its bearer the amount of a lone payment](bugs/a-drive-gives-away-a-lone-amount.md) |
+| `revoked-keys` | 564781948 | **26** | [A restore brings back a key whose revocation no other region has confirmed](bugs/restore-revives-a-key-at-home.md) |
+| `snapshot` | 2437464855 | **13, 14** | [A machine put back with its mark loses payments, if its peers heard nothing since](bugs/resumed-snapshot-among-nodes-that-heard-nothing.md) |
+
+| Verdict | Promises |
+|---|---|
+| `BROKEN` | 1, 7, 13, 14, 26, 29, 43, 47, 62 |
+| `kept` | 2, 3, 4, 6, 9, 10, 11, 12, 16, 17, 20, 21, 22, 23, 24, 27, 28, 30, 31, 32, 34, 35, 37, 42, 46, 48, 49, 50, 52, 54, 55, 57, 60, 70, 73, 84, 98, 101, 111 |
+| `part kept` | 5, 15, 18, 19, 36, 38, 39, 44, 45, 51, 53, 56, 58, 59, 61, 63, 64, 65, 66, 67, 68, 69, 71, 72, 74, 75, 76, 77, 79, 80, 81, 82, 83, 85, 86, 88, 89, 90, 92, 93, 94, 96, 97, 99, 100, 102, 103, 104, 105, 106, 107, 108, 109, 110, 112, 113 |
+| `COST` | 8, 25, 33, 40, 41, 78 |
+| `not tried` | 87, 91, 95 |
+
+These broke nothing: `wrong-leaver` 1601172155, `restarting-leaver` 2983239880, `dismiss` 142304910, `replace` 263656639, `rotate` 72856777, `gale` 2115580890, `disks` 1520924349, `relay` 263526836, `storm` 1783464198, `restore` 2677525562, `spent-load` 1692250020, `old-backup` 282080072, `daily-limits` 1267041710, `sales` 199291632, `upgrade` 371880756, `odd-node` 2646288770, `treasury` 4107782201, `upgrade-level-1` 4144497752, `payrolls` 2187163221, `spreadsheets` 1148686248, `statements` 3238504796, `passes` 1105599453, `safes` 3965080274, `desk` 3791349002, `shops` 3525877310, `raised-budget` 402722312, `sites` 1248275047, `charter-fork` 3738329365, `budget` 1544834485, `stalls` 4073101314, `lost-mark` 828955666, `swallowing-relay` 2526831064, `long-outage` 1217422782, `three-rotten-logs` 1408679585, `three-rotten-stores` 2184109293, `power-cuts` 3210779340, `joining` 3556350268, `rot` 2045285229, `backup-after-rollback` 1946594395, `full-disks` 1851122838, `hostile` 2366437963, `stolen-purse` 2039714757, `forgotten-webhooks` 1759666607, `fork` 247956926, `theft` 465986572, `slow-copy` 2473033962, `debts` 2233417855, `sales-paid-again` 2193005883, `forgotten-sales` 3508174296, `sales-held` 2233403997, `registrars` 3178136031, `two-old-disks` 2964445437, `migration` 3665190987, `letters` 983508547, `eras` 4201665501, `travel` 1815327276, `older-snapshot` 1247772038, `contradiction` 964675950, `passphrases` 3651468433, `sticks` 2566167386, `till` 16842552, `lure` 4007092662, `wallet` 4080226769, `clerks` 2095690404, `archipelago` 3607277083, `siege` 835935596, `steady` 800642989, `market` 4269672539, `limbo` 343721478, `region-budget` 2656848474, `flood` 1230727872, `greed` 3320032064.

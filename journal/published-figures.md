@@ -5,14 +5,27 @@ Each section was measured on machines of its own, so compare only within one.
 
 ## What the fixes of 0.3.0 cost
 
-[The manual](../docs/performance.md) has the figures. Each drill had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
+[The manual](../docs/performance.md) has the figures. Each row had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
 
 | Drill | Seeds of 5bbbacc2 | Commit, and its seeds |
 |---|---|---|
 | `flood --phones --lines 100000` | 745398114731, 789776348729, 540686060120 | 2cc492d9: 367248602498, 981570095413, 54280348659 |
+| The same, on another machine | 348714817485, 341216582223, 624942283516 | 950f2ead: 635639267248, 417996030964, 620277846836 |
 | `steady` | 359871471456, 868859650004, 992495249967 | 1a26dbce: 732479069275, 930093746932, 957599579001 |
 
-In the floods a payment cost the nodes 1.98, 1.96 and 1.91 ms, against 1.98, 1.96 and 1.93. Each flood of 2cc492d9 had one election, and those of 5bbbacc2 had 0, 1 and 0.
+The manual has the floods of 950f2ead. Those of 2cc492d9 were faster, and we did not trace which of the fixes between them costs the time:
+
+| | Target | 2cc492d9 | 5bbbacc2 |
+|---|---|---|---|
+| Scan to receipt, p99 in the worst ten seconds, ms | 100, and always under 300 | **198**, **188**, **184** | 265, 218, 209 |
+| The same over the whole flood, ms | | 176, 166, 161 | 210, 176, 166 |
+| Its median, ms | | 58, 51, 50 | 53, 49, 47 |
+| Tap to the till's "Paid", p99 in the worst ten seconds, ms | 100 | **121**, **107**, **105** | 163, 156, 104 |
+| Time to import, s | 90 | **129**, **101**, **102** | 126, 104, 95 |
+| A node's memory, MiB | 2,048 | 1,485, 1,453, 1,486 | 1,473, 1,478, 1,485 |
+| Withheld | | 70, 5, 2 | 18, 8, 2 |
+
+In these floods a payment cost the nodes 1.98, 1.96 and 1.91 ms, against 1.98, 1.96 and 1.93. Each flood of 2cc492d9 had one election, and those of 5bbbacc2 had 0, 1 and 0.
 The drill's traders have no purses, so it missed [what the meaning of lines cost those who have](bugs/sales-waited-behind-a-flood-if-the-trader-had-a-purse.md).
 
 ## The runs of 4ed9dd52
