@@ -17,9 +17,10 @@ const (
 	Level1 Level = iota + 1
 	Level2
 	Level3
+	Level4
 
 	// NewestLevel is the highest that this program knows. A new network starts there.
-	NewestLevel = Level3
+	NewestLevel = Level4
 )
 
 // NetworkLevel returns the level of whatever crosses between regions.

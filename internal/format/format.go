@@ -7,6 +7,7 @@ const (
 	StoreLevel1 = 12
 	StoreLevel2 = 13
 	StoreLevel3 = 14
+	StoreLevel4 = 15
 
-	StoreNewest = StoreLevel3
+	StoreNewest = StoreLevel4
 )

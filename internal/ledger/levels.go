@@ -31,6 +31,9 @@ type Levels struct {
 	Activation3, Switch3 Step
 	// History3 is the hash of the orders before Activation3. It places that among members' orders, whatever the clocks said.
 	History3 certificate.Hash
+
+	Activation4, Switch4 Step
+	History4             certificate.Hash // as History3
 }
 
 // A Step is the place in a region's history at which its rules changed.
@@ -49,6 +52,11 @@ func (v *Levels) code(c *coder) {
 		v.Switch3.code(c)
 		c.fixed(v.History3[:])
 	}
+	if c.more(v.Activation4.Taken) {
+		v.Activation4.code(c)
+		v.Switch4.code(c)
+		c.fixed(v.History4[:])
+	}
 }
 
 func (s *Step) code(c *coder) {
@@ -57,9 +65,11 @@ func (s *Step) code(c *coder) {
 	number(c, &s.Official, &s.Archived)
 }
 
-// levelAfter returns the level to which a step to level 2 and one to level 3 have led.
-func levelAfter(second, third Step) charter.Level {
+// levelAfter returns the level to which the steps to levels 2, 3 and 4 have led.
+func levelAfter(second, third, fourth *Step) charter.Level {
 	switch {
+	case fourth.Taken:
+		return charter.Level4
 	case third.Taken:
 		return charter.Level3
 	case second.Taken:
@@ -68,12 +78,18 @@ func levelAfter(second, third Step) charter.Level {
 	return charter.Level1
 }
 
+func (v *Levels) region() charter.Level {
+	return levelAfter(&v.Activation, &v.Activation3, &v.Activation4)
+}
+
+func (v *Levels) network() charter.Level { return levelAfter(&v.Switch, &v.Switch3, &v.Switch4) }
+
 // Level returns the level that the region has activated, whose local rules are in force.
-func (l *Ledger) Level() charter.Level { return levelAfter(l.levels.Activation, l.levels.Activation3) }
+func (l *Ledger) Level() charter.Level { return l.levels.region() }
 
 // NetworkLevel returns the level of the rules between regions, which is at most [Ledger.Level].
 // Other regions may not have heard of the switch, so records of an older level can still arrive.
-func (l *Ledger) NetworkLevel() charter.Level { return levelAfter(l.levels.Switch, l.levels.Switch3) }
+func (l *Ledger) NetworkLevel() charter.Level { return l.levels.network() }
 
 // Activated reports whether [Ledger.Level] is 2 or later.
 func (l *Ledger) Activated() bool { return l.levels.Activation.Taken }
@@ -90,13 +106,13 @@ func (v View) Levels() (levels Levels) {
 // Level is [Ledger.Level].
 func (v View) Level() charter.Level {
 	levels := v.Levels()
-	return levelAfter(levels.Activation, levels.Activation3)
+	return levels.region()
 }
 
 // NetworkLevel is [Ledger.NetworkLevel].
 func (v View) NetworkLevel() charter.Level {
 	levels := v.Levels()
-	return levelAfter(levels.Switch, levels.Switch3)
+	return levels.network()
 }
 
 // Activated is [Ledger.Activated].
@@ -116,6 +132,10 @@ func (l *Ledger) Activate(now charter.Time, level charter.Level) {
 		l.take(&l.levels.Activation3)
 		l.noteRivalledSales()
 	}
+	if level >= charter.Level4 && l.Level() < charter.Level4 {
+		l.levels.History4 = l.summary.History
+		l.take(&l.levels.Activation4)
+	}
 }
 
 // followSwitch comes after each amendment, which may have switched the network.
@@ -125,6 +145,9 @@ func (l *Ledger) followSwitch() {
 	}
 	if l.charter.Level >= charter.Level3 {
 		l.take(&l.levels.Switch3)
+	}
+	if l.charter.Level >= charter.Level4 {
+		l.take(&l.levels.Switch4)
 	}
 }
 
@@ -137,6 +160,10 @@ func (l *Ledger) beginLevels(founding *charter.Charter) {
 	if founding.Level >= charter.Level3 {
 		l.take(&l.levels.Activation3)
 		l.take(&l.levels.Switch3)
+	}
+	if founding.Level >= charter.Level4 {
+		l.take(&l.levels.Activation4)
+		l.take(&l.levels.Switch4)
 	}
 }
 

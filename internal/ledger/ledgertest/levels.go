@@ -14,9 +14,14 @@ func NewAtLevel1(regions int) *Network {
 }
 
 // NewAtLevel2 is New for a network that has yet to activate level 3.
-func NewAtLevel2(regions int) *Network {
+func NewAtLevel2(regions int) *Network { return newAt(charter.Level2, regions) }
+
+// NewAtLevel3 is New for a network that has yet to activate level 4.
+func NewAtLevel3(regions int) *Network { return newAt(charter.Level3, regions) }
+
+func newAt(level charter.Level, regions int) *Network {
 	founders := chartertest.New("ledger", regions)
-	founders.Charter.Level = charter.Level2
+	founders.Charter.Level = level
 	founders.Charter.NumberedInOrder = charter.MaxAccounts
 	return Found(founders)
 }

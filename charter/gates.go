@@ -1,0 +1,26 @@
+package charter
+
+// A gate names one change of rule or format, and is the level that brings it.
+// These hold in a region once it has activated that level.
+const (
+	// GateFollowerCard makes the backup follower a card in the charter, in place of an operator's grant.
+	GateFollowerCard = Level4
+
+	// GateNamesWhatWasSeen lets an order name the state that its signer saw, and refuses it if that has changed.
+	GateNamesWhatWasSeen = Level4
+
+	// GatePayrollsFromHome refuses a payroll's run from a purse.
+	GatePayrollsFromHome = Level4
+
+	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
+	GateStoredMeaning = Level4
+)
+
+// These change what crosses between regions, and hold once the network has switched to that level.
+const (
+	// GateExportsCarryIDs puts a hash of its order's id into each export.
+	GateExportsCarryIDs = Level4
+
+	// GateRecalledPursesForward has a recalled purse send home all that it gets until its next load.
+	GateRecalledPursesForward = Level4
+)
