@@ -23,6 +23,8 @@ type command struct {
 	network *charter.Charter  // as the machine had it when the command began
 	seconds []*charter.Secret // other officers who sign at once
 
+	isCompleting bool // Its clerk sends each order until it is answered.
+
 	yield func(struct{}) bool
 	step  func() (struct{}, bool)
 	stop  func()
@@ -161,7 +163,22 @@ func (c *command) sign(body order.Body, adjust func(*world, *order.Order)) *orde
 
 func (c *command) send(signed *order.Signed) bool {
 	c.saved = append(c.saved, signed)
-	return c.pause() == nil && c.submit(signed)
+	if c.pause() != nil {
+		return false
+	}
+	if !c.renames || c.isOld || !c.oneIn(8) {
+		return c.submit(signed)
+	}
+	if c.oneIn(2) { // Otherwise it is still on its way.
+		c.submit(signed)
+	}
+	c.tell("clerk %d gets no answer, and runs the command again", c.clerk)
+	c.seen["a lost answer"]++
+	if !c.isCompleting {
+		again := c.newCommand(c.period, c.file, c.name)
+		again.start(again.payroll)
+	}
+	return c.isCompleting && c.submit(signed)
 }
 
 // submit reports whether an order has been carried out, and has the oracle judge whatever it paid.
@@ -189,6 +206,7 @@ func (w *world) submit(signed *order.Signed) bool {
 // complete pays a period's last file, and answers that every held row is owed.
 func (w *world) complete(p *period) {
 	c := w.newCommand(p, p.files[len(p.files)-1], p.name())
+	c.isCompleting = true
 	c.tell("clerk %d completes %q: %v", c.clerk, c.name, c.file)
 	if c.from.Account == charter.Treasury {
 		c.seconds = w.Regions[w.here.ID].Registrars[:1]

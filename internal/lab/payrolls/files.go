@@ -65,6 +65,14 @@ type period struct {
 func (p *period) name() string      { return fmt.Sprint("wages 2031 ", p.number) }
 func (p *period) otherName() string { return fmt.Sprint("week ", p.number) }
 
+// nearName is the run's name as a clerk types it who leaves out a space.
+func (p *period) nearName() string { return fmt.Sprint("wages2031 ", p.number) }
+
+// areNear reports whether two names differ at most in their spaces.
+func areNear(a, b string) bool {
+	return strings.ReplaceAll(a, " ", "") == strings.ReplaceAll(b, " ", "")
+}
+
 // respell changes only case and punctuation, which do not count.
 func (w *world) respell(name string) string {
 	return pick(w, []string{name, strings.ToUpper(name), strings.ReplaceAll(name, " ", "-"), name + "."})
@@ -105,6 +113,24 @@ func (w *world) newPeriod() {
 	p.files = []file{first}
 	w.periods = append(w.periods, p)
 	w.tell("period %d has the file %v", p.number, first)
+}
+
+// correctAll gives every wage of a payroll a new sum and memo, and a clerk pays that file at once under a new name.
+func (w *world) correctAll() {
+	p := pickRecent(w, w.periods)
+	if w.here.Level() < charter.Level3 || len(p.files[0]) > order.MaxList {
+		return
+	}
+	f := slices.Clone(pickRecent(w, p.files))
+	for at := range f {
+		f[at].amount += charter.Amount(1 + at + len(p.files)*len(f))
+		f[at].memo = fmt.Sprint("correction ", len(p.files))
+	}
+	p.files, p.isBegun = append(p.files, f), true
+	c := w.newCommand(p, f, pick(w, []string{p.name() + " corrected", p.nearName()}))
+	w.tell("clerk %d corrects all of period %d as %q: %v", c.clerk, p.number, c.name, c.file)
+	w.seen["a payroll corrected under a new name"]++
+	c.start(c.payroll)
 }
 
 func (w *world) edit() {

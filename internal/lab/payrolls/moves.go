@@ -38,12 +38,18 @@ func (w *world) move() {
 
 // begin gives the old program only untouched periods, since its own guesses are not on trial.
 func (w *world) begin() {
+	if w.renames && w.oneIn(10) {
+		w.correctAll()
+		return
+	}
 	p := pickRecent(w, w.periods)
 	c := w.newCommand(p, pickRecent(w, p.files), p.name())
 	run := c.payroll
 	switch {
 	case w.here.Level() >= charter.Level3 && w.oneIn(8):
 		c.name = p.otherName()
+	case w.here.Level() >= charter.Level3 && w.renames && w.oneIn(8):
+		c.name = p.nearName()
 	case w.here.Level() >= charter.Level3:
 	case p.isBegun:
 		return

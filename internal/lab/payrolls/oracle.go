@@ -16,6 +16,9 @@ func (w *world) judgePayments(made []*payment) {
 		return
 	}
 	by := made[0].by
+	if w.renames && w.traveler != nil && by.name != "" && w.here.Level() >= charter.GatePayrollsFromHome {
+		w.fail("a purse pays clerk %d's %q, and its home could be paying that too", by.clerk, by.name)
+	}
 	sums, most := map[int]charter.Amount{}, map[int]charter.Amount{}
 	rows, wages := map[row][]*payment{}, map[int][]*payment{}
 	for _, p := range w.payments {
@@ -35,7 +38,7 @@ func (w *world) judgePayments(made []*payment) {
 			w.fail("paid twice: %v, by clerks %d and %d", p.row, first.by.clerk, by.clerk)
 		}
 		for _, earlier := range wages[p.number] {
-			if earlier != p && !by.file.has(earlier.row) && !earlier.by.file.has(p.row) && isSeenAsCorrected(earlier, p) {
+			if earlier != p && !by.file.has(earlier.row) && !earlier.by.file.has(p.row) && w.isSeenAsCorrected(earlier, p) {
 				w.fail("paid twice: clerk %d's %v, and corrected to clerk %d's %v", earlier.by.clerk, earlier.row, by.clerk, p.row)
 			}
 		}
@@ -46,21 +49,26 @@ func (w *world) judgePayments(made []*payment) {
 }
 
 // isSeenAsCorrected reports whether a wage is still enough like its earlier payment that the manual has it held.
-func isSeenAsCorrected(earlier, p *payment) bool {
+func (w *world) isSeenAsCorrected(earlier, p *payment) bool {
 	if earlier.payee != p.payee {
 		return earlier.amount == p.amount && earlier.by.name == p.by.name && earlier.isRemembered && !earlier.by.isOld && !p.by.isOld
+	}
+	if w.renames && earlier.by.name != "" { // Any run's payment to her holds the row, whatever its sum and memo.
+		return true
 	}
 	return earlier.by.name == p.by.name || earlier.amount == p.amount || earlier.memo == p.memo && p.memo != ""
 }
 
 // began returns when the command's run first paid, or else the present.
-func (c *command) began() charter.Time {
-	for _, p := range c.payments {
-		if p.isRemembered && c.isOfRun(p.by) {
-			return min(p.time, c.Now)
+func (c *command) began() charter.Time { return c.beginningOf(&c.intent) }
+
+func (w *world) beginningOf(run *intent) charter.Time {
+	for _, p := range w.payments {
+		if p.isRemembered && run.isOfRun(p.by) {
+			return min(p.time, w.Now)
 		}
 	}
-	return c.Now
+	return w.Now
 }
 
 func (in *intent) isOfRun(other *intent) bool { return other.name == in.name && !other.isOld }
@@ -77,6 +85,8 @@ func (c *command) excuseTheOld() {
 		case c.isOfRun(p.by):
 		case p.by.name == c.name || p.by.name == "" && c.file.has(p.row):
 			isTooOld = min(began, c.Now)-p.time > 90*day
+		case !p.by.isOld && areNear(p.by.name, c.name):
+			isTooOld = c.Now-c.beginningOf(p.by) > 90*day && began-p.time >= 6*day
 		default:
 			isTooOld = began-p.time >= 6*day
 		}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 var (
@@ -21,14 +23,23 @@ var mustSee = []string{
 	"a payroll in parts", "a replaced purse", "doubt after a restore",
 }
 
-func TestSearchPayrolls(t *testing.T) {
+func TestSearchPayrolls(t *testing.T) { search(t, false) }
+
+func TestSearchPayrollsThatAreRenamed(t *testing.T) {
+	if knownbug.StillFails(t, "home-and-a-purse-each-pay-one-run", `paid twice|a purse pays`) {
+		return
+	}
+	search(t, true)
+}
+
+func search(t *testing.T, renames bool) {
 	var counting sync.Mutex
 	seen := Tally{}
 	players, failed := errgroup.WithContext(t.Context())
 	players.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*stories && failed.Err() == nil; seed++ {
 		players.Go(func() error {
-			tally, err := Play(seed)
+			tally, err := Play(seed, renames)
 			counting.Lock()
 			defer counting.Unlock()
 			for what, times := range tally {

@@ -28,6 +28,7 @@ const (
 type world struct {
 	*ledgertest.Network
 	random       *rand.Rand
+	renames      bool // Clerks rename runs and lose answers, and the oracle holds the planner to that.
 	here, abroad *ledgertest.Region
 
 	payer    ledgertest.Member
@@ -58,8 +59,9 @@ type world struct {
 type Tally map[string]int
 
 // Play plays a seed's story. Its error names the broken promise, and tells the story.
-func Play(seed uint64) (Tally, error) {
+func Play(seed uint64, renames bool) (Tally, error) {
 	w := newWorld(seed)
+	w.renames = renames
 	for range 30 + w.random.IntN(90) {
 		if w.verdict == nil {
 			w.move()
