@@ -5,7 +5,8 @@
 // knows only what members were told and what they hold, so it shares no rule with the corrections.
 //
 // Ada lives in region 1, and has a travel purse in region 2. Cai is a trader in the last region.
-// In each region Dee has a stall, Ada an aunt, and a thief a mule.
+// In each region Dee has a stall, Ada an aunt, and a thief a mule. Some families add a firm that pays abroad,
+// two merchants who trade under a cap, or Bea, who gives orders from several desks.
 //
 // A new bug of recovery first becomes a move, or a clause of the oracle. To replay a story:
 //
@@ -13,6 +14,7 @@
 package losses
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -58,7 +60,35 @@ var families = []*family{
 	{
 		name: "recall", found: ledgertest.New, regions: 2, opening: abroad,
 		few:  "ask load control:1 exports:1 settle backup reopened:1 reopened:2" + twoForks,
-		more: "ask ask ask load load load" + twoLosses,
+		more: "ask ask ask load load load gift:1 gift:2 spend:1 retract" + twoLosses,
+	},
+	{
+		name: "recalled", found: ledgertest.New, regions: 3, opening: abroad + " purse settle spend:3 ask control:1", // A payment is still at sea.
+		few:  "retract whole gift:2 gift:3 load settle backup reopened:1 reopened:2",
+		more: "gift:1 gift:2 gift:3 part ask ask spend:3 rollback:1 rollback:2" + threeLosses,
+	},
+	{
+		name: "reloaded", found: ledgertest.New, regions: 3, opening: abroad + " ask settle load settle gift:3",
+		few:  "gift:1 gift:2 settle backup reopened:1 reopened:2 reopened:3",
+		more: "gift:1 gift:2 gift:3 gift:3 load spend:2 settle rollback:1 rollback:3" + threeLosses,
+	},
+	{
+		// No backup of a payee's region remembers what an earlier restore of it forgot: the payer's could not know of that.
+		name: "afresh", found: ledgertest.New, regions: 3, opening: "firm " + abroad + " remit:2 remit-all remit-purse spend:3 settle",
+		few: "remit:3 exports:1 afresh settle backup restore:1 reopened:1 reopened:2 rollback:1 correct:1",
+		more: "remit:2 remit:3 remit-all remit-purse spend:3 afresh afresh afresh afresh afresh settle exports:2 control:1 control:2 control:3 boat:1 land" +
+			" volume:1 volume:2 older:1 lift:1 reopened:1 restore:2 lift:2 reopened:3 restart:1 restart:2 half:1 correct:2 correct:3 runbook",
+	},
+	{
+		name: "balanced", found: capped(tradeCap), regions: 2, opening: "merchants backup trade:2 settle trade:1 settle",
+		few:  "trade:1 trade:2 settle backup reopened:1 reopened:2 rollback:2",
+		more: "trade:1 trade:1 trade:2 trade:2 settle rollback:1" + twoLosses,
+	},
+	{
+		name: "desks", found: ledgertest.New, regions: 2, opening: "desks " + abroad,
+		few: "mislay:raise mislay:grant-none give:lower give:grant-low mislay:allow give:disallow give:recall mislay:add give:revoke" +
+			" mislay:freeze give:thaw mislay:invite give:uninvite",
+		more: errands() + strings.Repeat(" resend resend-newest give:thaw settle", 5),
 	},
 	{
 		name: "sale2", found: ledgertest.New, regions: 2, opening: abroad,
@@ -169,7 +199,7 @@ var families = []*family{
 	{
 		name: "gifts", found: drawing, regions: 3, opening: "backup set-out exports:1",
 		few:  "gift:1 gift:3 purse ask settle backup reopened:1 reopened:2 reopened:3 older:2",
-		more: "gift:1 gift:2 gift:3 load purse whole part close spend:1 spend:3 home rollback:3 thief:3" + twoForks + threeLosses,
+		more: "gift:1 gift:2 gift:3 ask retract load purse whole part close spend:1 spend:3 home rollback:3 thief:3" + twoForks + threeLosses,
 	},
 	{
 		name: "lies", found: ledgertest.New, regions: 2, opening: abroad + " liars",
@@ -196,6 +226,14 @@ var families = []*family{
 		few:  "pay purse whole ask load settle backup reopened:1 reopened:2 reopened:3",
 		more: "activate:1 activate:2 switch switch split hear:1 hear:2 hear:3 pay purse part spend:3 swap allow" + twoForks + threeLosses,
 	},
+}
+
+// errands lists every move that signs an order at a desk.
+func errands() (list string) {
+	for _, name := range slices.Sorted(maps.Keys(wishes)) {
+		list += " give:" + name + " mislay:" + name + " unanswered:" + name
+	}
+	return list
 }
 
 // familyNamed returns nil if there is none.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -50,7 +51,11 @@ func (w *world) spend(at *ledgertest.Region, amount charter.Amount) bool {
 // give has the aunt in a region pay into the purse.
 func (w *world) give(from *ledgertest.Region) bool {
 	purse := w.purse()
-	return purse.Account != charter.MaxAccounts && w.tell("gift", present, w.sign(w.aunts[from.ID-1], order.Pay{To: purse.Address, Amount: present}))
+	given := purse.Account != charter.MaxAccounts && w.tell("gift", present, w.sign(w.aunts[from.ID-1], order.Pay{To: purse.Address, Amount: present}))
+	if given {
+		w.told[len(w.told)-1].afterLoad = w.lastLoadSeen()
+	}
+	return given
 }
 
 // closeShop has Cai's region refuse all further payments to him.
@@ -84,6 +89,14 @@ func (w *world) refund(verb string, amount charter.Amount) bool {
 func (w *world) cancel(payer person) bool {
 	pending := slices.Collect(w.region(payer.Region).View.Pending(payer.Account))
 	return len(pending) > 0 && w.submit(w.sign(payer, order.Cancel{Destination: pending[0].Destination, Index: pending[0].Index}))
+}
+
+// retract asks for a payment of her purse's back. It leaves a homecoming on its way.
+func (w *world) retract() bool {
+	purse := w.purse()
+	pending := slices.Collect(w.region(holder).View.Pending(purse.Account))
+	at := slices.IndexFunc(pending, func(e ledger.Export) bool { return e.Record.Purpose == certificate.Payment })
+	return at >= 0 && w.submit(w.sign(purse, order.Cancel{Destination: pending[at].Destination, Index: pending[at].Index}))
 }
 
 func (w *world) payAll(from, to person) bool {

@@ -18,6 +18,8 @@ var moves = map[string]func(*world) bool{
 	"pay":      func(w *world) bool { return w.paySale(w.atHome()) },
 	"purse":    func(w *world) bool { return w.paySale(w.purse()) },
 	"withdraw": func(w *world) bool { return w.cancel(w.atHome()) },
+	"retract":  (*world).retract,
+	"forward":  func(w *world) bool { w.forwarding = true; return true },
 	"allow":    (*world).allow,
 	"disallow": (*world).disallow,
 	// Cai's.
@@ -40,6 +42,16 @@ var moves = map[string]func(*world) bool{
 	"dismiss":       (*world).dismissRegistrars,
 	"refound":       (*world).refound,
 	"revoke-newest": (*world).revokeNewest,
+	// The firm's, and the merchants'.
+	"firm":        (*world).openFirm,
+	"remit-all":   (*world).remitToAll,
+	"remit-purse": (*world).remitToPurse,
+	"afresh":      (*world).signAfresh,
+	"merchants":   (*world).openTrade,
+	// The desks'. Each wish also makes three moves, as in "give:lower", "mislay:lower" and "unanswered:lower".
+	"desks":         (*world).openDesks,
+	"resend":        func(w *world) bool { return w.resend(false) },
+	"resend-newest": func(w *world) bool { return w.resend(true) },
 	// The holder's registrars'.
 	"bar":       func(w *world) bool { return w.bar("bar", w.purse(), true) },
 	"unbar":     func(w *world) bool { return w.bar("unbar", w.purse(), false) },
@@ -65,6 +77,8 @@ var regionMoves = map[string]func(*world, *ledgertest.Region) bool{
 	"spend":    func(w *world, r *ledgertest.Region) bool { return w.spend(r, snack) },
 	"splurge":  func(w *world, r *ledgertest.Region) bool { return w.spend(r, firstLoad) },
 	"gift":     (*world).give,
+	"remit":    func(w *world, r *ledgertest.Region) bool { return w.remitTo(r.ID) },
+	"trade":    func(w *world, r *ledgertest.Region) bool { return w.trade(r.ID, consignment) },
 	"older":    (*world).reopenFromOlder,
 	"volume":   (*world).closeVolume,
 	"rob":      (*world).rob,
@@ -100,6 +114,8 @@ func (w *world) do(move string) (possible bool) {
 		possible = w.forgeControl(w.forgedWord(suffix))
 	case verb == "mint" && tricks[suffix] != nil:
 		possible = w.mint(w.forgedWord(suffix))
+	case (verb == "give" || verb == "mislay" || verb == "unanswered") && wishes[suffix] != nil:
+		possible = w.runErrand(wishes[suffix], verb != "mislay", verb == "give")
 	default:
 		demand(false, "there is no such move", move)
 	}

@@ -14,12 +14,15 @@ import (
 // judge panics with the first clause that a recovered network breaks.
 func (w *world) judge() {
 	w.judgeInflow()
+	w.judgeRoom()
+	w.judgeRemittances()
 	w.liftBar()
 	w.judgeMoney()
 	w.judgeSale()
 	w.judgeSpending()
 	w.judgeGifts()
 	w.judgePurse()
+	w.judgeRecalled()
 	w.judgeRights()
 	w.judgeNextTrip()
 	if purses, _ := w.purses(); w.splurged() && w.debts(purses...) > 0 { // That trip opened a new purse, so the runbook calls for another round.
@@ -245,7 +248,7 @@ func (w *world) judgePurse() {
 	everAsked := lastStep(asks)
 	// Level 1 loses some recalls in a restart, and must go on doing so.
 	asked := lastStep(slices.DeleteFunc(asks, func(t told) bool { return !w.remembers(t) || t.level1 && w.restartedAtLevel1 }))
-	least, most := charter.Amount(0), w.given()
+	least, most := sumOf(w.givenSinceLoaded()), w.given()
 	for _, t := range w.all("load", "allow") {
 		if t.step > asked {
 			most += t.amount
@@ -258,7 +261,8 @@ func (w *world) judgePurse() {
 	for _, t := range w.all("load", "gift") {
 		// No correction charges for an export that both its ends have forgotten.
 		isForgotten := !w.remembers(t) && w.fate(holder).lastSetback > t.step
-		if t.step < everAsked && (t.byThief || isForgotten) {
+		forwarded := w.forwards() && t.verb == "gift" && t.afterLoad < everAsked
+		if (t.step < everAsked || forwarded) && (t.byThief || isForgotten) {
 			least -= t.amount
 		}
 	}

@@ -52,6 +52,7 @@ func (f *family) play(story []string, strict bool, trace io.Writer) (end ending)
 
 // finish is all that follows a story. The last boat lands late, and Cai pays any debt from his savings.
 func (w *world) finish() {
+	w.emptyOutboxes()
 	if w.honours {
 		w.settle() // A true payment of an honoured sale is no loss, and is found only by a round that comes after it.
 	}

@@ -34,6 +34,8 @@ func search(t *testing.T, name string) {
 }
 
 func TestSearchRecalls(t *testing.T)                     { search(t, "recall") }
+func TestSearchRecalledPurses(t *testing.T)              { search(t, "recalled") }
+func TestSearchPursesLoadedSinceARecall(t *testing.T)    { search(t, "reloaded") }
 func TestSearchSalesBetweenTwoRegions(t *testing.T)      { search(t, "sale2") }
 func TestSearchSalesAmongThreeRegions(t *testing.T)      { search(t, "sale3") }
 func TestSearchRefunds(t *testing.T)                     { search(t, "refund") }

@@ -36,6 +36,11 @@ type world struct {
 	stalls, aunts, mules []person // by region, as is the next
 	fates                []fate
 
+	// Only some families have these.
+	firm              person
+	agents, merchants []person // by region
+	desks             desks
+
 	step    int
 	told    []told
 	devices []*charter.Secret // all that Ada has ever had
@@ -48,6 +53,7 @@ type world struct {
 	spares            bool // Cai, if he disowns a refund that nothing proves
 	thief             thief
 	liars             bool // Each draft is also made from false confirmations.
+	forwarding        bool // A recalled purse must send home all that reaches it.
 	restartedAtLevel1 bool
 	mostRounds        int // that the runbook has taken
 }
@@ -78,6 +84,8 @@ type told struct {
 	level1  bool // Its region had not switched.
 	// heard is set if cargo has flowed freely from home to the purse after it, in the holder's present history.
 	heard bool
+	// afterLoad is, for a gift, the step of the last load that had been seen to arrive.
+	afterLoad int
 }
 
 // A wrong is a clause of the oracle that a story breaks. The search panics with it.
@@ -89,12 +97,13 @@ func demand(holds bool, clause string, detail ...any) {
 	}
 }
 
+func enrol(r *ledgertest.Region, name string, funds charter.Amount) person {
+	member := r.Member(name, funds)
+	return person{member.Address(), member.Secret}
+}
+
 func newWorld(network *ledgertest.Network) *world {
 	w := &world{Network: network, fates: make([]fate, len(network.Ledgers))}
-	enrol := func(r *ledgertest.Region, name string, funds charter.Amount) person {
-		member := r.Member(name, funds)
-		return person{member.Address(), member.Secret}
-	}
 	last := w.Ledgers[len(w.Ledgers)-1]
 	w.ada, w.cai, w.savings = enrol(w.region(home), "ada", adasFunds), enrol(last, "cai", caisFunds), enrol(last, "savings", 0)
 	w.devices = append(w.devices, w.ada.secret)
@@ -112,6 +121,7 @@ func (w *world) clone() *world {
 	clone.fates, clone.told, clone.devices = slices.Clone(w.fates), slices.Clone(w.told), slices.Clone(w.devices)
 	clone.amendments, clone.boat = slices.Clone(w.amendments), slices.Clone(w.boat)
 	clone.thief.anchors = slices.Clone(w.thief.anchors)
+	clone.desks.errands = slices.Clone(w.desks.errands)
 	return &clone
 }
 

@@ -1,0 +1,53 @@
+package losses
+
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Two merchants trade under the charter's cap, and nothing else crosses.
+
+const (
+	tradeCap       charter.Amount = 30
+	consignment    charter.Amount = 20
+	merchantsFunds charter.Amount = 1000
+)
+
+// openTrade comes before the first backup.
+func (w *world) openTrade() bool {
+	for _, r := range w.Ledgers {
+		w.merchants = append(w.merchants, enrol(r, "merchant", merchantsFunds))
+	}
+	return true
+}
+
+// trade has one region's merchant pay the other.
+func (w *world) trade(from charter.RegionID, amount charter.Amount) bool {
+	return w.submit(w.sign(w.merchants[from-1], order.Pay{To: w.merchants[home+holder-from-1].Address, Amount: amount}))
+}
+
+// netInflow is what a region has taken in all histories together, less what it has paid.
+func (w *world) netInflow(to charter.RegionID) charter.Amount {
+	return w.position(w.merchants[to-1]) - merchantsFunds
+}
+
+// judgeRoom demands that each cap has the room that the trade which stands has left, and no more. The trustees then lift it.
+func (w *world) judgeRoom() {
+	if w.merchants == nil {
+		return
+	}
+	for _, to := range []charter.RegionID{home, holder} {
+		trial, from := w.clone(), home+holder-to
+		taken := trial.netInflow(to)
+		if room := tradeCap - max(taken, 0); room > 0 {
+			demand(trial.trade(from, room), "caps: a merchant cannot pay", from)
+			trial.settle()
+			demand(trial.netInflow(to) >= taken+room, "caps: forgotten trade has used room that it left free", to, taken, room)
+		}
+		trial.trade(from, max(tradeCap-trial.netInflow(to), 0)+1)
+		trial.settle()
+		demand(trial.netInflow(to) <= tradeCap, "caps: more came in than the charter allows", to, trial.netInflow(to))
+	}
+	w.announce(w.region(holder), w.SetInflowCap(charter.MaxAmount))
+	w.settle()
+}
