@@ -46,9 +46,20 @@ func endOf(stream certificate.Stream, spans []cargo.Span) (end uint64) {
 	return end
 }
 
+// catchUpWithCancels comes before each parcel of exports leaves. Any node may acknowledge a cancel,
+// and even a leader may have yet to apply it, or have been deposed without knowing.
+func (c *Courier) catchUpWithCancels(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
+	defer cancel()
+	return c.node.CatchUp(ctx)
+}
+
 // noteCancels adds to cancelled the exports that a stream's unsettled control, from an index on, asks to cancel.
 // It returns the index from which to look the next time.
-func (c *Courier) noteCancels(cancelled *certificate.Intervals, exports certificate.Stream, from uint64) (next uint64, err error) {
+func (c *Courier) noteCancels(ctx context.Context, cancelled *certificate.Intervals, exports certificate.Stream, from uint64) (next uint64, err error) {
+	if err := c.catchUpWithCancels(ctx); err != nil {
+		return from, err
+	}
 	next = from
 	err = c.node.ViewStale(func(view ledger.View) error {
 		for _, newer := range view.Unsettled(controlOf(exports)) {

@@ -184,13 +184,21 @@ func (s *session) awaitsControl(now time.Time, stream certificate.Stream, own ma
 }
 
 func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Stream]certificate.Interval) (busy bool, err error) {
-	overtakes := s.overtakes(stream, own)
 	parcel, err := s.nextParcel(stream, own[stream])
 	if err != nil || parcel.frame == nil {
 		return false, err
 	}
+	if stream.Kind == certificate.Exports {
+		if err := s.catchUpWithCancels(s.ctx); err != nil {
+			return false, err
+		}
+		if own, err = s.firstLacking(); err != nil {
+			return false, err
+		}
+	}
+	overtakes := s.overtakes(stream, own)
 	if overtakes && (parcel.Records.First < own[stream].First || parcel.Records.End > own[stream].End) {
-		return false, nil // It was begun in an earlier call, and may hold one that has been cancelled since.
+		return false, nil // It may hold one that has been cancelled since it was sealed.
 	}
 	if overtakes {
 		s.passed[stream] = parcel.Records.End // What is lacking would bridge a short run, and send it again.

@@ -54,6 +54,7 @@
 //     no frame is begun, and none that arrives is taken.
 //
 // Control and exports. No parcel is begun while a request to cancel one of its exports is unsent.
+// A quorum confirms for each parcel that the node knows of every such request that has been acknowledged.
 // After each parcel of control, exports may send as many bytes, passing over cancelled ones. So a
 // backlog of control gets about half of the link at most.
 //

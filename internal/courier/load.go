@@ -79,7 +79,7 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 		}
 	}
 	for _, span := range spans {
-		if err := c.loadSpan(to, network, checkpoints[span.Stream], span.Records, manifest.Unsettled); err != nil {
+		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, manifest.Unsettled); err != nil {
 			return err
 		}
 	}
@@ -141,12 +141,12 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 }
 
 // loadSpan writes some records. An export whose cancel is newer than the control that went ahead stays behind with it.
-func (c *Courier) loadSpan(to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) (err error) {
+func (c *Courier) loadSpan(ctx context.Context, to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) (err error) {
 	var cancelled certificate.Intervals
 	newer := endOf(controlOf(under.Stream), ahead)
 	for records.End = min(records.End, under.Size); records.First < records.End; {
 		if under.Stream.Kind == certificate.Exports {
-			if newer, err = c.noteCancels(&cancelled, under.Stream, newer); err != nil {
+			if newer, err = c.noteCancels(ctx, &cancelled, under.Stream, newer); err != nil {
 				return err
 			}
 		}

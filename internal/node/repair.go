@@ -28,7 +28,7 @@ type repairHost struct{ node *Node }
 
 func (h repairHost) Status() consensus.Status { return h.node.runner.Status() }
 func (h repairHost) Fail(err error)           { h.node.runner.Fail(err) }
-func (h repairHost) Leads() bool              { return h.node.Leads() }
+func (h repairHost) Leads() bool              { return h.node.Consensus().Leader == consensus.NodeID(h.node.ID()) }
 func (h repairHost) FreeSpace() datadir.Space { return h.node.config.FreeSpace() }
 
 func (h repairHost) PeerHealth(ctx context.Context, peer consensus.NodeID, within time.Duration) repair.Health {
