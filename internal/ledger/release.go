@@ -86,8 +86,8 @@ type Inbound struct {
 	Source charter.RegionID
 	// Admissible is set if a release would now judge some of its waiting exports.
 	Admissible bool
-	// Written is the control that the source is known to have written in this generation, by its
-	// newest statement or by the last record to have come. Any that is not Received may hold a cancel.
+	// Written is the control that the source is known to have written in this generation, by its newest
+	// statement, its longest checkpoint or the last record to have come. Any that is not Received may hold a cancel.
 	Written  certificate.Interval
 	Received certificate.Intervals
 }
@@ -103,6 +103,8 @@ func (v View) Inbound() (sources []Inbound) {
 		if said := v.SaidBy(p.Region); said != nil && said.Generation == p.Generation {
 			written.End = max(written.End, said.ControlsMade)
 		}
+		checkpoint, _ := v.longest(&p, certificate.Controls, keysInForce)
+		written.End = max(written.End, checkpoint.Size)
 		received := v.Received(certificate.Stream{Source: p.Region, Kind: certificate.Controls})
 		for records := range received.All() {
 			written.End = max(written.End, records.End)

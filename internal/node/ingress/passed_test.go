@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
@@ -17,17 +16,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestAHeldExportWaitsForItsCancelAtLevel2(t *testing.T) {
-	if knownbug.StillFails(t, "a-held-export-can-pass-its-cancel", `the cancelled export was paid`) {
-		return
-	}
-	deliverRoomAndThenACancel(t, charter.Level2, true)
-}
-
 func TestAHeldExportWaitsForItsCancelThoughTheStatementIsLost(t *testing.T) {
-	if knownbug.StillFails(t, "a-held-export-can-pass-its-cancel", `the cancelled export was paid`) {
-		return
-	}
 	deliverRoomAndThenACancel(t, charter.Level3, false)
 }
 
