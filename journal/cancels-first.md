@@ -57,4 +57,4 @@ The source's load ends the wait, and so does a fresh drive.
 A cancel that is made after its export has left may lose, as it always could.
 Exports that a cap holds have left. They wait for cancels that the destination knows of, and so not for those whose statement was lost or refused, unless later control has come.
 Below level 3, there are no labels and no wait under a cap.
-A file that an older release wrote [is judged by the newest statement](bugs/an-old-relays-damaged-cancel-is-passed.md).
+A file that an older release wrote [was judged by the newest statement alone](bugs/an-old-relays-damaged-cancel-is-passed.md).

@@ -9,7 +9,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier"
 	"kestrelsound.coop/islandline/internal/courier/drive"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -109,8 +108,26 @@ func TestARelaysFileSaysWhatItHeldThoughNoStatementIsAboard(t *testing.T) {
 }
 
 func TestAnExportWaitsForAnUncountedCancelInTheLastReleasesDamagedFile(t *testing.T) {
-	if knownbug.StillFails(t, "an-old-relays-damaged-cancel-is-passed", `the payee has been paid 300`) {
-		return
-	}
 	loseAnUncountedCancel(t, "from-001-control-via-A.cargo")
+}
+
+func TestExportsBehindAnOlderRelaysDamagedControlGoOnOnceARelayLoadsThemAgain(t *testing.T) {
+	home, relay, away := startFerryRoute(t)
+	holder, ferry := relay.holder(home.loadACancel(away.ID)), relay.newStick()
+	logbook := relay.loadFrom(holder, ferry, drive.Logbook{})
+	for _, kind := range []string{"control", "exports"} {
+		path := ferry.named(t, "to-*", "*"+kind+"*")[0]
+		if err := os.Rename(path, filepath.Join(filepath.Dir(path), "from-001-"+kind+"-via-A.cargo")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !ferry.offersExports(t) {
+		t.Error("an older relay's sound files are not passed on")
+	}
+	if ferry.damageRelayedControl(t); ferry.offersExports(t) {
+		t.Error("with the cancel damaged, the exports are passed on")
+	}
+	relay.loadFrom(holder, ferry, logbook)
+	away.unload(ferry)
+	away.expectPaid(1, "after the relay's load")
 }

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 177 | 7 | 6 |
-| Wrong answers | 312 | 9 | 1 |
+| Wrong answers | 315 | 7 | 1 |
 | Crashes, hangs, and what stays stuck | 156 | 9 | 0 |
 | Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
@@ -219,12 +219,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [An export that a cap holds can pass its cancel](a-held-export-can-pass-its-cancel.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [A refund names no payment until its volume is back](a-refund-names-no-payment-until-a-refill.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
-- [An export passes a damaged cancel that a relay's older program loaded](an-old-relays-damaged-cancel-is-passed.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [Some headings in other units are read as sums](some-headings-in-other-units-are-read-as-sums.md)
 - [Two payers can share an `EndToEndId` across statements](two-payers-share-an-end-to-end-id.md)
@@ -240,6 +238,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
 - [A cancelled export still got a certificate](a-cancelled-export-got-a-certificate.md)
+- [A cancelled export left after a power cut](a-cancelled-export-left-after-a-power-cut.md)
 - [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
@@ -277,6 +276,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The command line guessed the era, and an honest order was refused for good](a-guessed-era-had-an-honest-order-refused.md)
 - [A half-paid payroll exited "busy"](a-half-paid-payroll-exited-busy.md)
 - [A heading was believed for one word, and ditto marks swallowed rows](a-heading-was-believed-for-one-word.md)
+- [An export that a cap held could pass its cancel](a-held-export-can-pass-its-cancel.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
@@ -403,6 +403,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
+- [An export passed a damaged cancel that a relay's older program had loaded](an-old-relays-damaged-cancel-is-passed.md)
 - [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
 - [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
 - [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)

@@ -1,21 +1,21 @@
-# An export that a cap holds can pass its cancel
+# An export that a cap held could pass its cancel
 
 - Kind: wrong answer
-- State: open
-- Test: `ingress.TestAHeldExportWaitsForItsCancelAtLevel2`, `ingress.TestAHeldExportWaitsForItsCancelThoughTheStatementIsLost`
+- State: fixed
+- Test: `ingress.TestAHeldExportWaitsForItsCancelThoughTheStatementIsLost`
 
 ## How it showed
 
-It is what is left of [a find by a model acting as a tester](held-exports-passed-cancels-on-the-same-drive.md). One delivery brings room under the cap, and then the cancel of an export that waits there. The export is paid.
+It is what was left of [a find by a model acting as a tester](held-exports-passed-cancels-on-the-same-drive.md). One delivery brought room under the cap, and then the cancel of an export that waited there. The export was paid.
 
 ## What caused it
 
-The leader waits only for control that it knows of, from a statement or from a gap. Below level 3 a release cannot name its sources, so it waits for none.
+The leader waited only for control that it knew of from a statement or from a gap, and the statement was lost. [Four options](../relay-rules.md#exports-that-a-cap-holds) had been weighed, and all overlooked the slice's own checkpoint.
 
-## What was tried
+## How it was fixed
 
-[Four options](../relay-rules.md#exports-that-a-cap-holds) were weighed. The one that was built cures it at level 3, if the statement arrives. Nothing was built for the rest.
+The slice that brings the room comes under a checkpoint, which counts all the control that was signed with it. The leader now waits for that too. No rule of the ledger changed.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues). The payer is told the outcome, and the books stay right.
+Held exports wait up to 30 seconds in more cases, when a delivery is cut short. Below level 3 a release still waits for nothing, so the test of level 2 went with this release's support of that level.

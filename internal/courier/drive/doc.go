@@ -7,7 +7,7 @@
 //	islandline/NETWORK/to-002/from-001-control-5KQ2XW7A.cargo
 //	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
 //	islandline/NETWORK/to-002/from-003-control-via-40-52-WB4N6YPE.cargo
-//	islandline/NETWORK/to-002/from-003-exports-via-7HD2LQXC.cargo
+//	islandline/NETWORK/to-002/from-003-exports-via-0-4096-7HD2LQXC.cargo
 //
 // Files are small, have plain names and need no links or permissions, so FAT32
 // and exFAT will do. There is no index to fall out of step: every file is a run
@@ -25,7 +25,7 @@
 // leaves a copy of every notice that it holds. The names also say in what order to look.
 //
 // `via` marks a file that a relay wrote, which may hold junk. So its source loads those records
-// again, and a relay adds any parcel that is not identical to one there. A relay's file of control is
+// again, and a relay adds any parcel that is not identical to one there. A relay's file is
 // named for the records that it may hold: 40 to 51 above.
 //
 // # Loading and unloading
@@ -57,7 +57,8 @@
 //     statement is lost too, until the source loads the drive again.
 //   - Some of the pair's control is damaged or too new in a file that a relay wrote. The exports
 //     wait until all the records in the file's name are sound on the drive, or acknowledged. An
-//     older release's file names none, and is judged by the source's newest statement on the drive.
+//     older release's file names none. Its pair's exports are then taken only from files that do, which
+//     a relay's next load writes, and only if all that the source's newest statement counts is sound.
 //   - Some of the pair's control is called forged in a file that a relay wrote. The exports wait
 //     until the amendment that names its keys is on the drive or in the office's charter, and the
 //     destination has applied all that are. Only exports under older keys than that control's wait.

@@ -96,11 +96,12 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	if err != nil {
 		return loaded, err
 	}
-	damaged := d.review(region, manifest, &loaded)
+	stuck := d.behindUnboundedDamage()
+	damaged := d.review(region, manifest, stuck, &loaded)
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	earlier = earlier.without(d.controlOfExports(earlier, unsettled))
+	earlier = earlier.without(stuck).without(d.controlOfExports(earlier, unsettled))
 	for _, parcel := range earlier.Relayed {
 		loaded.relayedEarlier[parcel] = true
 	}
@@ -178,7 +179,7 @@ func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harb
 // an older charter is loaded afresh, since its keys may all have been replaced.
 // So is one that a relay left, which may be junk that a stolen key has labelled.
 // It returns the damaged control that must stay until it has been replaced.
-func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded *Loaded) (damaged []file) {
+func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, stuck map[certificate.Stream]bool, loaded *Loaded) (damaged []file) {
 	notices, _ := d.Notices()
 	network, unsettled, found := d.amended(notices), cargo.Spans{}, cargo.Spans{}
 	unsettled.Add(manifest.Unsettled...)
@@ -194,20 +195,21 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, loaded 
 		}
 		return true
 	})
-	d.findRelayed(manifest.Relayed, network, found, loaded)
+	d.findRelayed(manifest.Relayed, network, stuck, found, loaded)
 	loaded.Found = found.List()
 	return damaged
 }
 
 // findRelayed looks for parcels that the region holds for others. Whether they
-// are still needed is for their source and their destination to say.
-func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, found cargo.Spans, loaded *Loaded) {
+// are still needed is for their source and their destination to say. Of a stream that is
+// stuck, it passes over the files that no unload would take.
+func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, stuck map[certificate.Stream]bool, found cargo.Spans, loaded *Loaded) {
 	held := cargo.Spans{}
 	held.Add(relayed...)
 	for stream := range held {
 		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
 		for _, f := range files {
-			if !d.isOnDrive(f) {
+			if stuck[stream] && !f.isBounded() || !d.isOnDrive(f) {
 				continue
 			}
 			d.read(f, func(piece cargo.Piece) {

@@ -21,6 +21,10 @@ func (p pair) control() certificate.Stream {
 	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Controls}
 }
 
+func (p pair) exports() certificate.Stream {
+	return certificate.Stream{Source: p.source, Destination: p.destination, Kind: certificate.Exports}
+}
+
 // pair goes by a file's name, which is all that a damaged one may have. A region that is not named is zero.
 func (f file) pair() (named pair) {
 	fmt.Sscanf(strings.ToLower(filepath.Base(f.path)), "from-%d", &named.source)
@@ -39,7 +43,10 @@ type missingControl struct {
 	doubted map[pair]bool
 	// damaged are the files that a relay wrote, and that have lost something.
 	damaged []file
-	sound   cargo.Spans
+	// unbounded pairs have such a file whose name does not say what it held. Nothing can show that all of it
+	// is sound elsewhere, so their exports go only from a relay that has loaded them with all the control that it has.
+	unbounded map[pair]bool
+	sound     cargo.Spans
 	// unknownKeys is the newest epoch of the control that a relay left, and that was called forged.
 	// An amendment may be missing, which only exports under older keys could do without.
 	unknownKeys map[pair]uint32
@@ -48,13 +55,16 @@ type missingControl struct {
 func (u *unloading) newMissingControl() *missingControl {
 	return &missingControl{
 		drive: u.drive, notices: u.notices, sound: cargo.Spans{},
-		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unknownKeys: map[pair]uint32{},
+		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unbounded: map[pair]bool{}, unknownKeys: map[pair]uint32{},
 	}
 }
 
-func (m *missingControl) lets(exports cargo.Piece) bool {
-	parcel := exports.Parcel
-	return parcel == nil || !m.awaited[pairOf(parcel)] && parcel.Epoch >= m.unknownKeys[pairOf(parcel)]
+func (m *missingControl) lets(from file, exports cargo.Piece) bool {
+	if exports.Parcel == nil {
+		return true
+	}
+	of := pairOf(exports.Parcel)
+	return !m.awaited[of] && (!m.unbounded[of] || from.isBounded()) && exports.Parcel.Epoch >= m.unknownKeys[of]
 }
 
 // noteOffered takes the destination's word on a parcel of control. One that a relay left, and that
@@ -93,6 +103,7 @@ func (m *missingControl) noteRead(f file, skipped cargo.Delivery) {
 	case !lostSomething(skipped):
 	case f.isRelayed():
 		m.damaged = append(m.damaged, f)
+		m.unbounded[f.pair()] = m.unbounded[f.pair()] || !f.isBounded()
 	default:
 		m.doubted[f.pair()] = true
 	}

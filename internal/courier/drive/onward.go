@@ -88,7 +88,7 @@ func (u *unloading) addPair(files []file) {
 	missing, muster := u.newMissingControl(), newMuster()
 	var lost cargo.Delivery
 	for _, f := range controls {
-		skipped := u.addFile(f, func(piece cargo.Piece) bool {
+		skipped := u.addFile(f, func(_ file, piece cargo.Piece) bool {
 			if piece.Parcel != nil {
 				missing.sound.Add(piece.Parcel.Span)
 				muster.add(piece)
@@ -99,14 +99,19 @@ func (u *unloading) addPair(files []file) {
 		lost.Add(cargo.Delivery{Damaged: skipped.Damaged, TooNew: skipped.TooNew})
 	}
 	missing.settleDoubts()
-	if len(exports) > 0 && missing.awaited[files[0].pair()] {
-		u.countAll(lost)
-	}
 	u.send()
 	u.escort = muster.escort()
-	u.addFiles(exports, func(piece cargo.Piece) bool {
-		return piece.Parcel == nil || missing.lets(piece) && !muster.leftOut[sealerOf(piece.Parcel)]
+	waits := false
+	u.addFiles(exports, func(from file, piece cargo.Piece) bool {
+		if !missing.lets(from, piece) {
+			waits = true
+			return false
+		}
+		return piece.Parcel == nil || !muster.leftOut[sealerOf(piece.Parcel)]
 	})
+	if waits {
+		u.countAll(lost)
+	}
 	u.send()
 	u.escort = escort{}
 }

@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/durable"
 )
@@ -89,8 +88,6 @@ func (w *writer) add(piece cargo.Piece, parcel ParcelName) error {
 func (w *writer) infixFor(parcel cargo.Span) string {
 	if parcel.Stream.Source == w.region {
 		return "-"
-	} else if parcel.Stream.Kind == certificate.Exports {
-		return relayedMark
 	}
 	// A run of the manifest shares a file. A parcel that has come since has its own.
 	bounds := parcel.Records
