@@ -60,7 +60,7 @@ var families = []*family{
 	{
 		name: "recall", found: ledgertest.New, regions: 2, opening: abroad,
 		few:  "ask load control:1 exports:1 settle backup reopened:1 reopened:2" + twoForks,
-		more: "ask ask ask load load load gift:1 gift:2 spend:1 retract" + twoLosses,
+		more: "ask ask ask load load load gift:1 gift:2 spend:1 retract home" + twoLosses,
 	},
 	{
 		name: "recalled", found: ledgertest.New, regions: 3, opening: abroad + " purse settle spend:3 ask control:1", // A payment is still at sea.

@@ -31,7 +31,11 @@ func (w *world) recall() bool {
 }
 
 func (w *world) sendHome() bool {
-	return w.tell("home", 0, w.sign(w.purse(), order.SendHome{Region: holder}))
+	sent := w.tell("home", 0, w.sign(w.purse(), order.SendHome{Region: holder}))
+	if sent && !w.troubled() && !w.ever("allow") && len(slices.Collect(w.region(home).View.Pending(w.ada.Account))) == 0 {
+		w.told[len(w.told)-1].afterEveryLoad = true
+	}
+	return sent
 }
 
 func (w *world) allow() bool {

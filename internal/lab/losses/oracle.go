@@ -261,8 +261,9 @@ func (w *world) judgePurse() {
 	for _, t := range w.all("load", "gift") {
 		// No correction charges for an export that both its ends have forgotten.
 		isForgotten := !w.remembers(t) && w.fate(holder).lastSetback > t.step
-		forwarded := w.forwards() && t.verb == "gift" && t.afterLoad < everAsked
-		if (t.step < everAsked || forwarded) && (t.byThief || isForgotten) {
+		// A recall also takes a gift that is made after it, if no later load has arrived.
+		recalled := t.step < everAsked || t.verb == "gift" && t.afterLoad < everAsked
+		if recalled && (t.byThief || isForgotten) {
 			least -= t.amount
 		}
 	}

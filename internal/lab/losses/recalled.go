@@ -3,8 +3,11 @@ package losses
 import "slices"
 
 // judgeRecalled demands that a purse holds nothing from its recall until its next load, whatever is paid or returned to it.
+// So too if she sent it home from there.
 func (w *world) judgeRecalled() {
-	asked := lastStep(slices.DeleteFunc(w.all("ask"), func(t told) bool { return !w.remembers(t) }))
+	asked := lastStep(slices.DeleteFunc(w.all("ask", "home"), func(t told) bool {
+		return !w.remembers(t) || t.verb == "home" && !t.afterEveryLoad
+	}))
 	if !w.forwards() || asked <= lastStep(w.all("load", "allow")) {
 		return
 	}

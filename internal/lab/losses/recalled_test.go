@@ -12,6 +12,7 @@ func TestARecalledPurseForwardsWhatReachesIt(t *testing.T) {
 	}
 	endsWell(t, "recalled forward retract", nil)
 	endsWell(t, "recalled forward whole", nil)
+	endsWell(t, "recall forward spend:1 home retract", nil)
 	endsWell(t, "recalled forward gift:2", nil)
 	endsWell(t, "recalled forward gift:3", nil)
 }

@@ -86,6 +86,8 @@ type told struct {
 	heard bool
 	// afterLoad is, for a gift, the step of the last load that had been seen to arrive.
 	afterLoad int
+	// afterEveryLoad is set if she sent the purse home from there while no load could still be on its way.
+	afterEveryLoad bool
 }
 
 // A wrong is a clause of the oracle that a story breaks. The search panics with it.
