@@ -59,8 +59,9 @@ const MaxPage = 1000
 
 // A HistoryPage is a run of lines.
 type HistoryPage struct {
-	Lines []Line `json:"lines"`
-	More  bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
+	Lines      []Line `json:"lines"`
+	More       bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
+	Level4From uint64 `json:"level4_from,omitempty" doc:"The seq of the page's oldest payment, refund or export that was posted at level 4 or later, if it has one"`
 }
 
 // History returns one page of an account's history.

@@ -4,10 +4,11 @@ import "kestrelsound.coop/islandline/charter"
 
 // A Meaning says what a line's money was for. The region works it out, so that no program need guess from a memo.
 type Meaning struct {
-	Purpose  string     `json:"purpose,omitempty" enum:"payment,request,refund,return,load,homecoming,own,adjustment,correction" doc:"What the money was for. Absent on an event or an issue, and if the node lacks the volume that would tell"`
-	Sale     string     `json:"sale,omitempty" doc:"The reference that ends a payment's memo. The payer writes that, so check the amount too"`
-	About    About      `json:"about,omitzero" required:"false" doc:"The payment that a request asks back, or that a refund received gives back"`
-	Corrects Correction `json:"corrects,omitzero" required:"false" doc:"The export that a corrected line books. The line's purpose is that export's"`
+	Purpose    string     `json:"purpose,omitempty" enum:"payment,request,refund,return,load,homecoming,own,adjustment,correction" doc:"What the money was for. Absent on an event or an issue, and perhaps on an incomplete line"`
+	Sale       string     `json:"sale,omitempty" doc:"The reference that ends a payment's memo. The payer writes that, so check the amount too"`
+	About      About      `json:"about,omitzero" required:"false" doc:"The payment that a request asks back, that a refund received gives back, or that an adjustment between regions settles"`
+	Corrects   Correction `json:"corrects,omitzero" required:"false" doc:"The export that a corrected line books. The line's purpose is that export's"`
+	Incomplete bool       `json:"incomplete,omitempty" doc:"Set if the node lacks the volume that tells the line's purpose, about or refunds. That takes a line from before level 4, or the refund of one"`
 }
 
 // The purposes of a line.
@@ -25,6 +26,11 @@ const (
 
 // IsRefund reports whether the line is part of a refund, whether or not that was asked for.
 func (m Meaning) IsRefund() bool { return m.Purpose == PurposeRefund || m.Purpose == PurposeReturn }
+
+// GivesBack reports whether the line counts in what has been given back of a payment. An adjustment may undo a refund.
+func (m Meaning) GivesBack() bool {
+	return m.IsRefund() || m.Purpose == PurposeAdjustment && m.About.Payment != ""
+}
 
 // An About names a payment between a line's two accounts, as both can.
 type About struct {

@@ -31,7 +31,7 @@ func FuzzAFeedWritesALineJustAsTheHistoryDoes(f *testing.F) {
 		if restored {
 			history = "g2"
 		}
-		meant := plainGloss(network.Currency, &posting)
+		meant := plainGloss(network.Currency, 1, &posting)
 		line := lineOf(network, names, 1, history, &posting, meant)
 		data, _ := json.Marshal(line)
 		var got piece

@@ -38,7 +38,11 @@ func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.H
 		if q.NewestFirst {
 			after = last - count
 		}
-		page.Lines = s.lines(view, account.ID, view.After(account.ID, after, int(count)))
+		postings := view.After(account.ID, after, int(count))
+		page.Lines = s.lines(view, account.ID, postings)
+		if at := slices.IndexFunc(postings, func(p ledger.Posting) bool { return p.Explained }); at >= 0 {
+			page.Level4From = postings[at].Seq
+		}
 		if q.NewestFirst {
 			slices.Reverse(page.Lines)
 		}

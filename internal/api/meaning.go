@@ -20,7 +20,7 @@ type gloss struct {
 }
 
 // plainGloss is what a posting alone tells.
-func plainGloss(currency charter.Currency, p *ledger.Posting) (g gloss) {
+func plainGloss(currency charter.Currency, here charter.RegionID, p *ledger.Posting) (g gloss) {
 	switch p.Kind {
 	case ledger.Paid, ledger.Received, ledger.Imported:
 		g.Purpose = client.PurposePayment
@@ -34,7 +34,30 @@ func plainGloss(currency charter.Currency, p *ledger.Posting) (g gloss) {
 			g.Purpose = client.PurposeAdjustment
 		}
 	}
+	switch {
+	case p.Explained && p.Counterparty.Region != here:
+		g = glossOfExport(p.Meaning(), p.Kind == ledger.RefundReceived, here, p.Counterparty.Region)
+	case p.Kind == ledger.RefundReceived && p.Note != "":
+		m := p.Meaning()
+		g.About = client.About{Payment: mistake.Name(m.Order, int(m.Later)), Amount: m.Amount}
+	}
 	return g.withMemo(currency, p)
+}
+
+// glossOfExport words the meaning of an export between two regions. A refund names its payment only if asked to.
+func glossOfExport(m ledger.Meaning, namesRefunded bool, here, there charter.RegionID) gloss {
+	g := gloss{Meaning: client.Meaning{Purpose: purposes[m.Purpose]}, refunds: m.Refunds}
+	if m.Own {
+		g.Purpose = client.PurposeOwn
+	}
+	if m.Source != 0 && (namesRefunded || m.Purpose == certificate.Adjustment) {
+		payment := client.ExportID{Source: m.Source, Destination: here, Index: m.Index}
+		if m.Source == here {
+			payment.Destination = there
+		}
+		g.About = client.About{Payment: payment.String(), Amount: m.Amount}
+	}
+	return g
 }
 
 var adjustmentMemos = []string{ledger.SettlementMemo, ledger.CollectionMemo, ledger.HonourMemo, ledger.SupplyMemo}
@@ -58,12 +81,14 @@ func (g gloss) withMemo(currency charter.Currency, p *ledger.Posting) gloss {
 	return g
 }
 
-// needsBooks is false for a payment received, so that a till's feed reads nothing. The caller must also ask
-// the books about an import that may be from the account's own purse. Home is whose purse the account is, if it is one.
+// needsBooks is false for a payment received, so that a till's feed reads nothing. The caller must also ask the books
+// about an unexplained import that may be from the account's own purse. Home is whose purse the account is, if it is one.
 func needsBooks(p *ledger.Posting, home charter.Address) bool {
 	switch p.Kind {
-	case ledger.Exported, ledger.Returned, ledger.MovedIn, ledger.RefundReceived, ledger.Corrected:
-		return true
+	case ledger.Exported, ledger.Returned, ledger.MovedIn, ledger.Corrected:
+		return !p.Explained
+	case ledger.RefundReceived:
+		return p.Note == ""
 	case ledger.Imported:
 		return p.Counterparty == home
 	}
@@ -72,6 +97,7 @@ func needsBooks(p *ledger.Posting, home charter.Address) bool {
 
 // A glosser works out what one account's lines mean. Nothing else does.
 type glosser struct {
+	here    charter.RegionID
 	home    charter.Address
 	purses  []charter.RegionID
 	network *charter.Charter
@@ -84,17 +110,18 @@ func (s *Server) glosser(view *store.View, id charter.AccountID) *glosser {
 	account, _ := view.Account(id)
 	history := view.HistoryName()
 	return &glosser{
-		home: account.Home, purses: view.Purses(id), network: s.node.Charter(), view: view,
+		here: s.node.Region(), home: account.Home, purses: view.Purses(id), network: s.node.Charter(), view: view,
 		imports: importReader{view: view.View, history: history, known: &s.deliveries},
 		refunds: refundReader{lines: view, history: history, known: &s.refunded},
 	}
 }
 
-// gloss says what the posting alone tells if the rest is in a volume out of reach, since that must not hide a later line.
+// gloss marks what the posting alone tells as incomplete if the rest is in a volume out of reach, since that must not hide a later line.
 func (b *glosser) gloss(p *ledger.Posting) gloss {
-	g := plainGloss(b.network.Currency, p)
-	if needsBooks(p, b.home) || p.Kind == ledger.Imported && slices.Contains(b.purses, p.Counterparty.Region) {
-		ledger.WithinReach(func() { g = b.lookUp(p, g) })
+	g := plainGloss(b.network.Currency, b.here, p)
+	if needsBooks(p, b.home) || p.Kind == ledger.Imported && !p.Explained && slices.Contains(b.purses, p.Counterparty.Region) {
+		done := ledger.WithinReach(func() { g = b.lookUp(p, g) })
+		g.Incomplete = !done
 	}
 	return g
 }
@@ -104,14 +131,6 @@ var purposes = map[certificate.Purpose]string{
 	certificate.Purse: client.PurposeLoad, certificate.Grant: client.PurposeLoad, certificate.Homecoming: client.PurposeHomecoming,
 }
 
-// purposeOf words that of an export, given whose purse made it, if one did.
-func purposeOf(purpose certificate.Purpose, payersHome, payee charter.Address) string {
-	if purpose == certificate.Payment && payersHome == payee {
-		return client.PurposeOwn
-	}
-	return purposes[purpose]
-}
-
 func (b *glosser) lookUp(p *ledger.Posting, plain gloss) gloss {
 	var g gloss
 	switch {
@@ -119,7 +138,7 @@ func (b *glosser) lookUp(p *ledger.Posting, plain gloss) gloss {
 		g = b.ofCorrection(p)
 	case p.Kind == ledger.Exported || p.Kind == ledger.Returned:
 		g = b.ofExport(p)
-	case p.Counterparty.Region == b.view.Region():
+	case p.Counterparty.Region == b.here:
 		plain.About = cmp.Or(b.refunds.about(p), plain.About)
 	default:
 		g = b.ofImport(p)
@@ -132,26 +151,24 @@ func (b *glosser) lookUp(p *ledger.Posting, plain gloss) gloss {
 
 func (b *glosser) ofExport(p *ledger.Posting) (g gloss) {
 	if export, found := b.view.Export(p.Counterparty.Region, p.Index); found {
-		g.Purpose, g.refunds = purposeOf(export.Record.Purpose, export.Record.Home, p.Counterparty), export.Refunds
+		g = glossOfExport(export.Meaning(), false, b.here, p.Counterparty.Region)
 	}
 	return g
 }
 
 func (b *glosser) ofImport(p *ledger.Posting) (g gloss) {
-	here, there := b.view.Region(), p.Counterparty.Region
-	record, found := b.imports.originOf(there, p.Index)
-	switch {
-	case p.Kind == ledger.Imported && p.Counterparty == b.home:
+	there := p.Counterparty.Region
+	if p.Kind == ledger.Imported && p.Counterparty == b.home {
 		g.Purpose = client.PurposeOwn
+		return g
+	}
+	switch meaning, found := b.imports.meaningOf(there, p.Index); {
 	case found:
-		g.Purpose = purposeOf(record.Purpose, record.Home, charter.Address{Region: here, Account: p.Account})
+		g = glossOfExport(meaning, true, b.here, there)
 	case p.Kind == ledger.MovedIn && (b.home.Region != 0 || p.Account == charter.Treasury):
 		g.Purpose = client.PurposeLoad
 	case p.Kind == ledger.MovedIn:
 		g.Purpose = client.PurposeHomecoming
-	}
-	if g.IsRefund() {
-		g.About = client.About{Payment: mistake.Name(client.ExportID{Source: here, Destination: there, Index: record.Ref}, 0), Amount: record.RefAmount}
 	}
 	return g
 }
@@ -162,16 +179,14 @@ func (b *glosser) ofCorrection(p *ledger.Posting) (g gloss) {
 		return g
 	}
 	e, outward := made.Export, made.Remedy.Outward()
-	payer, payee := charter.Address{Region: there, Account: e.Payer}, charter.Address{Region: b.view.Region(), Account: e.Payee}
+	payer, payee := charter.Address{Region: there, Account: e.Payer}, charter.Address{Region: b.here, Account: e.Payee}
 	other := payer
 	if outward {
 		payer.Region, payee.Region = payee.Region, payer.Region
 		other = payee
 	}
-	g.Purpose = purposeOf(e.Purpose, e.Home, payee)
+	record := certificate.Export{Payee: e.Payee, Purpose: e.Purpose, Home: e.Home, Ref: e.Ref, Case: &e.Case}
+	g = glossOfExport(ledger.MeaningOf(&record, payee.Region), true, b.here, there)
 	g.Corrects = client.Correction{Export: client.ExportID{Source: payer.Region, Destination: payee.Region, Index: e.Index}, Counterparty: b.network.FormatAddress(other)}
-	if g.IsRefund() {
-		g.About.Payment = mistake.Name(client.ExportID{Source: payee.Region, Destination: payer.Region, Index: e.Ref}, 0)
-	}
 	return g
 }

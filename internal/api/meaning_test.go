@@ -12,8 +12,13 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func TestTheHistoryAndTheFeedSayWhatALineMeans(t *testing.T) {
-	r := start(t)
+func TestTheHistoryAndTheFeedSayWhatALineMeans(t *testing.T) { saysWhatALineMeans(t, start(t)) }
+
+func TestTheHistoryAndTheFeedSayWhatALineOfLevel3Means(t *testing.T) {
+	saysWhatALineMeans(t, startRegionsAt(t, charter.Level3, 2, 1)[0])
+}
+
+func saysWhatALineMeans(t *testing.T, r *region) {
 	next, stop := iter.Pull2(r.as(alice).Feed(r.ctx, alice, 0))
 	defer stop()
 	next()
@@ -71,4 +76,11 @@ func TestTheHistoryAndTheFeedSayWhatALineMeans(t *testing.T) {
 	newest(sold.Seq, client.Meaning{Purpose: client.PurposeRefund})
 	arrives(certificate.Export{Payer: 70, Amount: 6, Purpose: certificate.Homecoming})
 	newest(0, client.Meaning{Purpose: client.PurposeHomecoming})
+	arrives(certificate.Export{Payer: 71, Amount: 1, Purpose: certificate.Adjustment, Case: &charter.Case{Payment: charter.PaymentName{Source: 2, Number: sold.Export.Index, Mark: 1}}})
+	newest(0, client.Meaning{Purpose: client.PurposeAdjustment, About: client.About{Payment: sold.Export.String()}})
+
+	page := must(r.as(alice).History(r.ctx, alice, client.HistoryQuery{After: sold.Seq - 1, NewestFirst: true}))(t)
+	if isNew := r.Network.Charter.Level >= charter.Level4; page.Level4From == sold.Seq != isNew {
+		t.Errorf("a page from line %d says that level 4 begins at %d", sold.Seq, page.Level4From)
+	}
 }

@@ -4,21 +4,17 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 // An origin is what a line's meaning takes from the record of an export that has come here.
 type origin struct {
-	index     uint64
-	Purpose   certificate.Purpose
-	Home      charter.Address
-	Ref       uint64
-	RefAmount charter.Amount
+	index uint64
+	ledger.Meaning
 }
 
-// origins are those of one delivery, in order. They leave out a payment that no purse made.
+// origins are those of one delivery, in order. They leave out plain payments.
 type origins []origin
 
 type deliveryKey struct {
@@ -36,17 +32,18 @@ type importReader struct {
 	origins origins // of last
 }
 
-// originOf finds none for an export that came under an earlier release.
-func (r *importReader) originOf(source charter.RegionID, index uint64) (origin, bool) {
+// meaningOf finds none for an export that came under an earlier release.
+func (r *importReader) meaningOf(source charter.RegionID, index uint64) (ledger.Meaning, bool) {
 	if r.last.Source != source || !r.last.Contains(index) {
 		delivery, found := r.view.DeliveryOf(source, index)
 		if !found {
-			return origin{}, false
+			return ledger.Meaning{}, false
 		}
 		r.origins = r.known.recall(deliveryKey{r.history, delivery}, func() (all origins, weight int) {
+			here := r.view.Region()
 			for index, e := range r.view.Delivered(delivery) {
-				if e.Purpose != certificate.Payment || e.Home != (charter.Address{}) {
-					all = append(all, origin{index, e.Purpose, e.Home, e.Ref, e.RefAmount})
+				if m := ledger.MeaningOf(e, here); m != (ledger.Meaning{}) {
+					all = append(all, origin{index, m})
 				}
 			}
 			return all, entryWeight + len(all)
@@ -54,7 +51,7 @@ func (r *importReader) originOf(source charter.RegionID, index uint64) (origin, 
 		r.last = delivery
 	}
 	if at, found := slices.BinarySearchFunc(r.origins, index, func(o origin, index uint64) int { return cmp.Compare(o.index, index) }); found {
-		return r.origins[at], true
+		return r.origins[at].Meaning, true
 	}
-	return origin{index: index, Purpose: certificate.Payment}, true
+	return ledger.Meaning{}, true
 }

@@ -40,7 +40,15 @@ func (n *sliceCounter) ViewAccount(account charter.AccountID, read func(*store.V
 }
 
 func TestANodeOpensASliceOnceForAllTheAccountsThatItPays(t *testing.T) {
-	r, counter := start(t), new(sliceCounter)
+	opensASlice(t, charter.Level3, 1)
+}
+
+func TestANodeOpensNoSliceForLinesThatKeepTheirMeaning(t *testing.T) {
+	opensASlice(t, charter.GateStoredMeaning, 0)
+}
+
+func opensASlice(t *testing.T, level charter.Level, times int64) {
+	r, counter := startRegionsAt(t, level, 2, 1)[0], new(sliceCounter)
 	r.beneath = func(n api.Node) api.Node {
 		counter.Node = n
 		return counter
@@ -69,7 +77,7 @@ func TestANodeOpensASliceOnceForAllTheAccountsThatItPays(t *testing.T) {
 			}
 		}
 	}
-	if read := counter.read.Load(); read != 1 {
+	if read := counter.read.Load(); read != times {
 		t.Errorf("the slice was read %d times", read)
 	}
 }

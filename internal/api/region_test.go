@@ -80,11 +80,16 @@ func takeSeats(t *testing.T, regions int) {
 type seated struct{ *testing.T }
 
 // startRegions runs the first few of a charter's regions.
-func startRegions(t testing.TB, chartered, running int) (regions []*region) {
+func startRegions(t testing.TB, chartered, running int) []*region {
+	return startRegionsAt(t, charter.NewestLevel, chartered, running)
+}
+
+func startRegionsAt(t testing.TB, level charter.Level, chartered, running int) (regions []*region) {
 	if test, ok := t.(*testing.T); ok {
 		takeSeats(test, running)
 	}
 	network := nodetest.Network(t, chartered)
+	network.Charter.Level = level
 	certificate := selfSigned(t, network.Charter)
 	roots := x509.NewCertPool()
 	roots.AddCert(certificate.Leaf)

@@ -6,7 +6,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
 	"kestrelsound.coop/islandline/internal/store"
@@ -14,9 +13,6 @@ import (
 )
 
 func TestARefundsLineIsTheSameWithoutItsPaymentsVolume(t *testing.T) {
-	if knownbug.StillFails(t, "a-refund-names-no-payment-until-a-refill", `without the volume, the refund is about \{Payment: Amount:0\}`) {
-		return
-	}
 	network, r, key := replicatest.Network, replicatest.Lone(t), charter.NewSecret()
 	check := func(err error) {
 		t.Helper()
@@ -40,20 +36,27 @@ func TestARefundsLineIsTheSameWithoutItsPaymentsVolume(t *testing.T) {
 	check(replicatest.ApplyNext(r, proposal))
 
 	// Each read is as a node's first, which remembers no answer.
-	read := func() (about client.About) {
+	read := func(asBeforeLevel4 bool) (meaning client.Meaning) {
 		check(r.View(func(view *store.View) error {
-			reader := glosser{network: network.Charter, view: view, refunds: refundReader{lines: view, known: new(memory[refundKey, client.About])}}
-			about = reader.gloss(&view.After(charter.Treasury, view.Postings(charter.Treasury)-1, 1)[0]).About
+			reader := glosser{here: 1, network: network.Charter, view: view, refunds: refundReader{lines: view, known: new(memory[refundKey, client.About])}}
+			line := view.After(charter.Treasury, view.Postings(charter.Treasury)-1, 1)[0]
+			if asBeforeLevel4 {
+				line.Explained, line.Note = false, ""
+			}
+			meaning = reader.gloss(&line).Meaning
 			return nil
 		}))
-		return about
+		return meaning
 	}
-	whole := read()
-	if whole.Amount != 9 {
-		t.Fatalf("with all history, the refund is about %+v", whole)
+	whole := read(false)
+	if old := read(true); whole.About.Amount != 9 || old != whole {
+		t.Fatalf("with all history, the refund means %+v, and an older one %+v", whole, old)
 	}
 	check(r.Store.DropVolume(1))
-	if about := read(); about != whole {
-		t.Errorf("without the volume, the refund is about %+v, and not %+v", about, whole)
+	if meaning := read(false); meaning != whole {
+		t.Errorf("without the volume, the refund means %+v, and not %+v", meaning, whole)
+	}
+	if old := read(true); old != (client.Meaning{Purpose: client.PurposeRefund, Incomplete: true}) {
+		t.Errorf("without the volume, an older refund means %+v", old)
 	}
 }

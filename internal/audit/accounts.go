@@ -142,6 +142,7 @@ func (a *account) everHeld(key charter.Key) bool {
 // book moves a line's money, whether or not the line had a reason.
 func (d *deep) book(p *ledger.Posting) {
 	d.booked++
+	d.checkExplained(p)
 	a := d.account(p.Account)
 	if a == nil {
 		d.find(Unbalanced, "the history has a line for account %d, which had not been opened", p.Account)

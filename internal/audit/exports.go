@@ -40,10 +40,10 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}
-	return ledger.Posting{
+	return explained(ledger.Posting{
 		Account: due.Payer, Time: at, Kind: ledger.Exported, Amount: -due.Amount,
 		Counterparty: charter.Address{Region: to, Account: due.Payee}, Order: id, Index: index, Memo: due.Memo,
-	}
+	}, e.Meaning())
 }
 
 // checkUnorderedExport knows two that need no order of their own: a purse that
@@ -92,6 +92,7 @@ func (d *deep) checkReturn(p *ledger.Posting) {
 		Account: e.Record.Payer, Time: e.Settled, Kind: ledger.Returned, Amount: e.Record.Amount,
 		Counterparty: charter.Address{Region: to, Account: e.Record.Payee}, Order: e.Order, Index: p.Index, Memo: e.Record.Memo,
 	}
+	due.Explain(e.Meaning())
 	if !found || p.Index >= t.nextExport || !once(&t.returned, p.Index) || !sameLine(p, due) {
 		d.find(NeverRefused, "%s returns export %d again, or not as it left", describe(p), p.Index)
 		return

@@ -33,6 +33,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		Account: export.Payee, Time: p.Time, Kind: ledger.Imported, Amount: export.Amount,
 		Counterparty: charter.Address{Region: source, Account: export.Payer}, Index: p.Index, Memo: export.Memo,
 	}
+	due.Explain(ledger.MeaningOf(&export, d.report.Region))
 	var load *word
 	switch export.Purpose {
 	case certificate.Refund:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -65,11 +66,51 @@ func (d *deep) unexplained(p *ledger.Posting) {
 }
 
 // sameLine compares a line with the one that was due. The number and the running
-// balance are left to book.
+// balance are left to book, as is whether the line should have kept its meaning.
 func sameLine(p *ledger.Posting, due ledger.Posting) bool {
 	due.Seq = p.Seq
 	due.Balance = p.Balance
+	if !p.Explained {
+		due.Explained, due.Note = false, ""
+	}
 	return *p == due
+}
+
+func explained(line ledger.Posting, m ledger.Meaning) ledger.Posting {
+	line.Explain(m)
+	return line
+}
+
+// explainRows has each payment that an order's payees received count the later rows that are like it.
+func explainRows(lines []ledger.Posting) {
+	later := map[order.Share]uint64{}
+	for i := range slices.Backward(lines) {
+		if line := &lines[i]; line.Kind == ledger.Received {
+			row := order.Share{To: line.Account, Amount: line.Amount}
+			line.Explain(ledger.Meaning{Later: later[row]})
+			later[row]++
+		}
+	}
+}
+
+// checkExplained holds that every line which can has kept its meaning, once one has or an order was decided at level 4.
+func (d *deep) checkExplained(p *ledger.Posting) {
+	can := ledger.Paid <= p.Kind && p.Kind <= ledger.RefundReceived || p.Kind == ledger.MovedIn
+	if d.explaining.begun && can && !p.Explained {
+		d.find(UnorderedEntry, "%s has lost its meaning", describe(p))
+	}
+	d.explaining.begun = d.explaining.begun || p.Explained
+}
+
+// explaining says whether lines have begun to keep their meaning.
+type explaining struct {
+	begun  bool
+	levels ledger.Levels
+}
+
+// reach is given the hash of the orders before one whose own lines come next.
+func (e *explaining) reach(history certificate.Hash) {
+	e.begun = e.begun || e.levels.Activation4.Taken && history == e.levels.History4
 }
 
 func describe(p *ledger.Posting) string {

@@ -38,6 +38,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.past3 = d.past3 || d.isAtActivation3()
 	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
+	d.explaining.reach(d.history)
 	d.noteHistory(signed, receipt)
 	if signed.Account == charter.Treasury {
 		d.followOffices()
@@ -108,6 +109,7 @@ func (d *deep) mayHaveCaused(signed *order.Signed, p *ledger.Posting) bool {
 }
 
 func (d *deep) claimLines(r *ruling) {
+	explainRows(r.lines)
 	if len(d.unclaimed) != len(r.lines) {
 		d.find(UnorderedEntry, "order %s of account %d calls for %d lines, and the history has %d", r.ID, r.Account, len(r.lines), len(d.unclaimed))
 	}

@@ -27,7 +27,7 @@ func (d *deep) payMany(r *ruling, payroll order.PayMany) {
 	for _, share := range payroll.Shares {
 		payee := d.account(share.To)
 		d.forbid(r, payee != nil && payee.closed, "the payee was closed")
-		r.post(ledger.Posting{Account: r.Account, Kind: ledger.Paid, Amount: -share.Amount, Counterparty: d.here(share.To), Memo: share.Memo})
+		r.post(ledger.Posting{Account: r.Account, Kind: ledger.Paid, Explained: true, Amount: -share.Amount, Counterparty: d.here(share.To), Memo: share.Memo})
 		r.post(ledger.Posting{Account: share.To, Kind: ledger.Received, Amount: share.Amount, Counterparty: d.here(r.Account), Memo: share.Memo})
 	}
 }
@@ -62,11 +62,11 @@ func (d *deep) refund(r *ruling, refund order.Refund) {
 		return
 	}
 	r.post(ledger.Posting{
-		Account: r.Account, Kind: ledger.RefundSent, Amount: -refund.Amount, Counterparty: payer, Index: refund.Posting, Memo: refund.Memo,
+		Account: r.Account, Kind: ledger.RefundSent, Explained: true, Amount: -refund.Amount, Counterparty: payer, Index: refund.Posting, Memo: refund.Memo,
 	})
-	r.post(ledger.Posting{
+	r.post(explained(ledger.Posting{
 		Account: payer.Account, Kind: ledger.RefundReceived, Amount: refund.Amount, Counterparty: d.here(r.Account), Memo: refund.Memo,
-	})
+	}, ledger.MeaningOfRefund(&original)))
 }
 
 func (d *deep) mayCommit(r *ruling) {

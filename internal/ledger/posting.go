@@ -11,8 +11,10 @@ type Posting struct {
 	Seq     uint64 // its number in that history, which Books fill in
 	Time    charter.Time
 	Kind    PostingKind
-	Amount  charter.Amount // negative for a debit, zero for an event
-	Balance charter.Amount // just after it
+	// Explained is set on a line of a payment, a refund or an export that keeps its [Meaning] in Note.
+	Explained bool
+	Amount    charter.Amount // negative for a debit, zero for an event
+	Balance   charter.Amount // just after it
 	// Counterparty is the other end of a payment. For an event that an officer
 	// caused it is the treasury, under which officers' orders are kept.
 	Counterparty charter.Address
@@ -24,6 +26,7 @@ type Posting struct {
 	// Recovered, where the generation began in which its home left it out.
 	Index uint64
 	Memo  string
+	Note  string
 }
 
 // An Event is a posting or, if Order is set, the answer to that order. An
@@ -84,7 +87,7 @@ func (k PostingKind) String() string {
 
 func (l *Ledger) post(p Posting) {
 	l.posting = p // Passing a field, and not p, spares an allocation.
-	l.wrote(lineBytes + len(p.Memo))
+	l.wrote(lineBytes + len(p.Memo) + len(p.Note))
 	l.enter(&l.posting)
 }
 

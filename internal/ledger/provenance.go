@@ -57,4 +57,4 @@ func (v View) CorrectionBehind(line *Posting) (made Correction, peer charter.Reg
 }
 
 // WithinReach runs a read, and gives it up if it needs a volume that is not here.
-func WithinReach(read func()) { reachFor(new(certificate.Confirmation), true)(read) }
+func WithinReach(read func()) (done bool) { return reachFor(new(certificate.Confirmation), true)(read) }

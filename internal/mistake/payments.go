@@ -45,7 +45,7 @@ func Payments(lines []client.Line) (payments []*Payment) {
 	for i := range lines {
 		line := &lines[i]
 		payment := byClaim[claim{partyTo(line), line.About}]
-		if line.IsRefund() {
+		if line.GivesBack() {
 			payment = cmp.Or(bySeq[line.Refunds], payment, byExport[line.About.Payment])
 		} else if line.Purpose == client.PurposePayment { // It may have come back, or been taken back.
 			payment = byExport[referenceOf(line).String()]

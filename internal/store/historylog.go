@@ -41,7 +41,13 @@ const (
 	relayedReceiptTag
 	partTag            // some bytes of a blob, which goes on at the start of the next page
 	lastPartTag        // the rest of them
-	postingTag  = 0x80 // plus the posting's kind
+	postingTag  = 0x80 // plus the posting's kind and flags
+)
+
+// The flags of a posting's tag. A plain payment has no note, so to be explained costs it no byte.
+const (
+	explainedFlag = 0x40
+	noteFlag      = 0x20
 )
 
 // A cause is what neighbouring records share: both sides of a payment and its
@@ -80,13 +86,24 @@ type link struct {
 
 func appendLink(to []byte, at place, p *ledger.Posting, cause, previous place) []byte {
 	zigzag := uint64(p.Amount<<1 ^ p.Amount>>63)
-	return wire.AppendUvarints(append(to, postingTag|byte(p.Kind)), uint64(at-cause), uint64(at-previous), uint64(p.Account),
+	tag := postingTag | byte(p.Kind)
+	if p.Explained {
+		tag |= explainedFlag
+	}
+	if p.Note != "" {
+		tag |= noteFlag
+	}
+	to = wire.AppendUvarints(append(to, tag), uint64(at-cause), uint64(at-previous), uint64(p.Account),
 		zigzag, uint64(p.Balance), uint64(p.Counterparty.Region), uint64(p.Counterparty.Account), p.Index)
+	if p.Note != "" {
+		to = wire.AppendBytes(to, p.Note)
+	}
+	return to
 }
 
 func (l *link) read(r *wire.Reader, at place) {
 	tag := r.Byte()
-	if l.Kind = ledger.PostingKind(tag - postingTag); tag < postingTag {
+	if l.Kind = ledger.PostingKind(tag &^ (postingTag | explainedFlag | noteFlag)); tag < postingTag {
 		r.Fail("tag %d where a posting should be", tag)
 	}
 	l.cause = at - place(r.Uvarint())
@@ -95,6 +112,10 @@ func (l *link) read(r *wire.Reader, at place) {
 	l.Amount = charter.Amount(r.Varint())
 	l.Balance = charter.Amount(r.Uvarint())
 	l.Counterparty, l.Index = readAddress(r), r.Uvarint()
+	l.Explained, l.Note = tag&explainedFlag != 0, ""
+	if tag&noteFlag != 0 {
+		l.Note = string(r.Bytes(r.Len()))
+	}
 }
 
 func appendAddress(to []byte, address charter.Address) []byte {

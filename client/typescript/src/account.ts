@@ -37,6 +37,8 @@ export interface Line {
   purpose?: string;
   sale?: string;
   about?: { payment: string; amount?: number };
+  /** Set if the node lacks the old volume that tells the line's `purpose`, `about` or `refunds`. */
+  incomplete?: boolean;
   corrects?: { export: string; counterparty: string };
 }
 
