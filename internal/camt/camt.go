@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/text/currency"
+	"github.com/moov-io/iso4217"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -33,22 +33,18 @@ type Statement struct {
 	Lines            iter.Seq[client.Line] // as the region gives them
 	// Shown, if set, gives a line's counterparty and memo as people should read them.
 	Shown func(client.Line) client.Line
+	// BeforeLevel4, if set, tells the local payments whose EndToEndId is still their order's id, since books may have them by it.
+	BeforeLevel4 func(client.Line) bool
 }
 
 // CheckCurrency says why a reader that goes by ISO 4217 would refuse a currency, or round its amounts.
 func CheckCurrency(c charter.Currency) error {
-	unit, err := currency.ParseISO(c.Code)
-	if err != nil {
+	listed, found := iso4217.Lookup(c.Code)
+	if !found || listed.Code != c.Code { // It also knows currencies by their numbers.
 		return fmt.Errorf("%.9q is not a currency of ISO 4217", c.Code)
 	}
-	decimals := 0 // Metals, XXX and the like have no minor unit.
-	for tender := currency.Query(currency.Historical); tender.Next(); {
-		if tender.Unit() == unit {
-			decimals, _ = currency.Standard.Rounding(unit)
-		}
-	}
-	if decimals < c.Decimals {
-		return fmt.Errorf("a reader that goes by ISO 4217 may round %s to %d decimals, and the amounts have %d", c.Code, decimals, c.Decimals)
+	if int(listed.DecimalPlaces) < c.Decimals { // Metals, XXX and the like have none.
+		return fmt.Errorf("a reader that goes by ISO 4217 may round %s to %d decimals, and the amounts have %d", c.Code, listed.DecimalPlaces, c.Decimals)
 	}
 	return nil
 }
@@ -131,6 +127,7 @@ type entry struct {
 
 type transaction struct {
 	Reference       string   `xml:"Refs>AcctSvcrRef"`
+	Order           string   `xml:"Refs>InstrId,omitempty"`
 	EndToEnd        string   `xml:"Refs>EndToEndId"`
 	Debtor          *party   `xml:"RltdPties>Dbtr"`
 	DebtorAccount   *account `xml:"RltdPties>DbtrAcct"`
@@ -147,7 +144,7 @@ type entries struct{ of Statement }
 
 func (e entries) MarshalXML(out *xml.Encoder, start xml.StartElement) error {
 	s, reached := e.of, e.of.Opening
-	taken := map[string]bool{}
+	taken := map[string]int{}
 	for line := range s.Lines {
 		if line.Amount == 0 {
 			continue
@@ -163,10 +160,15 @@ func (e entries) MarshalXML(out *xml.Encoder, start xml.StartElement) error {
 	return nil
 }
 
-func (s Statement) entry(line client.Line, taken map[string]bool) entry {
+func (s Statement) entry(line client.Line, taken map[string]int) entry {
 	made := min(line.Time, charter.TimeOf(s.To)) // A line may bear the time of a false future.
 	date, reference := made.UTC().In(s.From.Location()).Format(time.DateOnly), line.Digest(s.Address)
-	details := transaction{Reference: reference, EndToEnd: endToEnd(line, reference, taken)}
+	details := transaction{Reference: reference}
+	if isLocalPayment(line) && (s.BeforeLevel4 == nil || !s.BeforeLevel4(line)) {
+		details.Order, details.EndToEnd = line.Order.String(), s.nameOf(line, taken)
+	} else {
+		details.EndToEnd = endToEnd(line, reference, taken)
+	}
 	if s.Shown != nil {
 		line = s.Shown(line)
 	}
@@ -190,9 +192,26 @@ func (s Statement) entry(line client.Line, taken map[string]bool) entry {
 	return entry{line.Seq, s.sum(line.Amount), "BOOK", date, date, reference, line.Kind, details, line.Memo}
 }
 
-// endToEnd is what both parties' statements have for a payment. Some readers skip an entry that repeats one,
+func isLocalPayment(line client.Line) bool {
+	return line.Export == nil && slices.Contains([]string{client.KindPaid, client.KindReceived, client.KindRefundSent, client.KindRefundReceived}, line.Kind)
+}
+
+// nameOf is what both parties' statements have for a local payment, and no other has, though payers choose their orders' ids.
+// An order's rows bear one time, so a statement has all those that it must count.
+func (s Statement) nameOf(line client.Line, taken map[string]int) string {
+	payer, payee := line.Counterparty, s.Address
+	if line.Amount < 0 {
+		payer, payee = payee, payer
+	}
+	row := fmt.Sprintf("%s %s %s %d %d", payer, payee, line.Order, line.Time, max(line.Amount, -line.Amount))
+	taken[row]++
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %d", row, taken[row]))
+	return fmt.Sprintf("%x", digest[:16])
+}
+
+// endToEnd is what both parties' statements have for any other line. Some readers skip an entry that repeats one,
 // so a payroll's later rows have their own references, as has what undoes an export of perhaps an earlier statement.
-func endToEnd(line client.Line, reference string, taken map[string]bool) string {
+func endToEnd(line client.Line, reference string, taken map[string]int) string {
 	var id string
 	switch {
 	case line.Export != nil:
@@ -202,10 +221,10 @@ func endToEnd(line client.Line, reference string, taken map[string]bool) string 
 	default:
 		return "NOTPROVIDED"
 	}
-	if taken[id] || line.Kind == client.KindReturned || line.Corrects.Counterparty != "" {
+	if taken[id] > 0 || line.Kind == client.KindReturned || line.Corrects.Counterparty != "" {
 		return reference
 	}
-	taken[id] = true
+	taken[id]++
 	return id
 }
 

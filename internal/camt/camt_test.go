@@ -49,6 +49,7 @@ func TestAStatementThatWouldBeWrongIsNeverWhole(t *testing.T) {
 
 type entry struct {
 	Reference string `xml:"AcctSvcrRef"`
+	Order     string `xml:"NtryDtls>TxDtls>Refs>InstrId"`
 	EndToEnd  string `xml:"NtryDtls>TxDtls>Refs>EndToEndId"`
 	Memo      string `xml:"AddtlNtryInf"`
 }
@@ -92,7 +93,7 @@ func TestNoTwoEntriesShareAnEndToEndID(t *testing.T) {
 }
 
 func TestACurrencyThatAReaderWouldRefuseOrRoundIsKnown(t *testing.T) {
-	for code, sound := range map[string]bool{"EUR": true, "KWD": true, "KSD": false, "JPY": false, "XXX": false, "XTS": false, "XAU": false} {
+	for code, sound := range map[string]bool{"EUR": true, "KWD": true, "TZS": true, "IQD": true, "ZWG": true, "978": false, "KSD": false, "JPY": false, "XXX": false, "XTS": false, "XAU": false} {
 		if err := camt.CheckCurrency(charter.Currency{Code: code, Decimals: 2}); (err == nil) != sound {
 			t.Errorf("%s: %v", code, err)
 		}

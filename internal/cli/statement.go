@@ -144,24 +144,28 @@ func (s *session) writeQuietPeriod(w io.Writer, member *actor, from charter.Time
 	return err
 }
 
-// allLines yields every page of a query, each time that it is run, until it has to stop early and set failed.
+// allLines yields every line of a query, each time that it is run, until it has to stop early and set failed.
 func (s *session) allLines(member *actor, query client.HistoryQuery, failed *error) iter.Seq[client.Line] {
+	return s.linesOfPages(member, query, failed, new(client.HistoryPage))
+}
+
+// linesOfPages is allLines, and keeps in page the one that the line in hand came from.
+func (s *session) linesOfPages(member *actor, query client.HistoryQuery, failed *error, page *client.HistoryPage) iter.Seq[client.Line] {
 	return func(yield func(client.Line) bool) {
 		query := query
 		query.Limit = leastPage
 		for more := *failed == nil; more; {
-			var history client.HistoryPage
 			began := time.Now()
-			history, *failed = member.History(s.patience(), member.account, query)
+			*page, *failed = member.History(s.patience(), member.account, query)
 			query.Limit = nextPage(query.Limit, time.Since(began), s.Timeout)
-			for _, line := range history.Lines {
+			for _, line := range page.Lines {
 				query.After = line.Seq
 				query.History = line.History
 				if !yield(line) {
 					return
 				}
 			}
-			more = history.More && *failed == nil
+			more = page.More && *failed == nil
 		}
 	}
 }

@@ -44,10 +44,12 @@ func (s *session) writeCamt(w io.Writer, member *actor, query client.HistoryQuer
 	if query.Until != 0 {
 		end = min(end, query.Until-1)
 	}
+	var page client.HistoryPage
 	statement := camt.Statement{
 		Currency: currency, Address: account.Address, Name: account.Name, Made: time.Now(),
 		From: min(cmp.Or(query.From, first.Time, end), end).UTC().Local(), To: end.UTC().Local(),
-		Opening: last.Balance, Closing: last.Balance, Lines: s.allLines(member, query, &err), Shown: s.shown,
+		Opening: last.Balance, Closing: last.Balance, Lines: s.linesOfPages(member, query, &err, &page), Shown: s.shown,
+		BeforeLevel4: func(line client.Line) bool { return page.Level4From == 0 || line.Seq < page.Level4From },
 	}
 	if first.Seq != 0 {
 		statement.Opening = first.Balance - first.Amount
