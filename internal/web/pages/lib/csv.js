@@ -32,6 +32,13 @@ export function saveCSV(name, rows) {
 
 /** @typedef {import("/lib/period.js").Line} Line */
 
+/** A load names account 0, as a payment to a treasury does, since its island chooses the purse's number. @param {Line} line */
+function partyOn({ corrects, purpose, counterparty: booked }) {
+  const party = corrects?.counterparty ?? booked;
+  const [region, number] = party?.split("-") ?? [];
+  return purpose === "load" && number === "0" ? `purse on ${region}` : party;
+}
+
 /** @param {Line[]} lines @param {(line: Line) => string | undefined} nameOn */
 export const statementRows = (lines, nameOn) => [
   "line,time,time_zone,kind,amount,balance,counterparty,name,memo",
@@ -42,7 +49,7 @@ export const statementRows = (lines, nameOn) => [
     line.kind,
     money.plain(line.amount),
     money.plain(line.balance),
-    line.counterparty,
+    partyOn(line),
     cell(nameOn(line)),
     cell(line.memo),
   ]),

@@ -3,7 +3,7 @@
 // travels as any payment does, and needs no rule in the ledger. Package mistake writes the same memos, and only the API reads them.
 
 import * as money from "/lib/money.js";
-import { readLines, sum } from "/lib/period.js";
+import { givesBack, readLines, sum } from "/lib/period.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
@@ -56,7 +56,7 @@ export function standingIn(lines, { party, amount, reference, asked = 0 }, side)
   const payment = rows.find((line) => claimOn(line, rows).reference === reference);
   if (!payment || asked - payment.time > claimLife) return undefined;
   const isAbout = (/** @type {Line} */ { about }) => about?.payment === reference && (about.amount ?? amount) === amount;
-  const refunds = theirs.filter((line) => ["refund", "return"].includes(line.purpose ?? "") && (line.refunds === payment.seq || isAbout(line)));
+  const refunds = theirs.filter((line) => givesBack(line) && (line.refunds === payment.seq || isAbout(line)));
   const reversals = theirs.filter((line) => line !== payment && (line.kind === "returned" || line.corrects) && referenceOf(line) === reference);
   const isAsked = theirs.some((line) => line.purpose === "request" && isAbout(line) && Math.sign(line.amount) === Math.sign(payment.amount));
   return { payment, isAsked, left: Math.max(Math.sign(payment.amount) * sum([payment, ...refunds, ...reversals]), 0) };

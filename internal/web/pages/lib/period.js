@@ -26,6 +26,7 @@ import { field, form } from "/lib/parts.js";
  * @property {string} [sale]
  * @property {{ payment: string, amount?: number }} [about]
  * @property {{ export: string, counterparty: string }} [corrects]
+ * @property {boolean} [incomplete] set if the node lacks the volume that tells its purpose, or what it is about
  */
 
 /** @typedef {{ from?: number, until?: number, after?: number, before?: number, history?: string }} Bounds */
@@ -98,6 +99,9 @@ export async function balances(account, { until, before, history }, lines) {
 
 /** @param {Line[]} lines */
 export const sum = (lines) => lines.reduce((total, line) => total + line.amount, 0);
+
+/** Whether a line counts in what has been given back of a payment. An adjustment may undo a refund. @param {Line} line */
+export const givesBack = ({ purpose, about }) => purpose === "refund" || purpose === "return" || (purpose === "adjustment" && Boolean(about));
 
 /** Days begin in the device's time zone. @param {Search} search @returns {Bounds} */
 export function boundsOf({ first, last }) {

@@ -103,7 +103,12 @@ const givenBack = (paid, refunded) =>
     askForNewCode(),
   );
 
+/** @param {string} payer */
+const perhapsGivenBack = (payer) =>
+  verdict("wait", "Refunds not known", h("p", `${payer} paid this code earlier. This device cannot see whether the shop has given that back.`), askForNewCode());
+
 export function alreadyPaid({ name, paid }) {
+  if (paid === "unchecked") return perhapsGivenBack(name);
   if (paid === "paid") return verdict("good", "Already paid", h("p", `${name} has paid this code.`));
   if (paid === "refunded") return verdict("plain", "Refunded", h("p", `${name} paid this code, and the shop has given some or all of it back.`), askForNewCode());
   return verdict(
@@ -134,6 +139,7 @@ export function orderScreen(app, { id }, signal) {
       return verdict("bad", "Not accepted", h("p", whyRemoved(inquiry.removedFrom)), h("p", "This try did nothing."));
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
+    if (inquiry.mayBeRefunded && inquiry.refunded === null) return perhapsGivenBack("You");
     if (inquiry.mayBeRefunded && inquiry.refunded > 0) return givenBack(about.amount, inquiry.refunded);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
     return sent ? replace("export", { address, id: sent }) : endings[entry.state](entry);

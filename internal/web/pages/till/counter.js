@@ -1,4 +1,3 @@
-import { randomHex } from "/lib/bytes.js";
 import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
@@ -9,6 +8,7 @@ import { go, link } from "/lib/router.js";
 import { bareMemo, shortCode } from "/lib/short-code.js";
 import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
 import { awaitButton, awaitedLink } from "/till/awaited.js";
+import { nextReference } from "/till/references.js";
 import { canBeTyped, memoOf, placeOf, requestOf } from "/till/sale-link.js";
 import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
@@ -51,11 +51,11 @@ async function otherScreens(till, signal) {
 }
 
 export async function counter(till, _, signal) {
-  function charge({ amount, item }) {
+  async function charge({ amount, item }) {
     const { account } = till.day;
     if (account.removed) throw new Error("This device has been removed, and could not see the payment.");
     if (shut(account)) throw new Error(shut(account).why);
-    const sale = randomHex(4);
+    const sale = await nextReference(till.network.shelf);
     orders.text(memoOf({ for: item, sale }));
     till.day.items.keep(sale, money.parse(amount), item.trim());
     go("sale", { amount: money.plain(money.parse(amount)), for: item.trim(), sale, ...till.day.place });

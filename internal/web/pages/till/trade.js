@@ -3,7 +3,7 @@
 // line counts by its kind.
 
 import { cursor, largestPage } from "/lib/account.js";
-import { lineAt, mostLines } from "/lib/period.js";
+import { givesBack, lineAt, mostLines } from "/lib/period.js";
 import { declined } from "/lib/problem.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
@@ -30,8 +30,8 @@ export const isSale = (line, stall) => cameIn(line, stall) && (!isWithTreasury(l
 /** Whether a correction may charge for a refund, or take a payment back. @param {Line} line */
 export const isCharge = ({ kind, amount, purpose = "" }) => kind === "corrected" && amount <= 0 && !["correction", "load", "homecoming", "own"].includes(purpose);
 
-/** The export whose refund a correction charges for, if it does. @param {Line} line */
-const correctedRefundOf = ({ corrects, purpose, amount, about }) => (corrects && amount <= 0 && (purpose === "refund" || purpose === "return") ? about?.payment : undefined);
+/** The export whose refund a correction charges for, or whose refunds an adjustment puts right. @param {Line} line */
+const correctedRefundOf = (line) => (givesBack(line) && (line.purpose === "adjustment" || (line.corrects && line.amount <= 0)) ? line.about?.payment : undefined);
 
 /** Whether it takes `saleRefundedBy` to tell if a line refunds a sale. @param {Line} line */
 export const needsAsking = (line) =>

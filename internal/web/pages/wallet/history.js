@@ -32,6 +32,8 @@ const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling
 
 /** For a purse, what has left it. For home, what has left any of the member's accounts. */
 export function pendingExports({ names }, holdings, account, signal) {
+  // The balance has been read, and not yet the lines that would show an arrival.
+  const mayBeHere = ({ payee }) => payee === account.address && !account.moves.isLevel;
   const row = ({ from, ...sent }) =>
     h(
       "li",
@@ -43,6 +45,7 @@ export function pendingExports({ names }, holdings, account, signal) {
           "span.what",
           h("b", `To ${capital(sent.region)}`, from.address !== account.address && `, from your purse on ${capital(from.region)}`),
           h("small", underWay[sent.held ? "held" : sent.state]),
+          mayBeHere(sent) && h("small", "It may have arrived, and be in the balance above."),
           sent.memo && memoText(sent.memo),
           sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
         ),

@@ -123,7 +123,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
   }
   function keepAsking(other) {
     warnOf(other);
-    return poll(signal, 2000, async () => ["paid", "refunded", false].includes(hear(other, await other.ask())));
+    return poll(signal, 2000, async () => ["paid", "refunded", "unchecked", false].includes(hear(other, await other.ask())));
   }
   async function mustBeUnpaid(underFirstID) {
     if (warning.hasChildNodes()) return;

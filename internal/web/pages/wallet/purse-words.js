@@ -69,6 +69,7 @@ export function describePurse(wallet, watch, { balance, since }) {
   // Until its history is read, its balance may hold a load that is also shown as on its way.
   const isAwaited = wallet.home.summary?.pending.some((/** @type {{ region: string }} */ sent) => sent.region === region.name);
   if (contact === "live" && isAwaited && !account.moves.isLevel) return { words: "Looking…" };
+  if (contact === "unreachable" && mayHoldUnheardLoad(wallet, watch)) return { words: "Out of reach. What is on its way may have arrived" };
   if (contact === "live" && !since.length) return { words: readiness(account.summary), balance };
   const isUnread = (contact !== "live" && contact !== "unreachable") || wallet.home.moves.reading;
   const known = account?.balance(wallet.outbox);
@@ -77,6 +78,19 @@ export function describePurse(wallet, watch, { balance, since }) {
   if (balance === 0 && since.length) return { words: "Came home", balance };
   if (!known) return { words: "Arrived. Any spending is not counted", balance };
   return { words: asOf(known.time, since), balance };
+}
+
+/**
+ * Whether a purse's last balance is newer than the history that was read of it, while a load is on its way there.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ */
+function mayHoldUnheardLoad(wallet, { account, region }) {
+  const known = account?.balance(wallet.outbox);
+  if (!known || (account.moves.isLevel && !known.id)) return false; // A receipt has an id, and says nothing of moves.
+  const arrived = new Set(account.moves.all.map((/** @type {Move} */ { id }) => id));
+  return movesWith(wallet, region).some(({ id, state }) => state === "pending" && !arrived.has(id));
 }
 
 /**

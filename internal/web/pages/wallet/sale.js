@@ -8,7 +8,7 @@ import * as money from "/lib/money.js";
 import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
-import { readLines, sum } from "/lib/period.js";
+import { givesBack, readLines, sum } from "/lib/period.js";
 import { moment } from "/lib/words.js";
 
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
@@ -31,27 +31,31 @@ async function firstUnrefused(account, sale) {
 }
 
 /**
- * How much of a sale's payment its payee has given back. A device that may no longer read the history is told of none.
+ * How much of a sale's payment its payee has given back. It is null if not all the history since can be read, as on a
+ * device that has been removed.
  *
  * @param {any} account
  * @param {{ id: string, time: number, export?: string }} receipt
  */
 export async function refundsOf(account, receipt) {
-  const { lines } = await readLines(account, { from: receipt.time }).catch((problem) => (problem.answer === "refused" ? { lines: [] } : Promise.reject(problem)));
-  return sum(lines.filter(({ purpose, about }) => ["refund", "return"].includes(purpose) && about?.payment === (receipt.export ?? receipt.id)));
+  const { lines, whole } = await readLines(account, { from: receipt.time }).catch((problem) => (problem.answer === "refused" ? { whole: false } : Promise.reject(problem)));
+  if (!whole) return null;
+  return sum(lines.filter((line) => givesBack(line) && line.about?.payment === (receipt.export ?? receipt.id)));
 }
 
 /**
  * Asks an account's region whether it has paid a sale: "paid", "sent" while the money is between islands, "refunded" if the payee
- * has given any back, or false if it has not paid or the money never got there. Throws if that cannot be learned.
+ * has given any back, "unchecked" if that cannot be read, or false if it has not paid or the money never got there. Throws if that cannot be learned.
  */
 export async function hasPaid(account, sale) {
   const { receipt } = await firstUnrefused(account, sale);
   if (!receipt) return false;
-  if ((await refundsOf(account, receipt)) > 0) return "refunded";
-  if (!receipt.export) return "paid";
+  const refunded = await refundsOf(account, receipt);
+  if (refunded > 0) return "refunded";
+  const paid = refunded === null ? "unchecked" : "paid";
+  if (!receipt.export) return paid;
   const sent = await account.ask(`/exports/${receipt.export}`).catch(console.debug);
-  return { imported: "paid", refunded: false }[sent?.state] ?? "sent";
+  return { imported: paid, refunded: false }[sent?.state] ?? "sent";
 }
 
 /**
