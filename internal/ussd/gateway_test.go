@@ -15,6 +15,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -174,7 +175,7 @@ func (s *session) callback() ussd.Screen {
 }
 
 func (s *session) repeat() *session {
-	if s.screen = s.callback(); octets(string(s.screen[len("END "):])) > 160 {
+	if s.screen = s.callback(); octets(string(s.screen[len("END "):])) > 160 || utf8.RuneCountInString(string(s.screen[len("END "):])) > 160 {
 		s.Errorf("no handset can show %q", s.screen)
 	}
 	return s

@@ -10,6 +10,9 @@ import (
 )
 
 func (c *call) menu(inputs []string) (Screen, error) {
+	if c.answersOffer() { // A yes is on the disk however the region fares, or the menu would go on telling of the payment before.
+		return c.accept()
+	}
 	if err := c.review(); err != nil {
 		return "", err
 	}
@@ -32,7 +35,9 @@ func (c *call) menu(inputs []string) (Screen, error) {
 // front begins with how a recent payment ended, since its own last screen may never have arrived.
 func (c *call) front() (Screen, error) {
 	const choices = "1 Balance\n2 Pay\n3 Last payments\n4 Change PIN"
-	if c.Last.inDoubt() || c.Last.isRecent() {
+	if c.Last.isRecent() && c.Last.OfferedAgain {
+		return ask("Last: The repeat was NOT paid. Before it: "+c.Last.outcome(), choices), nil
+	} else if c.Last.inDoubt() || c.Last.isRecent() {
 		return ask("Last: "+c.Last.outcome(), choices), nil
 	}
 	return ask(choices), nil

@@ -92,7 +92,7 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	if repeats, err := c.repeatsLast(next); err != nil {
 		return "", err
 	} else if repeats {
-		next.Yes, next.Unsure = "9", c.Last.Forgotten
+		next.Yes, next.Unsure, c.Last.OfferedAgain = "9", c.Last.Forgotten, true
 	}
 	c.Offer, c.dialled.Spent = next, true
 	return next.question(), c.save()
@@ -230,7 +230,7 @@ func (c *call) refundsOf(receipt client.Receipt) (sum charter.Amount, err error)
 	for {
 		page, err := c.ledger.History(c.ctx, c.own.Account, query)
 		for _, line := range page.Lines {
-			if line.IsRefund() && line.About.Payment == payment {
+			if line.GivesBack() && line.About.Payment == payment {
 				sum += line.Amount
 			}
 			query.After, query.History = line.Seq, line.History

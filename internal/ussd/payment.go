@@ -22,6 +22,8 @@ type payment struct {
 	Paid      bool      `json:"paid,omitempty"`
 	Forgotten bool      `json:"forgotten,omitempty"` // by a restore, so it may have been paid
 	Ended     time.Time `json:"ended,omitzero"`
+	// OfferedAgain is set once she has been asked about a payment just like it. Her yes to that may never arrive.
+	OfferedAgain bool `json:"offered_again,omitempty"`
 }
 
 const (
@@ -49,13 +51,15 @@ func (p *payment) screen() Screen {
 	return end(p.Outcome)
 }
 
+func (c *call) answersOffer() bool { return c.Offer.standsAt(c.step(len(c.inputs) - 1)) }
+
 // accept answers the input that follows an offer.
 func (c *call) accept() (Screen, error) {
 	if c.Last != nil && c.Last.Accepted == c.thisStep() {
 		return c.repeatYes()
 	}
 	shown, choice := c.Offer, len(c.inputs)-1
-	if !shown.standsAt(c.step(choice)) {
+	if !c.answersOffer() {
 		return end("That was not understood, so no new payment was made. Write an amount with a point, like " + c.Charter.Currency.Number(1240) + "."), nil
 	}
 	c.Offer = nil

@@ -88,3 +88,33 @@ func TestANewCodeRepeatsNoPaymentThatWasRefundedInFull(t *testing.T) {
 		m.dial("2580", "2", newCode(), "5").sees(want)
 	}
 }
+
+// stalled answers nothing that a yes needs.
+type stalled struct{ ussd.Ledger }
+
+func (stalled) Order(context.Context, charter.AccountID, order.ID) (client.Receipt, error) {
+	return client.Receipt{}, context.DeadlineExceeded
+}
+
+func (stalled) Time(context.Context) (client.Readiness, error) {
+	return client.Readiness{}, context.DeadlineExceeded
+}
+
+func TestTheMenuDoesNotTakeAnEarlierPaymentForASaleThatWasNotPaid(t *testing.T) {
+	m := newMember(t)
+	offer := func() *session {
+		return m.dial("2580", "2", sale.Sale{To: m.shop, Amount: 3_00, Reference: sale.NewReference()}.Code(m.Charter), "3")
+	}
+	offer().types("1").sees("^END Paid 3.00")
+
+	offer().sees("JUST PAID") // Her yes is lost on its way.
+	m.dial("2580").sees("^CON Last: The repeat was NOT paid. Before it: Paid 3.00")
+
+	second := offer()
+	undo := m.through(func(l ussd.Ledger) ussd.Ledger { return stalled{l} })
+	second.types("9").sees("^END Not paid: 3.00")
+	undo()
+	second.repeat().sees("^END Not paid: 3.00")
+	m.dial("2580").sees("^CON Last: Not paid: 3.00")
+	m.has(97_00)
+}

@@ -16,8 +16,9 @@ func ask(lines ...string) Screen { return Screen("CON " + strings.Join(lines, "\
 func end(lines ...string) Screen { return Screen("END " + strings.Join(lines, "\n")) }
 
 // A USSD message has 160 octets. One letter that GSM's alphabet lacks puts all of it in UCS-2.
+// It could hold 182 of that alphabet, but some operators take only 160.
 const (
-	screenful     = 160 * 8 / 7
+	screenful     = 160
 	wideScreenful = 160 / 2
 	// gsmAlphabet is the default alphabet of 3GPP TS 23.038, without the signs that take an escape.
 	gsmAlphabet = "@£$¥èéùìòÇ\nØøÅåΔ_ΦΓΛΩΠΨΣΘΞÆæßÉ !\"#¤%&'()*+,-./0123456789:;<=>?¡ABCDEFGHIJKLMNOPQRSTUVWXYZÄÖÑÜ§¿abcdefghijklmnopqrstuvwxyzäöñüà"
