@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,13 +22,13 @@ type webhooksCommand struct {
 }
 
 func (c webhooksCommand) Run(s *session, member *actor) error {
-	forwarder := webhook.Forwarder{Ledger: member.Client, Log: s.serviceLog(slog.LevelInfo, false)}
-	accounts, err := s.awaitForwarded(member, forwarder.Log)
-	if accounts == nil {
+	forwarder := webhook.Forwarder{Ledger: member.Client, IsForgotten: s.isForgottenBy(member), Log: s.serviceLog(slog.LevelInfo, false)}
+	present, err := s.awaitForwarded(member, "", forwarder.Log)
+	if present == nil {
 		return err
 	}
-	dir := c.stateDir(s, accounts)
-	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil {
+	dir, err := c.makeStateDir(s, member, present)
+	if err != nil {
 		return err
 	}
 	secretFile := filepath.Join(dir, "secret")
@@ -35,43 +38,82 @@ func (c webhooksCommand) Run(s *session, member *actor) error {
 	fmt.Fprintf(s.stderr, "The shop checks each webhook with the secret in %s\n", secretFile)
 	forwarder.Dir = filepath.Join(dir, "sent")
 	for {
+		var accounts []webhook.Account
+		for _, written := range forwardedWith(present) {
+			address, err := s.charter.ParseAddress(written)
+			if err != nil {
+				return err
+			}
+			accounts = append(accounts, webhook.Account{ID: address.Account, Address: written})
+		}
 		last := len(accounts) - 1
 		forwarder.Replaced, forwarder.Account, forwarder.Address = accounts[:last], accounts[last].ID, accounts[last].Address
 		ended := forwarder.Run(s.ctx)
 		if !client.Declined(ended) {
 			return ended
 		}
-		// A purse that is replaced ends its feed as if the key were revoked.
-		now, err := s.awaitForwarded(member, forwarder.Log)
+		// A purse that is replaced or forgotten ends its feed as if the key were revoked.
+		now, err := s.awaitForwarded(member, present.Home, forwarder.Log)
 		if now == nil {
-			return err
+			return cmp.Or(forwarder.TakeBackForgotten(s.ctx), err)
 		}
-		if slices.Equal(now, accounts) {
+		if slices.Equal(forwardedWith(now), forwardedWith(present)) {
 			return ended
 		}
-		accounts = now
+		present = now
 	}
 }
 
-// stateDir keeps to the directory of a purse that has been replaced, since the shop has its secret.
-func (c webhooksCommand) stateDir(s *session, accounts []webhook.Account) string {
-	if c.State != "" {
-		return c.State
+// isForgottenBy needs no right to read the account. It says no of an address that is not the region's.
+func (s *session) isForgottenBy(member *actor) func(context.Context, string) (bool, error) {
+	return func(_ context.Context, written string) (bool, error) {
+		address, err := s.charter.ParseAddress(written)
+		if err != nil || address.Region != member.region.ID {
+			return false, nil
+		}
+		if _, err = member.Payee(s.patience(), address.Account); client.CodeOf(err) == client.CodeNotFound {
+			return true, nil
+		}
+		return false, err
 	}
-	for _, account := range slices.Backward(accounts) {
-		if dir := s.path("webhooks", account.Address); exists(dir) {
+}
+
+// makeStateDir notes whose purses a directory is for, since after a restore no purse may lead to it.
+func (c webhooksCommand) makeStateDir(s *session, member *actor, account *client.Account) (string, error) {
+	note := fmt.Sprintf("purse of %s in %s", account.Home, member.region.Name)
+	dir := cmp.Or(c.State, s.earlierStateDir(account, note), s.path("webhooks", account.Address))
+	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil || account.Home == "" {
+		return dir, err
+	}
+	return dir, durable.WriteFile(filepath.Join(dir, purseNote), []byte(note), 0o600)
+}
+
+const purseNote = "purse"
+
+// earlierStateDir keeps to the directory of a purse that has been replaced or forgotten, since the shop has its secret.
+func (s *session) earlierStateDir(account *client.Account, note string) string {
+	for _, address := range slices.Backward(forwardedWith(account)) {
+		if dir := s.path("webhooks", address); exists(dir) {
 			return dir
 		}
 	}
-	return s.path("webhooks", accounts[len(accounts)-1].Address)
+	dirs, _ := os.ReadDir(s.path("webhooks")) // There may be none yet.
+	for _, dir := range dirs {
+		if noted, _ := durable.ReadFile(s.path("webhooks", dir.Name(), purseNote)); string(noted) == note {
+			return s.path("webhooks", dir.Name())
+		}
+	}
+	return ""
 }
 
 // awaitForwarded is forwarded, however long the region is away. It returns nothing if the command is stopped.
-func (s *session) awaitForwarded(member *actor, log *slog.Logger) ([]webhook.Account, error) {
+func (s *session) awaitForwarded(member *actor, home string, log *slog.Logger) (*client.Account, error) {
 	for {
-		accounts, err := s.forwarded(*member)
-		if !errors.Is(err, client.ErrBusy) {
-			return accounts, err
+		account, err := s.forwarded(*member, home)
+		if err == nil {
+			return &account, nil
+		} else if !errors.Is(err, client.ErrBusy) {
+			return nil, err
 		}
 		select {
 		case <-s.ctx.Done():
@@ -82,27 +124,23 @@ func (s *session) awaitForwarded(member *actor, log *slog.Logger) ([]webhook.Acc
 	}
 }
 
-// forwarded returns the accounts whose lines a shop is told of. For a travel purse, those are the replaced ones and then the present one.
-func (s *session) forwarded(member actor) (accounts []webhook.Account, _ error) {
+// forwarded returns the account whose feed a shop is told of. For a travel purse that is the present one, and home is whose it is, if that is known.
+func (s *session) forwarded(member actor, home string) (client.Account, error) {
 	account, err := member.Account(s.patience(), member.account)
-	if err == nil && account.Home != "" && !slices.ContainsFunc(account.Keys, func(held client.AccountKey) bool { return held.Key == member.key.Public() }) {
-		account, err = s.successor(member, account)
+	isReplaced := err == nil && account.Home != "" && !slices.ContainsFunc(account.Keys, func(held client.AccountKey) bool { return held.Key == member.key.Public() })
+	if isReplaced || client.Declined(err) && home != "" {
+		return s.presentPurse(member, cmp.Or(account.Home, home))
 	}
-	if err != nil {
-		return nil, err
-	}
-	for _, written := range append(account.Replaced, account.Address) {
-		address, err := s.charter.ParseAddress(written)
-		if err != nil {
-			return nil, err
-		}
-		accounts = append(accounts, webhook.Account{ID: address.Account, Address: written})
-	}
-	return accounts, nil
+	return account, err
 }
 
-func (s *session) successor(traveller actor, replaced client.Account) (client.Account, error) {
-	traveller.key.Account = replaced.Home
+// forwardedWith returns the addresses of the purses that an account has replaced, and then its own.
+func forwardedWith(account *client.Account) []string {
+	return append(slices.Clip(account.Replaced), account.Address)
+}
+
+func (s *session) presentPurse(traveller actor, home string) (client.Account, error) {
+	traveller.key.Account = home
 	addresses, err := traveller.FindAccounts(s.patience())
 	if err != nil {
 		return client.Account{}, err

@@ -28,6 +28,7 @@ var ErrGone = errors.New("the endpoint answered 410 Gone, which asks for no more
 type Endpoint struct {
 	url    string
 	signer *standard.Webhook
+	poster *http.Client
 }
 
 // NewEndpoint reads the secret from a file, which it makes if there is none.
@@ -54,12 +55,18 @@ func NewEndpoint(address, secretFile string) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold whsec_ and a secret in base64: %w", secretFile, err)
 	}
-	return &Endpoint{address, signer}, nil
+	return &Endpoint{address, signer, newPoster()}, nil
 }
 
-// poster follows no redirect, since the page that one leads to may answer 200 without having read the event.
+// newPoster follows no redirect, since the page that one leads to may answer 200 without having read the event.
 // Its timeout is the longest that the convention advises.
-var poster = &http.Client{Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+func newPoster() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// Events go one at a time, so HTTP/2 gains nothing. It would keep a connection that has gone silent, which HTTP/1 drops at the timeout.
+	transport.TLSClientConfig, transport.Protocols = nil, new(http.Protocols)
+	transport.Protocols.SetHTTP1(true)
+	return &http.Client{Transport: transport, Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
 
 // post makes one attempt. If that fails, it also returns how long the endpoint asks to be left alone.
 func (e *Endpoint) post(ctx context.Context, id string, event Event) (time.Duration, error) {
@@ -80,7 +87,7 @@ func (e *Endpoint) post(ctx context.Context, id string, event Event) (time.Durat
 	request.Header.Set(standard.HeaderWebhookID, id)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
-	response, err := poster.Do(request)
+	response, err := e.poster.Do(request)
 	if err != nil {
 		return 0, err
 	}

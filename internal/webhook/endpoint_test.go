@@ -1,7 +1,13 @@
 package webhook
 
 import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"testing"
 	"time"
 )
@@ -16,5 +22,39 @@ func TestRetryAfterIsSecondsOrADateAndAtMostAnHour(t *testing.T) {
 		if got := retryAfter(http.Header{"Retry-After": {asked}, "Date": {"Sat, 09 Jan 2027 12:00:00 GMT"}}); got != want {
 			t.Errorf("%q gives %v, want %v", asked, got, want)
 		}
+	}
+}
+
+func TestAnAttemptThatIsGivenUpLeavesItsConnection(t *testing.T) {
+	first, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	from := make(chan string, 2)
+	shop := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		from <- r.RemoteAddr
+		if first.Err() == nil {
+			giveUp()
+			<-r.Context().Done()
+		}
+	}))
+	shop.EnableHTTP2, shop.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	shop.StartTLS()
+	defer shop.Close()
+	endpoint, err := NewEndpoint(shop.URL, filepath.Join(t.TempDir(), "secret"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(shop.Certificate())
+	endpoint.poster.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+
+	if _, err := endpoint.post(first, "1", Event{}); err == nil {
+		t.Fatal("the first attempt was answered")
+	}
+	if _, err := endpoint.post(t.Context(), "1", Event{}); err != nil {
+		t.Fatal(err)
+	}
+	if silent := <-from; <-from == silent {
+		t.Error("the second attempt used the connection that had gone silent")
 	}
 }

@@ -35,7 +35,9 @@ type Forwarder struct {
 	Address string
 	// Replaced has the travel purses whose place the account has taken. They are still paid, but have no feed.
 	Replaced []Account
-	Endpoint *Endpoint
+	// IsForgotten, if set, reports whether the region has no account at an address, as after a restore from before it was opened.
+	IsForgotten func(ctx context.Context, address string) (bool, error)
+	Endpoint    *Endpoint
 	// Dir keeps what has been sent, with a sibling for each further purse. With an empty one the whole history is sent, under the same ids as ever.
 	Dir string
 	Log *slog.Logger
@@ -53,6 +55,9 @@ const pollEvery = 5 * time.Second
 // Run forwards until ctx ends, the region declines the key, the endpoint is gone, or the disk fails.
 func (f *Forwarder) Run(ctx context.Context) error {
 	accounts := append(slices.Clip(f.Replaced), Account{f.Account, f.Address})
+	if err := f.TakeBackForgotten(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	first, err := openSentLog(f.Dir)
 	if err != nil {
 		return err

@@ -99,6 +99,7 @@ type shop struct {
 	ledger
 	dir, address string
 	replaced     []webhook.Account
+	forgotten    string // an address
 	log          strings.Builder
 	endpoint     *webhook.Endpoint
 	statuses     chan int // its next answers, before it goes back to 204
@@ -140,6 +141,7 @@ func newShop(t *testing.T) *shop {
 
 func (s *shop) forward() error {
 	f := webhook.Forwarder{Ledger: &s.ledger, Address: s.address, Replaced: s.replaced, Endpoint: s.endpoint, Dir: s.dir, Log: slog.New(slog.NewTextHandler(&s.log, nil))}
+	f.IsForgotten = func(_ context.Context, address string) (bool, error) { return address == s.forgotten, nil }
 	return f.Run(s.Context())
 }
 
@@ -316,6 +318,21 @@ func TestASuccessorKeepsItsPlaceBesideThatOfThePurseThatItReplaced(t *testing.T)
 	s.receive("b")
 	s.hears(errRevoked, "payment.received b", "payment.received b")
 	s.replaced = nil
+	s.hears(errRevoked)
+}
+
+func TestTheLinesOfASuccessorThatARestoreForgotAreTakenBack(t *testing.T) {
+	s := newShop(t)
+	s.receive("a", "b")
+	s.replaced, s.address = []webhook.Account{{Address: "bram"}}, "successor"
+	sent := s.hears(errRevoked, "payment.received a", "payment.received b", "payment.received a", "payment.received b")
+	s.replaced, s.address, s.forgotten = nil, "bram", "successor"
+	s.statuses <- http.StatusOK
+	s.statuses <- http.StatusGone
+	s.hears(webhook.ErrGone, "line.forgotten b", "line.forgotten a")
+	if gone := s.hears(errRevoked, "line.forgotten a"); gone[0] != strings.Replace(sent[2], "line", "gone", 1) {
+		t.Errorf("of %q, it took back %q", sent, gone)
+	}
 	s.hears(errRevoked)
 }
 
