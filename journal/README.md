@@ -138,7 +138,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | | |
 |---|---|
 | [The API and its client](api.md) | HTTP/1.1 or HTTP/2, passes, and when to try another node |
-| [The meaning of a line](meaning-of-a-line.md) | Why the API says what money was for, and stores none of it |
+| [The meaning of a line](meaning-of-a-line.md) | Why the API says what money was for, and what a line stores of that |
 | [What an answer means](answers.md) | "Refused" was not final, and exit status 0 was only the absence of bad news |
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [Languages](languages.md) | English as the key, sums that cannot read wrongly from right to left, and USSD screens of 80 characters |

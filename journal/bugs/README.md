@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 177 | 7 | 6 |
-| Wrong answers | 315 | 7 | 1 |
-| Crashes, hangs, and what stays stuck | 156 | 9 | 0 |
+| Wrong answers | 321 | 5 | 1 |
+| Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
 | Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -220,12 +220,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
-- [A refund names no payment until its volume is back](a-refund-names-no-payment-until-a-refill.md)
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [Some headings in other units are read as sums](some-headings-in-other-units-are-read-as-sums.md)
-- [Two payers can share an `EndToEndId` across statements](two-payers-share-an-end-to-end-id.md)
 
 **Limits**
 
@@ -285,6 +283,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [`courier load --new` left an export on a drive without its cancel](a-load-of-what-is-new-left-an-export-without-its-cancel.md)
+- [A load showed twice when its island went out of reach](a-load-showed-twice-when-its-island-went-out-of-reach.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
@@ -301,6 +300,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A plain phone paid after its limit was ended](a-phone-paid-after-its-limit-was-ended.md)
 - [A plain phone said "already paid" of money that came back](a-phone-said-paid-of-money-that-came-back.md)
 - [A plain phone said "Paid" of what a restore forgot](a-phone-said-paid-of-what-a-restore-forgot.md)
+- [A plain phone took an earlier payment for the last](a-plain-phone-took-an-earlier-payment-for-the-last.md)
 - [A proposal was approved or declined in part, and approving one ended another](a-proposal-was-approved-or-declined-in-part.md)
 - [A purse paid a sale that a correction had already paid](a-purse-paid-a-sale-that-a-correction-had-paid.md)
 - [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
@@ -312,6 +312,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
 - [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
+- [A refund names no payment until its volume is back](a-refund-names-no-payment-until-a-refill.md)
 - [A refund or a purse's load was taken for a paid row](a-refund-or-a-load-was-taken-for-a-paid-row.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
 - [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
@@ -491,6 +492,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
+- [Statements misnamed a load, and refused true currencies](statements-misnamed-a-load-and-refused-true-currencies.md)
 - [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
 - [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
@@ -535,6 +537,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A top-up's certificate was read as a payment to the treasury](top-up-verified-as-paid-to-the-treasury.md)
 - [A treasury's payment abroad was paid twice](treasury-paid-abroad-twice.md)
 - [Two other regions pay one sale across a restore](two-other-regions-pay-one-sale-across-a-restore.md)
+- [Two payers can share an `EndToEndId` across statements](two-payers-share-an-end-to-end-id.md)
 - [Two payments with one index shared their refunds](two-payments-with-one-index-shared-their-refunds.md)
 - [After two regions' restores, a payment to a forgotten purse went to the treasury](two-restores-leave-a-purses-payment-with-the-treasury.md)
 - [Two restores left money in a purse that nobody could see](two-restores-left-money-in-a-purse-that-nobody-could-see.md)
@@ -546,6 +549,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
+- [Webhooks of a forgotten purse were not taken back](webhooks-of-a-forgotten-purse-were-not-taken-back.md)
 - [Webhooks skipped payments after a rollback](webhooks-skipped-payments-after-a-rollback.md)
 - [What home had paid for a purse's debt stayed abroad after a recall](what-home-overpaid-for-a-debt-stayed-in-a-recalled-purse.md)
 
@@ -719,6 +723,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
+- [Webhooks clung to a dead connection](webhooks-clung-to-a-dead-connection.md)
 - [Webhooks ended when a purse was replaced](webhooks-end-when-a-purse-is-replaced.md)
 - [Webhooks wait for a lost volume](webhooks-wait-for-a-lost-volume.md)
 

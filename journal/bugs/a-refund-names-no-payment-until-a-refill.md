@@ -1,7 +1,7 @@
 # A refund names no payment until its volume is back
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `api.TestARefundsLineIsTheSameWithoutItsPaymentsVolume`
 
 ## How it showed
@@ -10,12 +10,12 @@ The outside check's `history-later` found it, run by a model. Before `backup ref
 
 ## What caused it
 
-`about` is not stored. It is read from the refunded payment's line, and left out if that lies in a volume which the node lacks.
+`about` was not stored. It was read from the refunded payment's line, and left out if that lies in a volume which the node lacks.
 
-## What was tried
+## How it was fixed
 
-Nothing was built. To refuse the read would let a lost volume hide later lines, and to store `about` needs a new format.
+From level 4 [a line keeps its meaning](../meaning-of-a-line.md#from-level-4-a-line-keeps-it).
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+About 25 bytes on a local refund's line. A line from before level 4, and a refund of one, still need the volume, and say `incomplete` without it.

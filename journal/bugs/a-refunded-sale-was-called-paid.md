@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `web.TestARefundedSaleIsNotCalledPaid`
+- Test: `web.TestARefundedSaleIsNotCalledPaid`, `web.TestARemovedDeviceDoesNotCallARefundedSalePaid`
 
 ## How it showed
 
@@ -18,4 +18,4 @@ A sale's screen reads the refunds that are `about` its payment, unless it has on
 
 ## What it cost
 
-Opening a paid code again reads the history since its payment. A removed device cannot, and still says Paid.
+Opening a paid code again reads the history since its payment. A device that cannot read all of that says that refunds are not known.

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestTheRestOfAPaymentCanBeRefundedOnceARefundTooManyHasComeBack`
+- Test: `audit.TestTheRestOfAPaymentCanBeRefundedOnceARefundTooManyHasComeBack`, `audit.TestBothEndsOfAnAdjustmentNameThePaymentWhoseRefundItBringsBack`, `web.TestAnAdjustmentThatBringsARefundBackLowersWhatIsShownAsRefunded`
 
 ## How it showed
 
@@ -14,8 +14,8 @@ Both regions counted the two refunds, and not the adjustment.
 
 ## How it was fixed
 
-From level 3 the payee's region, the payer's and the deep audit each subtract it.
+From level 3 the payee's region, the payer's and the deep audit each subtract it. Its lines are `about` the payment, so the till, the wallet, a plain phone and the command line subtract it too.
 
 ## What it cost
 
-Level 2 still refuses the rest, which must go as a payment. A sum that is shown as refunded still counts both refunds.
+Level 2 still refuses the rest, which must go as a payment.

@@ -1,7 +1,7 @@
 # Two payers can share an `EndToEndId` across statements
 
 - Kind: wrong answer
-- State: open
+- State: fixed
 - Test: `camt.TestTwoPayersShareNoEndToEndIDAcrossStatements`
 
 ## How it showed
@@ -12,10 +12,10 @@ It is what is left of [a find by a model acting as a tester](camt-statements-mis
 
 That field is the order's id, which its payer chooses. A statement knows only its own entries.
 
-## What was tried
+## How it was fixed
 
-Within one statement, a later entry has its `AcctSvcrRef` instead. Nothing was built for two statements.
+For a local payment or refund from level 4, it is a hash of both accounts, the order, the time, the sum and which of the order's equal rows it is. Both parties' statements have the same one. The order's id has moved to `InstrId`.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+Older lines keep their ids, or readers would import them twice. So a page of history says where level 4 begins in it, which costs a line nothing.

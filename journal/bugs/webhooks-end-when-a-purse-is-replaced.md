@@ -18,4 +18,4 @@ When its feed is declined, the command looks for the successor, and checks it wi
 
 ## What it cost
 
-The command reads the account before it creates its secret. A replaced purse's payment is told up to five seconds late. If a restore forgets the successor altogether, the forwarder exits as for a revoked key, and takes back none of that purse's lines.
+The command reads the account before it creates its secret. A replaced purse's payment is told up to five seconds late. A successor that a restore forgets was [seen to later](webhooks-of-a-forgotten-purse-were-not-taken-back.md).
