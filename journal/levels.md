@@ -53,3 +53,17 @@ They were found by reading the difference, and then checked by replaying 307 log
 
 A region or a network may go from level 1 to 3 in one step, which takes both steps at one place in its history.
 To stop at 2 on the way would have needed a choice of level in three commands, and a second signing, for a state that nobody wants.
+
+## Level 4
+
+It is opened as level 3 was, but each change of rule now has a name in `charter/gates.go`. With bare levels, finding what level 3 had changed took a search of 92 files.
+
+Before any rule changed, 82d4b407 recorded what it does, in `internal/lab/released`:
+
+| Fixture | Kept | Of | Size |
+|---|---|---|---|
+| Logs from a founding at level 3 | 280, which run every statement that any runs | 4,927 | 2.2 MB |
+| Books of stories that began at level 1 or 2, saved at the switch to 3, with the log from there | 268: each test's, for each region | 658 | 0.6 MB |
+
+Most old stories end before any switch. The recording keeps every secret that a test makes, so the trustees' switch is added to those afterwards.
+The books are for the day when the old rules go: no ledger can then make them. Four stories were added, in which a purse of level 1 is idle, or awaits a recall, a thaw or a recovery.

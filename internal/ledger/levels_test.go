@@ -38,8 +38,8 @@ func TestALedgerTakesTheSwitchOnlyOnceActivatedAndRemembersBoth(t *testing.T) {
 	}
 }
 
-func TestALedgerReachesLevel3FromEitherEarlierLevel(t *testing.T) {
-	for _, n := range []*ledgertest.Network{ledgertest.NewAtLevel1(2), ledgertest.NewAtLevel2(2)} {
+func TestALedgerReachesTheNewestLevelFromEachEarlierOne(t *testing.T) {
+	for _, n := range []*ledgertest.Network{ledgertest.NewAtLevel1(2), ledgertest.NewAtLevel2(2), ledgertest.NewAtLevel3(2)} {
 		r, from, amendment := n.Ledgers[0], n.Founding.NetworkLevel(), n.Switch()
 		stands := func(region, network charter.Level) {
 			t.Helper()
@@ -49,17 +49,17 @@ func TestALedgerReachesLevel3FromEitherEarlierLevel(t *testing.T) {
 				t.Fatalf("the levels are %+v, want the region at %d and the network at %d", r.View.Levels(), region, network)
 			}
 		}
-		r.Ledger.Activate(n.Now, charter.Level2)
-		if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.NotActivated(charter.Level3)) {
+		r.Ledger.Activate(n.Now, charter.NewestLevel-1)
+		if _, err := r.ApplyNotice(n.Now, amendment); !errors.Is(err, ledger.NotActivated(charter.NewestLevel)) {
 			t.Fatalf("before the activation the switch gave %v", err)
 		}
-		stands(charter.Level2, from)
+		stands(charter.NewestLevel-1, from)
 		r.Activate()
-		stands(charter.Level3, from)
+		stands(charter.NewestLevel, from)
 		if _, err := r.ApplyNotice(n.Now, amendment); err != nil || !r.Switched() {
 			t.Fatalf("the ledger has not switched: %v", err)
 		}
-		stands(charter.Level3, charter.Level3)
+		stands(charter.NewestLevel, charter.NewestLevel)
 	}
 }
 

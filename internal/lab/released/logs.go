@@ -3,15 +3,17 @@
 // Each folder of testdata was made by the release whose commit it names, and is never made again to let a change pass:
 //
 //	logs.gob.zst  logs of many regions, with the answer and the digest after each entry
+//	books.gob.zst stories that began at level 1 or 2: a backup made at the switch to level 3, and the log from there
 //	network.zip   two stopped regions' data directories, a backup and a drive
 //
 // A failure here means that a change of rule, row or answer is not gated on its level.
 //
-// testdata/generator/run makes both files. It compiles this package's own files,
+// testdata/generator/run makes the newest release's files. It compiles this package's own files,
 // tests aside, against the release, so that both sides describe a result alike.
 package released
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -25,15 +27,17 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-// A Log is all that one region applied since its founding, and what came of that.
+// A Log is all that one region applied since its founding or a backup, and what came of that.
 type Log struct {
 	Name     string // of the release's test that told the story
 	Founding []byte // the charter's draft
 	Region   charter.RegionID
+	Backup   []byte // nil if the log begins at the founding
 	Entries  []Entry
 	Result   Result
 }
@@ -56,39 +60,72 @@ type Result struct {
 	Findings []string
 }
 
-// Replay applies the log to an empty store.
-func (log *Log) Replay(ctx context.Context) (result Result, err error) {
+// open lends a replica that has yet to apply the first entry.
+func (log *Log) open(use func(founding *charter.Charter, local *replica.Replica) error) (err error) {
 	founding, err := charter.Read(log.Founding)
 	if err != nil {
-		return result, err
+		return err
 	}
 	books, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "store", Charter: founding, Region: log.Region, Memory: store.Tiny})
 	if err != nil {
-		return result, err
+		return err
 	}
 	defer func() { err = errors.Join(err, books.Close()) }()
+	if log.Backup != nil {
+		if _, err := books.Install(bytes.NewReader(log.Backup)); err != nil {
+			return err
+		}
+	}
 	local, err := replica.New(books, 1, nil)
 	if err != nil {
-		return result, err
-	}
-	for i, entry := range log.Entries {
-		answer, err := entry.apply(local, uint64(i+1))
-		if err != nil {
-			return result, fmt.Errorf("entry %d: %w", i, err)
-		}
-		result.Answers = append(result.Answers, answer+chores(books))
-		result.Digests = append(result.Digests, uint64(books.Digest()))
-	}
-	err = books.View(func(view *store.View) error {
-		result.Outgoing = outgoing(view.View, local.Charter())
-		report, err := audit.Deep(ctx, founding, view)
-		result.Findings = findings(report)
 		return err
+	}
+	return use(founding, local)
+}
+
+// Replay applies the log to a new store.
+func (log *Log) Replay(ctx context.Context) (result Result, err error) {
+	err = log.open(func(founding *charter.Charter, local *replica.Replica) error {
+		for i, entry := range log.Entries {
+			answer, err := entry.apply(local)
+			if err != nil {
+				return fmt.Errorf("entry %d: %w", i, err)
+			}
+			result.Answers = append(result.Answers, answer+chores(local.Store))
+			result.Digests = append(result.Digests, uint64(local.Store.Digest()))
+		}
+		return local.Store.View(func(view *store.View) error {
+			result.Outgoing = outgoing(view.View, local.Charter())
+			report, err := audit.Deep(ctx, founding, view)
+			result.Findings = findings(report)
+			return err
+		})
 	})
 	return result, err
 }
 
-func (e Entry) apply(local *replica.Replica, index uint64) (answer string, err error) {
+// From returns the log from the moment at which its network reaches a level, and the charter then.
+// If that moment never comes, it returns no log and the last charter.
+func (log *Log) From(level charter.Level) (rest *Log, inForce *charter.Charter, err error) {
+	err = log.open(func(_ *charter.Charter, local *replica.Replica) error {
+		for i, entry := range log.Entries {
+			if _, err := entry.apply(local); err != nil {
+				return err
+			}
+			if inForce = local.Charter(); inForce.NetworkLevel() >= level {
+				var backup bytes.Buffer
+				err := node.WriteBackup(local.Store, &backup)
+				rest = &Log{Name: log.Name, Founding: log.Founding, Region: log.Region, Backup: backup.Bytes(), Entries: log.Entries[i+1:]}
+				return err
+			}
+		}
+		return nil
+	})
+	return rest, inForce, err
+}
+
+func (e Entry) apply(local *replica.Replica) (answer string, err error) {
+	index := local.Store.Applied().Index + 1
 	if e.Restore {
 		return "restored", local.Store.Apply(store.Position{Index: index}, (*ledger.Ledger).PutUpFence)
 	}

@@ -12,17 +12,17 @@ import (
 )
 
 // The releases of each level.
-const ofLevel1, ofLevel2 = "e1dfa224", "5bbbacc2"
+const ofLevel1, ofLevel2, ofLevel3 = "e1dfa224", "5bbbacc2", "82d4b407"
 
 func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{ofLevel1, ofLevel2} {
+	for _, release := range []string{ofLevel1, ofLevel2, ofLevel3} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
 
-func recordedLogs(t *testing.T, release string) []Log {
-	file, err := os.Open("testdata/" + release + "/logs.gob.zst")
+func recorded(t *testing.T, release, fixture string) []Log {
+	file, err := os.Open("testdata/" + release + "/" + fixture + ".gob.zst")
 	Check(t, err)
 	defer file.Close()
 	logs, err := ReadLogs(file)
@@ -38,11 +38,16 @@ func sameLines(t *testing.T, what string, got, want []string) {
 }
 
 func TestEachRecordedLogGivesTheAnswersAndDigestsThatItGaveTheRelease(t *testing.T) {
-	eachRelease(t, replayLogs)
+	eachRelease(t, func(t *testing.T, release string) { replay(t, recorded(t, release, "logs")) })
 }
 
-func replayLogs(t *testing.T, release string) {
-	for _, log := range recordedLogs(t, release) {
+func TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease(t *testing.T) {
+	t.Parallel()
+	replay(t, recorded(t, ofLevel3, "books"))
+}
+
+func replay(t *testing.T, logs []Log) {
+	for _, log := range logs {
 		t.Run(log.Name, func(t *testing.T) {
 			t.Parallel()
 			got, err := log.Replay(t.Context())
@@ -71,19 +76,26 @@ func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) { eachRelease(t, coun
 
 func countKinds(t *testing.T, release string) {
 	held := map[string]bool{}
-	for _, log := range recordedLogs(t, release) {
+	for _, log := range recorded(t, release, "logs") {
 		maps.Copy(held, log.Kinds())
 	}
 	wanted := slices.Concat(
 		numbered("proposal", 1, 12), numbered("order", 1, 10), numbered("order", 32, 39), numbered("order", 64, 66),
-		numbered("remedy", 1, 9), numbered("purpose", 0, 4), numbered("control", 1, 11), numbered("verdict", 0, 10),
-		[]string{"restore", "outage", "time put back", "statement", "amendment", "relayed payment"},
-		[]string{"fence lifted", "sums booked", "stop", "correction with a spent part"},
+		numbered("remedy", 1, 5), numbered("purpose", 0, 4), numbered("control", 1, 11), numbered("verdict", 0, 10),
+		[]string{"restore", "outage", "time put back", "statement", "amendment", "relayed payment", "fence lifted", "sums booked", "stop"},
 	)
+	onlyAtLevel1 := append(numbered("remedy", 6, 9), "correction with a spent part")
+	fromLevel2 := slices.Concat([]string{"proposal 16"}, numbered("order", 12, 13), numbered("order", 40, 42))
 	refusal, lastRefusal := ledger.Accepted, ledger.AlreadyPaid
-	if release == ofLevel2 {
-		wanted = slices.Concat(wanted, []string{"proposal 0", "proposal 16"}, numbered("order", 12, 13), numbered("order", 40, 42))
+	switch release {
+	case ofLevel1:
+		wanted = slices.Concat(wanted, onlyAtLevel1)
+	case ofLevel2:
+		wanted = slices.Concat(wanted, onlyAtLevel1, fromLevel2, []string{"proposal 0"})
 		refusal, lastRefusal = ledger.OverDailyLimit, ledger.OnlyForTreasury // The next takes a thousand proposals.
+	case ofLevel3:
+		wanted = slices.Concat(wanted, fromLevel2, numbered("order", 14, 15), numbered("control", 12, 14), []string{"purpose 5"})
+		refusal, lastRefusal = ledger.OverDailyLimit, ledger.NeedsLimit
 	}
 	for ; refusal <= lastRefusal; refusal++ {
 		wanted = append(wanted, "answer "+refusal.Code())

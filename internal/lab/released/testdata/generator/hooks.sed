@@ -4,11 +4,11 @@
 /^func (l \*Ledger) ApplySlice(/a l.recordProposal(now, 2, behindLength(raw))
 /^func (l \*Ledger) ApplyNotice(/a l.recordProposal(now, 3, raw)
 /^func (l \*Ledger) MakeStatement(/a l.recordProposal(now, 4)
-/^func (l \*Ledger) Release(now charter.Time)/a l.recordProposal(now, 5)
 /^func (l \*Ledger) Release(now charter.Time, lost/a l.recordProposal(now, 5, releasePayload(lost))
 /^func (l \*Ledger) Reconsider(/a l.recordProposal(l.now, 5, []byte{2})
 /^func (l \*Ledger) NoteCancels(/a l.recordProposal(l.now, 16, raw)
-/^func (l \*Ledger) Activate(/a l.recordProposal(now, 0, []byte("newer format: level 2\\n"))
+/^func (l \*Ledger) Activate(/a l.recordProposal(now, 0, levelPayload(level))
+/^func (l \*Ledger) ReplaceFollowerNote(/a l.recordProposal(l.now, 20, notesPayload(was, next))
 /^func (l \*Ledger) SetPaused(/a l.recordProposal(l.now, 6, pausePayload(afterChanges, paused, peers))
 /^func (l \*Ledger) NumberFence(/a l.recordProposal(l.now, 7, eightBytes(lineage))
 # Entropy rides on a proposal that does nothing: to close volume 0.
@@ -24,3 +24,5 @@
 # The simulation's replicas record what consensus gives them.
 /^type Replica struct {/a recording ledger.Recording
 /^func (r \*Replica) Apply(/a r.record(run)
+# Every secret is kept.
+/^func SecretFromSeed(/s/{ return/{ recordSeed(seed); return/

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"unique"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/released"
 )
 
@@ -27,22 +28,30 @@ type candidate struct {
 	cost int
 }
 
+// main keeps the stories that begin at level 3 as logs, or else the older ones as books.
 func main() {
-	recordings, to := os.Args[1], os.Args[2]
+	fixture, recordings, to := os.Args[1], os.Args[2], os.Args[3]
 	covdata := strings.TrimSpace(string(must(exec.Command("go", "tool", "-n", "covdata").Output())))
+	known := readSecrets(recordings)
 	var candidates []*candidate
 	var readers sync.WaitGroup
 	turns := make(chan bool, runtime.NumCPU())
 	seen, unsound := map[[32]byte]bool{}, 0
 	for _, file := range must(filepath.Glob(filepath.Join(recordings, "*.json"))) {
 		for _, recorded := range read(file) {
+			founding, err := charter.Read(recorded.Founding)
 			name := sha256.Sum256(must(json.Marshal(recorded.Entries)))
-			if seen[name] {
+			if err != nil || len(recorded.Entries) == 0 || seen[name] || (founding.NetworkLevel() < charter.Level3) != (fixture == "books") {
 				continue
 			}
 			seen[name] = true
-			c := &candidate{Log: recorded}
-			if !c.replay() {
+			c, isSound := &candidate{Log: recorded}, true
+			if fixture == "books" {
+				c.Log, isSound = known.fromSwitch(recorded)
+				c.does = append(c.does, unique.Make(fmt.Sprint(c.Name, c.Region))) // Every story is kept.
+				c.cost = len(c.Backup)
+			}
+			if !isSound || !c.replay() {
 				unsound++
 				continue
 			}
@@ -64,7 +73,7 @@ func main() {
 		}
 	}
 	chosen, done := choose(candidates)
-	log.Printf("kept %d of %d logs, which do %d things; %d more were left out", len(chosen), len(candidates), done, unsound)
+	log.Printf("kept %d of %d %s, which do %d things; %d more were left out", len(chosen), len(candidates), fixture, done, unsound)
 	file := must(os.Create(to))
 	check(released.WriteLogs(file, chosen))
 	check(file.Close())
@@ -105,7 +114,7 @@ var unreadable = [][]byte{{1, 200}, {2, 200}, {6}, {7}, {9, 200}, {10}, {12}, {1
 // false for a log that only a test could have made, such as one with an order that nobody signed.
 func (c *candidate) replay() bool {
 	whole, err := c.Replay(context.Background())
-	if err != nil || len(whole.Findings) > 0 || len(c.Entries) == 0 {
+	if err != nil || len(whole.Findings) > 0 {
 		log.Printf("leaving out %d entries of %s: %v, %.100s", len(c.Entries), c.Name, err, fmt.Sprint(whole.Findings))
 		return false
 	}
@@ -122,7 +131,8 @@ func (c *candidate) replay() bool {
 		kept = append(kept, entry)
 		c.cost += 200 + len(entry.Proposal)
 	}
-	if last := kept[len(kept)-1]; c.Name == "sim.Run" {
+	if c.Name == "sim.Run" && len(kept) > 0 {
+		last := kept[len(kept)-1]
 		for _, proposal := range unreadable {
 			last.Outage, last.Proposal = 0, proposal
 			kept = append(kept, last)

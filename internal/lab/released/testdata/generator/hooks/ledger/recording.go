@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"os"
 	"regexp"
 	"runtime"
@@ -104,6 +105,15 @@ func (l *Ledger) recordProposal(now charter.Time, kind byte, payload ...[]byte) 
 }
 
 func eightBytes(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+func levelPayload(level charter.Level) []byte {
+	return fmt.Appendf(nil, "newer format: level %d\n", level)
+}
+
+func notesPayload(was, next FollowerNote) []byte {
+	payload, _ := binary.Append(nil, binary.BigEndian, [2]FollowerNote{was, next})
+	return payload
+}
 
 func behindLength(raw []byte) []byte { return wire.AppendBytes(nil, raw) }
 

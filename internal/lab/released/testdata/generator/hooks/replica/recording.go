@@ -1,4 +1,4 @@
-package node
+package replica
 
 import (
 	"kestrelsound.coop/islandline/internal/consensus"
