@@ -61,7 +61,7 @@ const (
 	// TooLate means that the export arrived after its deliver-by time.
 	TooLate
 	// Overflow means that the destination could not hold the amount, or had no room for
-	// another purse, or for the export to wait.
+	// another purse, or for the export to wait, or lost the export while it waited.
 	Overflow
 	// Recalled means that the purse it was to load had been sent home.
 	Recalled

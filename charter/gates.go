@@ -14,6 +14,9 @@ const (
 
 	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
 	GateStoredMeaning = Level4
+
+	// GateLostSlices settles the exports of an archived slice that is lost, from what the hot state knows of them.
+	GateLostSlices = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

@@ -30,6 +30,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Rules of relays, mended](relay-rules.md) | Second copies, old boats, short calls, and keeping exports behind their cancels |
 | [Keeping exports behind a cancel that is lost](cancels-first.md) | A limit that was none: labels that name cancels, and damaged drives |
 | [Cargo that left on stale state](stale-cargo.md) | Leaders that are still replaying, a barrier for each parcel, and older relays' files |
+| [Settling exports whose slice is lost](lost-slices.md) | Answering from the hot state, in place of sending records again |
 | [Links on virtual time](link-simulation.md) | Real couriers in seeded stories, and what those found |
 | [The audit](audit.md) | Adding up forty regions that are never all reachable, when a plain sum is blind |
 | [A reason for every line](deep-audit.md) | Thefts that the deep audit passed, and telling a forgery from what was forgotten |

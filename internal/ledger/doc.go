@@ -333,6 +333,9 @@
 // room. It can be cancelled meanwhile. Control records never wait. From level 3, each step of a
 // release names the sources that it may let in, and the leader leaves out any whose control is still coming.
 //
+// From level 4, an entry may say that an archived slice is lost. A release then refuses what waits in it, as
+// an overflow. A cancel is answered on its own word, and a stranded export by its verdict and the kept root.
+//
 // The charter's cap applies to every pair that has none of its own. An amendment that names it
 // begins all those counts afresh. An order for a cap of zero returns a pair to it.
 //

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 )
 
 // A region may have lost a volume of history for good, and must still confirm all the rest. A page
@@ -95,19 +96,18 @@ func (v View) passingOver(c *certificate.Confirmation, try reach) outbound {
 	return stream
 }
 
-// Answerable divides a slice of control records. It leaves out the cancel requests whose
-// exports lie in a volume that is not here, and returns the runs between them.
-func (v View) Answerable(s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
+// Answerable divides a slice of control records. It leaves out the cancel requests that
+// need a slice which cannot be read here, and returns the runs between them.
+func (v View) Answerable(network *charter.Charter, s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
 	from, _ := v.Peer(s.Stream().Source)
-	try := reachFor(new(certificate.Confirmation), true)
 	inReach := map[uint64]bool{}
 	for i, record := range s.Controls() {
 		if held, opens := v.pieceAskedBy(&from, record); opens {
 			if _, tried := inReach[held.archived]; !tried {
-				inReach[held.archived] = try(func() { v.Archived(held.archived) })
+				inReach[held.archived] = v.canReadArchived(held.archived)
 			}
-			if !inReach[held.archived] {
-				left = append(left, record.(certificate.CancelRequest))
+			if request := record.(certificate.CancelRequest); !inReach[held.archived] && !v.answersWithoutSlice(network, &from, request) {
+				left = append(left, request)
 				continue
 			}
 		}

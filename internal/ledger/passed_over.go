@@ -1,24 +1,13 @@
 package ledger
 
-import (
-	"slices"
-
-	"kestrelsound.coop/islandline/charter"
-)
+import "kestrelsound.coop/islandline/charter"
 
 // Exports that wait in a lost volume cannot be judged. From level 2, a step of Release may be told which
-// archived slices are lost. It leaves their runs waiting, as if they did not fit, and no longer counts them as
-// work. Nothing is guessed, so a proposer who is wrong about what is lost only delays them until Reconsider.
+// archived slices are lost. It leaves those of their runs that have no tally waiting, as if they did not fit, and no longer counts
+// them as work. Nothing is guessed, so a proposer who is wrong about what is lost only delays them until Reconsider.
 
 // passedOverTable has the end of the highest such run, by its source.
 const passedOverTable Table = 109
-
-// Lost returns those of the wanted slices that lie in a volume which is not here.
-func (v View) Lost(wanted *Wanted) []uint64 {
-	return slices.DeleteFunc(slices.Clone(wanted.archived), func(number uint64) bool {
-		return InReach(func() { v.Archived(number) })
-	})
-}
 
 func (l *Ledger) passOver(from *peer, end uint64) {
 	highest, _ := l.view.count(passedOverTable, key(uint64(from.Region)))

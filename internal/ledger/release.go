@@ -36,7 +36,7 @@ func (l *Ledger) releasable(p *peer, sources Sources) bool {
 // Release takes one short step through work that would hold up payments if it
 // were done at once: restating purses, asking about stranded exports, sweeping purses,
 // importing exports that waited for room under a cap, and last, shelving what has settled.
-// Its only error is a *[Wanted]. Exports that wait in the archived slices which are lost go on waiting.
+// Its only error is a *[Wanted]. It opens none of the archived slices that are lost: see refuseLost.
 func (l *Ledger) Release(now charter.Time, lost ...uint64) (Counts, error) {
 	return l.ReleaseFrom(now, anySource, lost...)
 }

@@ -21,11 +21,27 @@ type waiting struct {
 	least    charter.Amount
 	archived uint64
 	bytes    uint64 // of that slice
+	// These let the run be refused if its slice is lost. They are empty below [charter.GateLostSlices].
+	undecided certificate.Tally
+	grants    []waitingGrant
+}
+
+// A waitingGrant names the top-up that an export answers.
+type waitingGrant struct {
+	payer   charter.AccountID
+	request uint64
 }
 
 func (w *waiting) code(c *coder) {
 	number(c, &w.First, &w.End, &w.archived, &w.bytes)
 	number(c, &w.least)
+	if c.more(w.undecided != certificate.Tally{} || len(w.grants) > 0) {
+		c.tally(&w.undecided)
+		list(c, &w.grants, func(grant *waitingGrant) {
+			number(c, &grant.payer)
+			number(c, &grant.request)
+		})
+	}
 }
 
 // A sweep goes through a peer's waiting runs, oldest first and a few in each entry,
@@ -42,18 +58,25 @@ func continues(runs []waiting, index uint64) bool {
 	return len(runs) > 0 && runs[len(runs)-1].End == index
 }
 
-func appendWaiting(runs []waiting, index uint64, amount charter.Amount) []waiting {
+func appendWaiting(runs []waiting, index uint64, export *certificate.Export) []waiting {
 	if !continues(runs, index) {
-		runs = append(runs, waiting{Interval: certificate.Interval{First: index}, least: amount})
+		runs = append(runs, waiting{Interval: certificate.Interval{First: index}, least: export.Amount})
 	}
 	last := &runs[len(runs)-1]
 	last.End = index + 1
-	last.least = min(last.least, amount)
+	last.least = min(last.least, export.Amount)
+	last.undecided.Add(index, export.Amount)
+	if export.Purpose == certificate.Grant {
+		last.grants = append(last.grants, waitingGrant{export.Payer, export.Ref})
+	}
 	return runs
 }
 
 func (l *Ledger) wait(from *peer, runs []waiting, s *certificate.Slice, archived uint64) {
 	for _, run := range runs {
+		if l.Level() < charter.GateLostSlices {
+			run.undecided, run.grants = certificate.Tally{}, nil
+		}
 		run.archived = archived
 		run.bytes = uint64(len(s.Bytes()))
 		l.put(waitingTable, key(uint64(from.Region), run.End), &run)
@@ -73,9 +96,25 @@ func lesser(a, b charter.Amount) charter.Amount {
 	return min(a, b)
 }
 
-func (v View) waits(source charter.RegionID, index uint64) bool {
+func (v View) waitingRun(source charter.RegionID, index uint64) (waiting, bool) {
 	run, found := first(rows[waiting](v, waitingTable, key(uint64(source), index+1), after(key(uint64(source)))))
-	return found && run.Contains(index)
+	return run, found && run.Contains(index)
+}
+
+func (v View) waits(source charter.RegionID, index uint64) bool {
+	_, found := v.waitingRun(source, index)
+	return found
+}
+
+// stopWaiting takes a cancelled export out of the counts of what waits.
+func (l *Ledger) stopWaiting(from *peer, request certificate.CancelRequest) {
+	from.Waiting--
+	if run, _ := l.view.waitingRun(from.Region, request.Index); run.undecided.Count > 0 {
+		var cancelled certificate.Tally
+		cancelled.Add(request.Index, request.Amount)
+		run.undecided = run.undecided.Minus(cancelled)
+		l.put(waitingTable, key(uint64(from.Region), run.End), &run)
+	}
 }
 
 func (p *Peer) mayAdmit() bool {
@@ -90,6 +129,12 @@ func (l *Ledger) admitWaiting(from *peer, lost []uint64) (counts Counts, err err
 	}
 	from.unsaved = true
 	for _, run := range taken {
+		if slices.Contains(lost, run.archived) {
+			if !l.refuseLost(from, run, &counts) {
+				l.passOver(from, run.End)
+			}
+			continue
+		}
 		l.changed(from)
 		l.answerNotedCancels(from, run, &counts)
 		cancelled := slices.Collect(l.view.refusals(from.Region, run.Interval))
@@ -102,7 +147,7 @@ func (l *Ledger) admitWaiting(from *peer, lost []uint64) (counts Counts, err err
 	return counts, nil
 }
 
-// takeWaiting removes the next runs that the sweep is to judge again.
+// takeWaiting returns the next runs that the sweep is to judge again, and removes those that are not lost.
 func (l *Ledger) takeWaiting(from *peer, lost []uint64) (taken []waiting, err error) {
 	var read, exports uint64
 	var opened reopening
@@ -136,15 +181,10 @@ func (l *Ledger) takeWaiting(from *peer, lost []uint64) (taken []waiting, err er
 		from.leastWaiting = from.sweep.least
 		from.sweep = sweep{}
 	}
-	taken = slices.DeleteFunc(taken, func(run waiting) bool {
-		isLost := slices.Contains(lost, run.archived)
-		if isLost {
-			l.passOver(from, run.End)
-		}
-		return isLost
-	})
 	for _, run := range taken {
-		l.books.Delete(waitingTable, key(source, run.End))
+		if !slices.Contains(lost, run.archived) {
+			l.books.Delete(waitingTable, key(source, run.End))
+		}
 	}
 	return taken, nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/ingress"
@@ -24,8 +23,17 @@ type lostCargo struct {
 	volumes    string // a copy of what was lost
 }
 
+// loseWaitingCargo is at the last level at which only the volume can settle that export.
 func loseWaitingCargo(t *testing.T) *lostCargo {
-	c := &lostCargo{t: t, home: village(t), volumes: t.TempDir()}
+	return spoilWaitingCargo(t, charter.GateLostSlices-1, os.Remove)
+}
+
+func spoilWaitingCargo(t *testing.T, level charter.Level, spoil func(volume string) error) *lostCargo {
+	t.Parallel()
+	network := nodetest.Network(t, 2)
+	network.Charter.Level = level
+	c := &lostCargo{t: t, home: nodetest.Found(t, network, 1), volumes: t.TempDir()}
+	c.home.Populate(3, 1000)
 	c.away = withTinyVolumes(nodetest.Found(t, c.home.Network, 2))
 	c.away.Populate(1, 1000)
 	c.setCap(50)
@@ -38,7 +46,7 @@ func loseWaitingCargo(t *testing.T) *lostCargo {
 	for id := range c.away.Configs {
 		files, _ := filepath.Glob(filepath.Join(c.shelf(id), "*.vol"))
 		for _, file := range files {
-			if err := os.Remove(file); err != nil {
+			if err := spoil(file); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -138,21 +146,6 @@ func TestImportsThatWaitInALostVolumeHoldUpNoOthers(t *testing.T) {
 	if n := c.away.Any().Node; warns(n, "history_needed", "under a cap") {
 		t.Errorf("the alarms are %v", n.Status().Alarms)
 	}
-}
-
-func TestAnExportThatWaitsInALostVolumeIsSettled(t *testing.T) {
-	if knownbug.StillFails(t, "exports-in-a-lost-volume-never-settle", `the export still waits`) {
-		return
-	}
-	c := loseWaitingCargo(t)
-	c.setCap(1000)
-	c.awaitRelease(1000)
-	c.away.Any().ViewStale(func(view ledger.View) error {
-		if from, _ := view.Peer(1); from.Waiting > 0 {
-			t.Error("the export still waits")
-		}
-		return nil
-	})
 }
 
 // awaitRelease returns when, on every node, the payee has at least so much and Release has nothing left to do.

@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -46,4 +48,7 @@ func (n *Node) startIngress() {
 type ingressHost struct{ *Node }
 
 func (h ingressHost) RegionRoom() consensus.Room { return h.regionRoom() }
-func (h ingressHost) LacksOnlyWhatIsLost() bool  { return h.lacksOnlyWhatIsLost() }
+
+func (h ingressHost) IsOfLostHistory(err error) bool {
+	return errors.Is(err, volume.ErrOutOfReach) && h.lacksOnlyWhatIsLost() || h.isBeyondRepair(err)
+}

@@ -25,9 +25,18 @@ func WantedBy(result any) *ledger.Wanted {
 
 // WithExhibits returns a proposal behind what it wanted, if this replica has those volumes.
 // The result is the proposal's own.
-func (r *Replica) WithExhibits(proposal []byte, wanted *ledger.Wanted) (whole []byte, err error) {
+func (r *Replica) WithExhibits(proposal []byte, wanted *ledger.Wanted) ([]byte, error) {
+	return r.behind(ledger.View.Exhibits, proposal, wanted)
+}
+
+// WithExhibitsOrLost is WithExhibits for a slice, and calls lost what this replica cannot read. It needs [charter.GateLostSlices].
+func (r *Replica) WithExhibitsOrLost(proposal []byte, wanted *ledger.Wanted) ([]byte, error) {
+	return r.behind(ledger.View.ExhibitsOrLost, proposal, wanted)
+}
+
+func (r *Replica) behind(exhibits func(ledger.View, *ledger.Wanted) ledger.Exhibits, proposal []byte, wanted *ledger.Wanted) (whole []byte, err error) {
 	err = r.ViewStale(func(view ledger.View) error {
-		whole = append(wire.AppendBytes([]byte{kindExhibits}, view.Exhibits(wanted).Bytes()), proposal...)
+		whole = append(wire.AppendBytes([]byte{kindExhibits}, exhibits(view, wanted).Bytes()), proposal...)
 		return nil
 	})
 	return whole, err

@@ -562,7 +562,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Corrections fill a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
-- [Unsettled exports in a lost volume never settle](exports-in-a-lost-volume-never-settle.md)
+- [A credit in a lost volume stays pending at a source that was restarted too](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
@@ -653,6 +653,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
+- [Unsettled exports in a lost volume never settled](exports-in-a-lost-volume-never-settle.md)
 - [Failed reads of the log at one start were taken for rot for good](failed-reads-of-the-log-were-taken-for-rot-for-good.md)
 - [Each failed start left a log segment behind](failed-starts-left-log-segments.md)
 - [Five new nodes stranded the follower](five-new-nodes-stranded-the-follower.md)

@@ -21,4 +21,4 @@ Exports do not wait for it. Its own export has arrived already, so none can over
 ## What it cost
 
 Each time that the request comes again, it costs an entry of the log that changes nothing. At first it did not come again on a live link, which was [a new bug](a-cancel-that-awaited-a-volume-was-dropped.md).
-The export itself [stays pending](exports-in-a-lost-volume-never-settle.md).
+The export itself [stayed pending](exports-in-a-lost-volume-never-settle.md).

@@ -21,4 +21,4 @@ Nothing is decided about an export that cannot be read. So a leader that is wron
 
 ## What it cost
 
-Each sweep that meets a lost run takes one more entry of the log. At level 1 nothing has changed. The export itself [stays pending](exports-in-a-lost-volume-never-settle.md) until its volume is back.
+Each sweep that meets a lost run takes one more entry of the log. At level 1 nothing has changed. The export itself [stayed pending](exports-in-a-lost-volume-never-settle.md) until its volume is back.

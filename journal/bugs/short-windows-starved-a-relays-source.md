@@ -22,5 +22,5 @@ The parcel was then first in every call, and only one of the relay's own six pay
 
 ## What it cost
 
-A small copy of the rota for each parcel in flight. A new leader or a restart still begins afresh, so a relay that is switched off between short windows can still starve a source.
+A small copy of the rota for each parcel in flight. A new leader or a restart begins afresh, and draws its first turns by lot.
 A parcel that is longer than every window never reaches a peer that is switched off between them, and takes up to two windows at each of its turns.

@@ -230,7 +230,11 @@ func (im *Imports) finishImport(ctx context.Context, part replica.Part, imported
 		return imported
 	}
 	if first := []replica.Imported{imported}; replica.WantedBy(first) != nil {
-		result, err := im.proposeAgain(ctx, importJob(part.Source.Region, 1), replica.ProposeSlices(part.Raw), first)
+		job, proposal := importJob(part.Source.Region, 1), replica.ProposeSlices(part.Raw)
+		result, err := im.proposeAgain(ctx, job, proposal, first)
+		if !part.Exports && im.replica.Level() >= charter.GateLostSlices && im.wantsLostVolume(err) {
+			result, err = im.proposeWithoutLost(ctx, job, proposal, replica.WantedBy(first), err)
+		}
 		if err != nil {
 			return replica.Imported{Err: replica.BusyOrUnknown(err)}
 		}

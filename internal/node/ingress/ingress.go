@@ -30,8 +30,8 @@ type Host interface {
 	CatchUp(ctx context.Context) error
 	// RegionRoom is the last known level of free space on the region's disks. It must not wait.
 	RegionRoom() consensus.Room
-	// LacksOnlyWhatIsLost reports whether no node in reach has any volume that this one lacks.
-	LacksOnlyWhatIsLost() bool
+	// IsOfLostHistory reports whether a read failed for a volume of which no node in reach has a sound copy.
+	IsOfLostHistory(error) bool
 }
 
 // Config is what all the pipelines of a node share.

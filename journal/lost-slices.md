@@ -1,0 +1,27 @@
+# Settling exports whose slice is lost
+
+An export that waited under a cap, or was stranded, could be answered only from its archived slice. If that volume was lost everywhere, [it stayed pending for good](bugs/exports-in-a-lost-volume-never-settle.md). These designs were made and weighed by models.
+
+| Option | Verdict |
+|---|---|
+| The source cuts the slice again, and it stands in by its hash | Tried earlier. It worked until the stream had grown by one export, since the hash covers the checkpoint |
+| The source sends the records again, to be matched with the kept roots | The first choice, and the only one that delivers a waiting payment. Not built. Sources, links, relays and drives all drop what a statement acknowledges, so each would need an exception, besides a new request. The control stream cannot carry them instead, since a proof needs settled neighbours, which no entry may read |
+| A new control record asks the source to cancel what is lost | Needs the whole network's switch, and a new rule in the source's audit. Payers would be told that they had cancelled |
+| **The destination answers from its hot state** | **Built.** Nothing new crosses between regions, and the source's rules are as they were |
+
+## Why the hot state is enough
+
+An export that has arrived is refused, waiting or credited, and rows say which. The slice was needed for three things only.
+
+- **The amount,** for the tally of refusals that statements compare. A cancel request gives it. For the rest, each waiting row now keeps a tally of its own.
+- **A root for the outcome.** The root at the slice's end was always kept, and an outcome may be judged under any root at or above its exports.
+- **The top-up that a grant answers,** which must end or none is asked for again. The waiting row lists those.
+
+The refusal uses the verdict `overflow`, which payers read as "there was no room for it there". That is why it waited, and a new verdict would have changed every client.
+
+A proposer names what is lost, by an empty exhibit or in a release. One who is wrong can only send back a waiting export. Nothing is credited on its word.
+
+## What it gives up
+
+A cancel's root is not compared with the lost slice, as for one that comes before its export. A repeated credit does not say whose purse was paid.
+A source that was restarted too may ask about another history's export, so [that case still waits](bugs/a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md), unless the export was the last of its slice.
