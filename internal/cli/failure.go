@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"kestrelsound.coop/islandline/client"
@@ -68,6 +69,9 @@ func failureOf(err error) *failure {
 		return f
 	}
 	f := failf("%v", err)
+	if denied, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(denied, fs.ErrPermission) {
+		f.Hint = fmt.Sprintf("see who owns %s and its directories. What another computer wrote on a drive belongs to its user, until root runs chown -R on it", denied.Path)
+	}
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
 		f.Answer, f.Code, f.Hint, f.exit = problem.Answer, problem.Code, problem.Hint, exits[problem.Answer]
 		f.unexplained = problem.Code == client.CodeIDConflict && problem.Differs == ""

@@ -16,7 +16,8 @@
 // and the next load, which finds them missing, supplies them.
 //
 // Anyone may have had the drive. So no symbolic link on it is followed, and nothing
-// is written but into a file that has just been made.
+// is written but into a file that has just been made. Directories and cargo are readable by all, and
+// writable by whoever may write to the drive's own directory, so offices need not share a user.
 //
 // # Files
 //

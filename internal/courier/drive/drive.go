@@ -43,6 +43,7 @@ func (p Progress) report(done, total uint64) {
 // A Drive is one network's cargo in a directory.
 type Drive struct {
 	root    string
+	mode    fs.FileMode // for its directories
 	network *charter.Charter
 	disk    vfs.FS
 	create  func(path string) (writableFile, error)
@@ -53,7 +54,8 @@ type Drive struct {
 // never mounted would be loaded onto the office's own disk, and the boat sail
 // empty.
 func Open(dir string, network *charter.Charter) (*Drive, error) {
-	if info, err := os.Stat(dir); err != nil {
+	info, err := os.Stat(dir)
+	if err != nil {
 		return nil, err
 	} else if !info.IsDir() {
 		return nil, fmt.Errorf("%s is not a directory", dir)
@@ -62,7 +64,9 @@ func Open(dir string, network *charter.Charter) (*Drive, error) {
 	if err := errors.Join(noLink(filepath.Dir(root)), noLink(root)); err != nil {
 		return nil, err
 	}
-	return &Drive{root: root, network: network, disk: durable.Local, create: createFile, open: openFile}, nil
+	d := &Drive{root: root, mode: info.Mode()&(fs.ModePerm|fs.ModeSetgid|fs.ModeSticky) | 0o755, network: network, disk: durable.Local, open: openFile}
+	d.create = d.createFile
+	return d, nil
 }
 
 // ErrLink means that a symbolic link stands where one of the drive's directories should.

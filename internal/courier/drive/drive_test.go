@@ -189,7 +189,7 @@ func TestAFullDriveIsSoundAndASecondTakesTheRest(t *testing.T) {
 	home.export(away.ID, backlog)
 	room := 200 << 10
 	small.create = func(path string) (writableFile, error) {
-		file, err := createFile(path)
+		file, err := small.createFile(path)
 		return crampedFile{file, &room}, err
 	}
 	loaded, err := small.Load(nodetest.Patience(t), home.ID, home, cargo.Wanted{}, nil)

@@ -16,10 +16,7 @@ const lettersDir = "letters"
 // PutLetter replaces the letter of a name.
 func (d *Drive) PutLetter(name string, write func(io.Writer) error) error {
 	dir := filepath.Join(d.root, lettersDir)
-	if err := noLink(dir); err != nil {
-		return err
-	}
-	if err := durable.MakeDir(d.disk, dir, 0o755); err != nil {
+	if err := d.makeDir(dir); err != nil {
 		return err
 	}
 	path := filepath.Join(dir, name)

@@ -45,7 +45,7 @@ func TestAStickThatIsPulledDuringALoadKeepsItsNotices(t *testing.T) {
 	stick := disktest.NewStick(vfs.Default, drive.mountPoint())
 	drive.disk = stick
 	drive.create = func(path string) (writableFile, error) {
-		file, err := createFile(path)
+		file, err := drive.createFile(path)
 		return watched{file, stick, path}, err
 	}
 	pull := func() {
@@ -85,7 +85,7 @@ func TestALoadAfterAFailedSyncPutsTheCargoOnTheDrive(t *testing.T) {
 	home.export(away.ID, 10)
 	var cachedOnly string
 	drive.create = func(path string) (writableFile, error) {
-		file, err := createFile(path)
+		file, err := drive.createFile(path)
 		if err != nil || cachedOnly != "" || !strings.Contains(filepath.Base(path), "exports") {
 			return file, err
 		}

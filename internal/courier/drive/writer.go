@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -33,15 +34,34 @@ type writableFile interface {
 
 // createFile makes a new file in one of the root's directories. With O_EXCL, not even
 // a link under its name is followed.
-func createFile(path string) (writableFile, error) {
-	if err := noLink(filepath.Dir(path)); err != nil {
+func (d *Drive) createFile(path string) (writableFile, error) {
+	if err := d.makeDir(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	if err := durable.MakeDir(durable.Local, filepath.Dir(path), 0o755); err != nil {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
 		return nil, err
 	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	_ = file.Chmod(d.fileMode()) // See makeDir.
+	return file, nil
 }
+
+// makeDir makes one of the root's directories. The next office's user may have another
+// number, so whoever may use the drive itself may use what is made on it.
+func (d *Drive) makeDir(dir string) error {
+	if err := noLink(dir); err != nil {
+		return err
+	}
+	if err := durable.MakeDir(d.disk, dir, 0o755); err != nil {
+		return err
+	}
+	for _, made := range []string{filepath.Dir(d.root), d.root, dir} {
+		_ = os.Chmod(made, d.mode) // FAT has no permissions, and another user may have made it.
+	}
+	return nil
+}
+
+func (d *Drive) fileMode() fs.FileMode { return d.mode &^ 0o111 }
 
 // A writer puts parcels in files of one stream each. A parcel counts as
 // written only once its file has been synced.
