@@ -17,6 +17,9 @@ const (
 
 	// GateLostSlices settles the exports of an archived slice that is lost, from what the hot state knows of them.
 	GateLostSlices = Level4
+
+	// GateEarlierSales refuses a sale that its account paid under an id of the first two wallets, even below level 3.
+	GateEarlierSales = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

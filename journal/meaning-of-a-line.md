@@ -31,6 +31,8 @@ A model drew up the design, and another built it. The flood posts 30 million lin
 | Refuse to serve an older line without its volume, as the design had it | Nothing marks a volume as given up, so a lost one would hide later lines for ever. Such a line says `incomplete` |
 | Give every line its `EndToEndId` in the API | A hash and 48 bytes for each line of a feed. A page says where level 4 begins, and the statement works the ids out |
 
+`BenchmarkFlood`, with 3 million imports on four busy cores, took 389 to 527 ns for each before and 310 to 522 after, in three alternate runs. That is noise.
+
 The deep audit works each note out afresh. At first it held only that no line lacks the mark after one has it, and the test that changes every field found that the first could lose it. It now goes by the activation too.
 Corrected lines keep nothing, since their meaning is in the hot state. The readers of the books stay, for older lines.
 

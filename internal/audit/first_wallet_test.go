@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/sale"
@@ -70,15 +69,36 @@ func TestASaleThatAFirstWalletPaidAgainAfterARestoreIsGivenBack(t *testing.T) {
 	d.ends(45, 100, 115)
 }
 
-// Any other outcome than the bug's, or a finding of the deep audit, would show that level 2's rules had changed.
 func TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2(t *testing.T) {
-	if knownbug.StillFails(t, "a-first-visit-at-level-2-names-no-sale", `have \[70 130 100\], want \[85 115 100\]\nFAIL`) {
-		return
-	}
 	d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
-	old, today := d.twoPhones(d.ben.Address())
-	old()
+	var later []func()
+	for _, stall := range []charter.Address{d.ben.Address(), d.cai.Address()} {
+		old, today := d.twoPhones(stall)
+		old()
+		later = append(later, today)
+	}
+	d.skerry.Activate()
+	for _, today := range later {
+		today()
+	}
+	d.ends(70, 115, 115)
+}
+
+func TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
+	d.ada.Pay(d.ben, 90)
+	refused, today := d.twoPhones(d.ben.Address())
+	refused()
+	d.ben.Pay(d.ada, 90)
+	unopened := charter.Address{Region: d.holm.ID, Account: d.cai.Account + 1}
+	returned, abroad := d.twoPhones(unopened)
+	returned()
+	stall := d.holm.Member("stall", 0)
 	d.skerry.Activate()
 	today()
-	d.ends(85, 115, 100)
+	abroad()
+	if got := stall.Balance(); got != 15 {
+		t.Errorf("the stall abroad holds %d", got)
+	}
+	d.ends(70, 115, 100)
 }

@@ -48,7 +48,7 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return slices.ContainsFunc(d.payees(r.Body), func(a *account) bool { return a != nil && a.closed }), true
 	case ledger.AlreadyPaid:
 		s, found := d.saleOf(r)
-		return found && d.isPaid(s), true
+		return found && d.isPaid(s) || d.wasPaidEarlier(r), true
 	case ledger.AlreadyIssued:
 		issue, issues := r.Body.(order.Issue)
 		return issues && (issue.Number == 0 || d.issues[issue.Number]), true

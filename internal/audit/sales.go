@@ -24,6 +24,16 @@ func (d *deep) saleName(r *ruling, pay order.Pay) uint64 {
 	return tillsale.PaidBy(d.newest(), r.Order, pay, d.past3)
 }
 
+// wasPaidEarlier reports whether one of the first two wallets paid an order's sale from its account.
+func (d *deep) wasPaidEarlier(r *ruling) bool {
+	pay, _ := r.Body.(order.Pay)
+	isUsed := func(id order.ID) bool { _, _, found := d.books.Receipt(r.Account, id); return found }
+	return r.ID.Sale() != 0 && slices.ContainsFunc(tillsale.EarlierTries(d.newest(), r.Order, pay, isUsed), func(id order.ID) bool {
+		receipt, _, _ := d.books.Receipt(r.Account, id)
+		return receipt.Refusal == ledger.Accepted
+	})
+}
+
 // saleOf returns the sale that an order would pay here, if it is for one.
 func (d *deep) saleOf(r *ruling) (s sale, found bool) {
 	pay, pays := r.Body.(order.Pay)

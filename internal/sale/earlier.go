@@ -56,14 +56,40 @@ func paidWithin(refusals int, c *charter.Charter, id order.ID, payer, to charter
 		return 0
 	}
 	for n := range refusals {
-		first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale","%s","%s","%s","%s",%d]`,
-			c.FormatAddress(to), c.Currency.Number(amount), inJSON.Replace(memo), reference, n))
-		second := nthTry(c, digest(to, amount, memo, reference), payer, n)
-		if id == order.ID(first[:]) || id == order.ID(second[:]) {
+		if ids := nthEarlier(c, payer, to, amount, memo, reference, n); slices.Contains(ids[:], id) {
 			return Names(to, amount, memo)[0]
 		}
 	}
 	return 0
+}
+
+// EarlierTries returns the used ids under which those wallets would have paid the same sale from an order's account.
+// They went on to an id only once the one before it was used.
+func EarlierTries(c *charter.Charter, o *order.Order, pay order.Pay, isUsed func(order.ID) bool) (used []order.ID) {
+	reference := NamedBy(pay.Memo)
+	if reference == "" {
+		return nil
+	}
+	payer := charter.Address{Region: o.Region, Account: o.Account}
+	for _, memo := range slices.Compact([]string{pay.Memo, "#" + reference}) { // They leave out a link's item.
+		for n := range mostRefusals {
+			ids := nthEarlier(c, payer, pay.To, pay.Amount, memo, reference, n)
+			found := slices.DeleteFunc(ids[:], func(id order.ID) bool { return !isUsed(id) })
+			if len(found) == 0 {
+				break
+			}
+			used = append(used, found...)
+		}
+	}
+	return used
+}
+
+// nthEarlier returns each of those wallets' id for its nth try, from 0.
+func nthEarlier(c *charter.Charter, payer, to charter.Address, amount charter.Amount, memo, reference string, n int) [2]order.ID {
+	first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale","%s","%s","%s","%s",%d]`,
+		c.FormatAddress(to), c.Currency.Number(amount), inJSON.Replace(memo), reference, n))
+	second := nthTry(c, digest(to, amount, memo, reference), payer, n)
+	return [...]order.ID{order.ID(first[:]), order.ID(second[:])}
 }
 
 // inJSON escapes what JavaScript does of a memo, which has no control characters.

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 177 | 7 | 6 |
+| Money or keys lost, doubled or taken | 178 | 6 | 6 |
 | Wrong answers | 321 | 5 | 1 |
 | Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
 | Security | 94 | 6 | 1 |
@@ -18,7 +18,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
@@ -49,6 +48,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
+- [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)

@@ -1,8 +1,8 @@
 # Below level 3, a first visit after a migration names no sale
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2`
+- State: fixed
+- Test: `audit.TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2`, `audit.TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid`
 
 ## How it showed
 
@@ -12,10 +12,12 @@ It is what a model left of [another phone's second payment](another-phone-paid-a
 
 The old pages' id names no sale.
 
-## What was tried
+## How it was fixed
 
-The ledger recognises those ids from level 3. Level 2's rules are frozen. That file has the two other ways that were weighed.
+From level 4, a region that took orders before level 3 works out the old pages' ids for each sale, and asks whether the account has used one. If so, the order's proposer brings that receipt, and a sale that it paid is refused as `already_paid`.
+To go by the used id alone was simpler, but would have called a refused try a payment. To file the old sales at the activation would have needed every closed volume.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+In such a region, up to six hashes and four look-ups of an id for each sale. No other region pays anything.
+The ids are one account's, so the member's purse can still pay what her home paid in that way. A sale that was paid so and then refunded needs a new code.
