@@ -19,6 +19,9 @@ const (
 	Level3
 	Level4
 
+	// Floor is the lowest that this program runs. Books that have not applied the switch to it are left to release 0.3.
+	Floor = Level3
+
 	// NewestLevel is the highest that this program knows. A new network starts there.
 	NewestLevel = Level4
 )

@@ -50,8 +50,8 @@ type Build string
 // The builds.
 const (
 	Current  Build = ""
-	Previous Build = "-previous" // the release before, of level 2
-	Level1   Build = "-level1"   // the release before that
+	Previous Build = "-previous" // the release before, of level 3
+	Level1   Build = "-level1"   // the oldest release that upgrades in place
 	Format2  Build = "-format2"  // the second release, whose networks must migrate
 	Exporter Build = "-exporter" // reads that release's stores
 	Odd      Build = "-odd"      // takes ids that begin with OddMark for those of sales

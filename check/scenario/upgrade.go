@@ -13,6 +13,7 @@ import (
 )
 
 // upgrade takes a network of an earlier release to this one, while everyone trades and nodes fail.
+// One of level 1 is handed over to the bundled 0.3, and ends at level 3.
 func upgrade(t *trial) {
 	early, late := t.Regions()[0], t.Regions()[1]
 	old := early.Machines()[0].Build
@@ -34,7 +35,9 @@ func upgrade(t *trial) {
 	t.activate(early, old)
 
 	draft := []string{"upgrade", "switch", "-o", t.Path("switch"), "--timeout", "3s"}
+	level := charter.NewestLevel
 	if old == rig.Level1 {
+		level = charter.Floor
 		draft = append(draft, "--inflow-cap", rig.InflowCap)
 	}
 	draft = append(draft, early.Name+".activation")
@@ -63,9 +66,14 @@ func upgrade(t *trial) {
 	t.inEach(func(t *trial, r *rig.Region) {
 		switched := rig.Within(patience, func() bool {
 			status, _ := r.Leader().Status()
-			return status.NetworkLevel == charter.NewestLevel
+			return status.NetworkLevel == level
 		})
 		t.Record.Expect(promise.Switch, switched, "%s never heard of the switch", r.Name)
+		if old == rig.Level1 { // Each that has flushed the switch now leaves 0.3.
+			for _, m := range t.shuffled(r) {
+				t.install(m, rig.Current, promise.Upgrades)
+			}
+		}
 		t.amidst(r, "its log has entries of both levels", promise.Upgrades, t.killAll, t.emptySome)
 	})
 	t.finish(promise.Upgrades, promise.Switch)
@@ -97,9 +105,9 @@ func (t *trial) activate(r *rig.Region, old rig.Build) {
 	member := v.Town.Rich[100]
 	phone := crowd.Member{Address: member.Address, Secret: charter.NewSecret()}
 	v.Must(v.Sign(member, order.AddKey{Key: phone.Secret.Key()}))
-	newer := []*crowd.Sent{v.Sign(phone, order.ConfineKey{Key: phone.Secret.Key()})}
+	var newer []*crowd.Sent
 	if old == rig.Level1 {
-		newer = append(newer, v.Sign(member, order.SetLimit{Daily: crowd.Supply}))
+		newer = append(newer, v.Sign(phone, order.ConfineKey{Key: phone.Secret.Key()}), v.Sign(member, order.SetLimit{Daily: crowd.Supply}))
 	}
 	for _, s := range newer {
 		for _, m := range r.Machines() {

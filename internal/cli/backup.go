@@ -131,6 +131,9 @@ func (c restoreBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	if err := checkPipeAboveFloor(h, c.From); err != nil {
+		return err
+	}
 	if c.WholeRegion {
 		if err := s.checkSiblings(c.From, nil); err != nil {
 			return err

@@ -87,7 +87,7 @@ type commands struct {
 	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Doctor   doctorCommand        `cmd:"" group:"Operators" help:"Check this machine, and write a bundle for support."`
 	Upgrade  upgradeCommand       `cmd:"" group:"Operators" help:"See how far an upgrade has got, and take its next step."`
-	Migrate  migrateCommand       `cmd:"" group:"Operators" help:"Carry a whole network over from a release whose store this program cannot read."`
+	Migrate  migrateCommand       `cmd:"" passthrough:"" group:"Operators" help:"Carry a whole network over from a release whose store this program cannot read."`
 	Courier  courierCommand       `cmd:"" group:"Operators" help:"Load, unload and inspect the drives that boats carry."`
 	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	USSD     ussdCommand          `cmd:"" name:"ussd" group:"Operators" help:"Run the gateway for plain phones, and register them."`
@@ -139,7 +139,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if err := command.BindToProvider(s.member); err != nil {
 		return s.fail(err)
 	}
-	err = s.withEarlierDoubt(command, command.Run(s))
+	err = s.withEarlierDoubt(command, s.handOver(args, command.Run(s)))
 	if err == nil {
 		s.tellOfIgnored()
 	}

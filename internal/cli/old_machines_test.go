@@ -7,5 +7,6 @@ import (
 )
 
 func TestNoWaitLetsARestoredRegionSpendWhileItsOldMachinesAreUnaccountedFor(t *testing.T) {
+	releasetest.Bundle(t)
 	runScripts(t, "testdata/unaccounted", "LEVEL=2", "PREVIOUS="+releasetest.ProgramOf(t, 2))
 }

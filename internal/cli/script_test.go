@@ -25,13 +25,9 @@ import (
 	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
-	"kestrelsound.coop/islandline/internal/ledger"
 )
 
 func TestMain(m *testing.M) {
-	if os.Getenv("SHORT_STRETCHES") != "" {
-		ledger.MaxPurseLines = 2
-	}
 	if os.Getenv("MEMORY_IS_NO_DRIVE") == "" {
 		cli.TakeMemoryForDrives()
 	}
@@ -51,6 +47,7 @@ func TestAnExcuseThatFailsAtANamedNodeSaysSo(t *testing.T) {
 }
 
 func TestANetworkThatHasNotSwitchedRecoversWithThePreviousReleasesDrafts(t *testing.T) {
+	releasetest.Bundle(t)
 	runScripts(t, "testdata/unswitched", "LEVEL=1", "PREVIOUS="+releasetest.Program(t))
 }
 

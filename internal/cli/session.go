@@ -53,6 +53,7 @@ func (s *session) close() {
 	for _, clean := range s.cleanUp {
 		clean()
 	}
+	s.unreported, s.refused, s.cleanUp = nil, nil, nil
 }
 
 func (s *session) path(names ...string) string {

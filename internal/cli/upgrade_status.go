@@ -34,7 +34,7 @@ type nodeUpgrade struct {
 }
 
 func (c upgradeStatusCommand) Run(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.checkFloor(); err != nil {
 		return err
 	}
 	given, err := s.readActivations(c.Files)
@@ -72,6 +72,8 @@ func (c upgradeStatusCommand) Run(s *session) error {
 	return s.report(fields{"version": version.Build(), "network_level": s.charter.NetworkLevel(), "regions": regions, "next": next}, "%s", p.String())
 }
 
+const handItTheSwitch = `hand it the amendment that switches the network, by a courier or "islandline submit"`
+
 // judgeUpgrade works out a region's next step from its nodes' answers and the level of the asker's charter.
 func judgeUpgrade(name string, answers []nodeAnswer, networkLevel charter.Level) regionUpgrade {
 	region := regionUpgrade{Region: name}
@@ -100,6 +102,8 @@ func judgeUpgrade(name string, answers []nodeAnswer, networkLevel charter.Level)
 		region.Next = fmt.Sprintf("start node %d with a program that knows level %d, and wait until it is ready", unready[0], region.Level)
 	case unready != nil:
 		region.Next = fmt.Sprintf(`wait until node %d is ready, and stop no other meanwhile: "islandline status" says what it needs`, unready[0])
+	case region.NetworkLevel < charter.Floor:
+		region.Next = handItTheSwitch
 	case old != nil:
 		region.Next = fmt.Sprintf("install the new program on node %d, and restart it", old[0])
 	case len(slices.Compact(versions)) > 1:
@@ -107,7 +111,7 @@ func judgeUpgrade(name string, answers []nodeAnswer, networkLevel charter.Level)
 	case region.Level < charter.NewestLevel:
 		region.Next, region.mayActivate = `its operator runs "islandline upgrade activate"`, true
 	case region.NetworkLevel < networkLevel:
-		region.Next = `hand it the amendment that switches the network, by a courier or "islandline submit"`
+		region.Next = handItTheSwitch
 	case region.NetworkLevel > networkLevel:
 		region.Next = `your charter is behind, so run "islandline charter --update"`
 	}

@@ -60,7 +60,7 @@ func (c *Core) tickGapRepair() {
 		return // Raft is started again, so none of its work may be under way.
 	}
 	m.wanted = c.storage.NextEntries(at.Index)
-	if m.fetched != nil || m.wanted == at.Index {
+	if m.fetched != nil || m.wanted == at.Index && !c.mustCopy() {
 		c.uncover(at)
 	}
 }

@@ -123,7 +123,9 @@ func (c *Core) wantedByPeers() uint64 {
 // A Suspect's disk may have gone back to before it fetched what others count on it to have.
 func (c *Core) MayRejoin() { c.incomplete = false }
 
-func (c *Core) heldBack() bool { return c.incomplete && c.self.trust != Clean }
+func (c *Core) heldBack() bool { return c.incomplete && c.self.trust != Clean || c.mustCopy() }
+
+func (c *Core) mustCopy() bool { return c.config.Disk.config.MustCopy && c.applying.at.Index == 0 }
 
 // CheckSnapshot refuses the applied state of a snapshot of another cluster, or of another history than
 // the log has committed beyond a gap. It may run beside writes.

@@ -257,7 +257,7 @@ func TestTheFirstReleasesBackupsOpenAndGoOnWithoutTheirKey(t *testing.T) {
 func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{Level: charter.Level1})
+	network := startSmall(ctx, t, must(localnet.Build(ctx, t.TempDir())), localnet.Plan{Level: charter.Level3})
 	region := network.Regions[0]
 	check(t, region.StartFollower(ctx))
 	check(t, region.WaitCopied(ctx))
@@ -276,7 +276,7 @@ func TestAFollowersLogIsReplayedAcrossAnActivation(t *testing.T) {
 }
 
 func TestANetworkThatWasLaidOutWithNoBackupKeyGetsAFollower(t *testing.T) {
-	network := startSmall(t.Context(), t, must(localnet.Build(t.Context(), t.TempDir())), localnet.Plan{Level: charter.Level1})
+	network := startSmall(t.Context(), t, must(localnet.Build(t.Context(), t.TempDir())), localnet.Plan{Level: charter.Level3})
 	for _, name := range []string{"backup.pub", "backup.key"} {
 		check(t, os.Remove(filepath.Join(network.Dir, name)))
 	}

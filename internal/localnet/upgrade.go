@@ -28,7 +28,7 @@ func LevelOf(ctx context.Context, program string) (charter.Level, error) {
 }
 
 // Switch has the trustees sign the amendment that switches the network to the newest
-// level. Every region must be running, and have activated. No node knows of it before Submit.
+// level, or from below the floor to that. Every region must be running, and have activated. No node knows of it before Submit.
 func (n *Network) Switch(ctx context.Context) error {
 	change := charter.Amendment{Reason: "the upgrade", Level: charter.NewestLevel, InflowCap: charter.MaxAmount}
 	for _, region := range n.Regions {
@@ -40,6 +40,9 @@ func (n *Network) Switch(ctx context.Context) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.papers.Current.NetworkLevel() < charter.Floor {
+		change.Level = charter.Floor
+	}
 	return n.enact(change)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -113,6 +114,7 @@ func (n *network) home(region string, node int) string {
 
 // migrate follows the manual, with a mistake at each step, and starts the nodes.
 func (n *network) migrate() {
+	releasetest.Bundle(n.T)
 	program := must(localnet.Build(n.ctx, n.TempDir()))(n.T)
 	office, draft := n.TempDir(), filepath.Join(n.TempDir(), "charter")
 	prepare := []string{"--dir", office, "migrate", "prepare", n.out, "--inflow-cap", "1000", "-o", draft}

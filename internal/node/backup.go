@@ -134,8 +134,14 @@ func restoreNode(config Config, backup io.Reader) error {
 		if err := checkNotSalvaged(books.Applied().Consensus); err != nil {
 			return err
 		}
-		if _, _, err := config.newerCharter(books); err != nil {
+		newest, _, err := config.newerCharter(books)
+		if err != nil {
 			return err
+		}
+		if belowFloor(books) && newest.NetworkLevel() < charter.Floor {
+			return ErrBelowFloor
+		} else if belowFloor(books) {
+			return ErrLeftBehind
 		}
 		if pin.ClusterID != 0 {
 			return checkClusterID(pin, "the backup", books)
@@ -168,14 +174,15 @@ func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []ch
 	var founding consensus.Founding
 	var appliedState []byte
 	err = restore(config, backup, func(books *store.Store) (err error) {
-		if err := log.ReplayOnto(books); err != nil {
+		defer func() { err = errors.Join(err, books.Close()) }()
+		if books, err = log.replayLifted(books); err != nil {
 			return err
 		}
 		from, err = consensus.PlaceOf(books.Applied().Consensus)
 		if err != nil {
 			return err
 		}
-		founding, err = config.Fence(books, consensus.NewShare(), absent...)
+		books, founding, err = config.fenceLifted(books, absent)
 		appliedState = books.Applied().Consensus
 		return err
 	})
@@ -189,8 +196,12 @@ func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []ch
 // backup could now be spent twice, so they are read-only until the trustees
 // reconcile them.
 func (c Config) Fence(books *store.Store, share consensus.ClusterID, absent ...charter.NodeID) (consensus.Founding, error) {
+	return c.fence(books, share, absent, (*ledger.Ledger).PutUpFence)
+}
+
+func (c Config) fence(books *store.Store, share consensus.ClusterID, absent []charter.NodeID, first func(*ledger.Ledger)) (consensus.Founding, error) {
 	source := fmt.Sprintf("a backup at %x with digest %v", books.Applied().Consensus, books.Digest())
-	founding, err := c.beginEra(books, source, share, absent, (*ledger.Ledger).PutUpFence)
+	founding, err := c.beginEra(books, source, share, absent, first)
 	founding.Restored = true
 	return founding, err
 }
@@ -202,6 +213,9 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Clus
 	newest, lacking, err := c.newerCharter(books)
 	if err != nil {
 		return consensus.Founding{}, err
+	}
+	if newest.NetworkLevel() < charter.Floor {
+		return consensus.Founding{}, ErrBelowFloor
 	}
 	source = fmt.Sprintf("%s, and amendments %x", source, sha256.Sum256(slices.Concat(lacking...)))
 	founding, err := c.founding(source, newest, share, absent)

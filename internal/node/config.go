@@ -76,6 +76,8 @@ type Config struct {
 	files *watchfs.FS // of a running node
 	// logSuperseded is set at the start that follows ErrOpenAgain. A majority holds all that the log has committed, so no copy of it is kept.
 	logSuperseded bool
+	// mustCopy is as in consensus.DiskConfig.
+	mustCopy bool
 	// device takes the place of the real disk: one whose reads a start watches, or in tests one that fails.
 	device vfs.FS
 	// neverPatches lets tests reach what follows a patch that fails.
@@ -85,6 +87,9 @@ type Config struct {
 }
 
 func (c Config) build() string { return cmp.Or(c.otherBuild, version.Build()) }
+
+// ErrMigrated keeps a region that has a past from being founded empty.
+var ErrMigrated = errors.New("the charter has this region begin from the books of an earlier release, so it cannot be founded empty")
 
 // Found writes a founder's first log. It is the only way for an empty disk to
 // get a vote without catching up, so nothing calls it but an operator's command.
@@ -188,6 +193,7 @@ func (c Config) disk() consensus.DiskConfig {
 		RunDir:         c.RunDir,
 		WitnessDir:     c.WitnessDir,
 		GenerationFile: c.GenerationFile,
+		MustCopy:       c.mustCopy,
 
 		KeepBytes:    c.LogBytes,
 		SegmentBytes: min(c.LogBytes/4, raftlog.DefaultSegmentBytes),

@@ -126,26 +126,6 @@ func TestARollbackThatShowsNoOutageCertifiesNoSecondHistory(t *testing.T) {
 	})
 }
 
-// Below level 3 the ledger says nothing of the follower. Nor does a snapshot from before the activation.
-func TestARollbackToLevel2CertifiesNoSecondHistory(t *testing.T) {
-	f := newWitnessedAt(t, charter.Level2)
-	nodetest.Eventually(t, "node 2 has the notes of the node that was asked", func(context.Context) bool {
-		asked, _ := os.ReadFile(f.notesOf(1))
-		own, err := os.ReadFile(f.notesOf(2))
-		return err == nil && bytes.Equal(own, asked)
-	})
-	rollBack := f.snapshot()
-	f.exportAll(1)
-	f.certifyWhileFollowing()
-	rollBack()
-	f.exportAll(2)
-	if f.signed(2, signCheckpoint) == nil {
-		t.Fatal("with the follower away, the same 100 was certified twice")
-	}
-	f.allow(2, charter.Key{})
-	nodetest.Eventually(t, "a checkpoint with no follower", func(ctx context.Context) bool { return signCheckpoint(ctx, f.Nodes[2]) == nil })
-}
-
 func TestARollbackOfTheFollowerTooCertifiesNoSecondHistory(t *testing.T) {
 	if knownbug.StillFails(t, "a-rollback-with-no-outage-is-credited-across-a-gap", `the same 100 was certified twice`) {
 		return

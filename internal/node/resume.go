@@ -25,7 +25,9 @@ func RestoreWithLog(config Config, backup io.Reader) error {
 		return err
 	}
 	defer os.RemoveAll(staged.DataDir)
-	if err := staged.stage(backup, config.Dir().Log()); err != nil {
+	if err := staged.stage(backup, config.Dir().Log()); errors.Is(err, ErrLeftBehind) {
+		return config.errBelowFloor() // No peer can stand in for this log, so 0.3 may try.
+	} else if err != nil {
 		return err
 	}
 	if err := config.disk().KeepLog(); err != nil {

@@ -60,6 +60,11 @@ func Salvage(config Config, scratch string, extent Extent, to io.Writer) (consen
 	}
 	var replayed consensus.Replayed
 	if extent != StoreOnly {
+		if mustCopy, err := config.checkFloor(books); err != nil {
+			return replayed, err
+		} else if mustCopy {
+			return replayed, fmt.Errorf("%s %w", config.DataDir, ErrNoLedger)
+		}
 		replayed, err = consensus.Replay(copied.disk(), local, extent == WholeLog)
 		replayed.Incomplete = replayed.Incomplete || logUnreadable
 	}

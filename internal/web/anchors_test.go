@@ -15,13 +15,11 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 		ada.press("Close")
 	}
 	ada.loadPurse(w.holm, "40")
-	for _, region := range w.Regions {
-		must(region.Client().As(region.Operator).Activate(t.Context()))(t)
-	}
-	check(t, w.Switch(t.Context()))
-	for _, region := range w.Regions {
-		check(t, region.Submit(t.Context()))
-	}
+	ada.open("about:blank")
+	w.switchToTheFloor(t)
+	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
+	ada.takeTodaysPages()
+	ada.see("Holm Ready to spend there 40.00")
 	spend("15.00")
 	ada.see("Holm Ready to spend there 25.00")
 	ada.await(`return JSON.parse(localStorage.charter).level`)

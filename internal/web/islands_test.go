@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -60,7 +61,7 @@ var startWorld = sync.OnceValues(newWorld)
 
 func newWorld() (*world, error) { return newWorldOf("") }
 
-// newWorldOf founds a network of level 1 for a program, if one is named.
+// newWorldOf founds a network of level 1 for a program, if one is named. This release's hands it over to 0.3.
 func newWorldOf(program string) (*world, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
@@ -74,6 +75,9 @@ func newWorldOf(program string) (*world, error) {
 	if program != "" {
 		regions = regions[:2] // Its charter may be recorded.
 		level = charter.Level1
+		if err := releasetest.PutBundledOnPath(); err != nil {
+			return nil, err
+		}
 	}
 	for i := range regions {
 		regions[i].Absent = i >= 2

@@ -1,14 +1,18 @@
 package web_test
 
 import (
+	"context"
 	"flag"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/version"
 	"kestrelsound.coop/islandline/internal/web"
 )
@@ -52,6 +56,45 @@ const (
 		return done(opening)`
 )
 
+// restart stops some nodes, and starts them with the network's program.
+func (w *world) restart(t *testing.T, nodes ...[]*localnet.Node) {
+	for _, node := range slices.Concat(nodes...) {
+		check(t, node.Stop())
+	}
+	check(t, w.Start(t.Context()))
+}
+
+// switchToTheFloor has the bundled 0.3 take the network to level 3. Each node runs this release from its next start.
+func (w *world) switchToTheFloor(t *testing.T) {
+	for _, region := range w.Regions {
+		must(region.Client().As(region.Operator).Activate(t.Context()))(t)
+	}
+	check(t, w.Switch(t.Context()))
+	for _, region := range w.Regions {
+		check(t, region.Submit(t.Context()))
+		for _, node := range region.Nodes {
+			nodetest.Eventually(t, node.String()+" to apply the switch", func(ctx context.Context) bool {
+				status, err := node.Client().Once().As(region.Operator).Status(ctx)
+				return err == nil && status.NetworkLevel == charter.Floor
+			})
+		}
+	}
+}
+
+// takeTodaysPages opens a wallet that has an earlier release's.
+func (m *member) takeTodaysPages() {
+	// A request to Holm passes through the old worker. One that wakes it as it stops makes Chromium keep it for five minutes.
+	m.beforeEachPage(`{ const real = fetch;
+		window.fetch = async (url, options) => {
+			const isForeign = new URL(url, location).origin !== location.origin;
+			while (isForeign && (await caches.keys()).join() !== "` + web.Edition() + `") await new Promise((resolve) => setTimeout(resolve, 20));
+			return real(url, options);
+		} }`)
+	m.open(m.origin + "/wallet")
+	m.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	m.reload()
+}
+
 func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	w := must(newWorldOf(releasetest.Program(t)))(t)
 	t.Cleanup(func() { w.Close() })
@@ -79,38 +122,18 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	oldCode := till.charge("5", "Oars")
 
 	w.Binary = must(localnet.Build(t.Context(), t.TempDir()))(t)
-	upgrade := func(nodes []*localnet.Node) {
-		for _, node := range nodes {
-			check(t, node.Stop())
-		}
-		check(t, w.Start(t.Context()))
-	}
-	upgrade(w.skerry.Nodes[:1])
+	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
+	w.switchToTheFloor(t)
+	w.restart(t, w.skerry.Nodes[:1])
 	console := w.console(t, "skerry-operator")
-	console.see("Node 1 "+version.Release, "Nodes 2, 3, 4, 5 Level 1, no version", "Region's level 1")
-	upgrade(w.skerry.Nodes[1:])
-	upgrade(w.holm.Nodes)
-	console.see("Nodes 1, 2, 3, 4, 5", "up to level 3", "Region's level 1")
-	registrar := w.console(t, "skerry-registrar-1")
-	registrar.see("Members")
-	registrar.freeze(bram)
-	registrar.see("The member number and phone cannot be shown")
-	registrar.press("Thaw the account")
-	registrar.see("Freeze the account")
+	console.see("Node 1 "+version.Release, "Nodes 2, 3, 4, 5 0.3.0", "Region's level 3")
+	w.restart(t, w.skerry.Nodes[1:], w.holm.Nodes)
+	console.see("Nodes 1, 2, 3, 4, 5", "up to level 4", "Region's level 3")
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
-	console.see("Region's level 3", "Network's level 1")
+	console.see("Region's level 4", "Network's level 3")
 
-	// A request to Holm passes through the old worker. One that wakes it as it stops makes Chromium keep it for five minutes.
-	ada.beforeEachPage(`{ const real = fetch;
-		window.fetch = async (url, options) => {
-			const isForeign = new URL(url, location).origin !== location.origin;
-			while (isForeign && (await caches.keys()).join() !== "` + web.Edition() + `") await new Promise((resolve) => setTimeout(resolve, 20));
-			return real(url, options);
-		} }`)
-	ada.open(ada.origin + "/wallet")
-	ada.await(`return (await caches.keys()).join() === %s`, web.Edition())
-	ada.reload()
-	ada.await(`return document.querySelector(".history")`) // Only today's pages have this.
+	ada.takeTodaysPages()
+	ada.await(`return document.querySelector(".history")`) // That release's pages lack this.
 	ada.see("Ada", "Holm Ready to spend there", "is not confirmed yet")
 	ada.sumsAre("60.00", "25.00")
 	ada.press("Payment of 10.00")
@@ -132,51 +155,6 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	if code := till.scan(); code != oldCode {
 		t.Errorf("the code was %s, and is now %s", oldCode, code)
 	}
-}
-
-func TestAWalletAtLevel1SaysThatItsLimitIsNotYetInForce(t *testing.T) {
-	w := must(newWorldOf(releasetest.Program(t)))(t)
-	t.Cleanup(func() { w.Close() })
-	w.Binary = must(localnet.Build(t.Context(), t.TempDir()))(t)
-	upgrade := func(nodes []*localnet.Node) {
-		for _, node := range nodes {
-			check(t, node.Stop())
-		}
-		check(t, w.Start(t.Context()))
-	}
-	upgrade(w.skerry.Nodes[:1]) // The one that serves the pages.
-	ada, bram := w.enrolOn(w.newDevice(t), w.skerry, w.front(w.skerry), "Ada"), w.enrol(t, w.skerry, "Bram")
-	till := bram.till()
-	ada.open(till.charge("5", "Oars"))
-	ada.press("Pay 5.00")
-	till.see("Paid 5.00")
-	const isUpgraded = `JSON.parse(localStorage["doors/skerry"]).isUpgraded`
-	ada.await(`return ` + isUpgraded + ` === false`)
-	ada.open(ada.origin + "/wallet#safety")
-	ada.see("Daily limit None")
-	ada.look("level-1")
-	if text := ada.text(); !strings.Contains(text, "You chose 1,000.00 KSD, which is not in force yet") {
-		t.Errorf("the page says %s", text)
-	}
-	ada.press("Set a limit")
-	ada.see("Skerry has not turned limits on yet")
-	ada.look("level-1-limit")
-	ada.fill("Daily limit", "70")
-	ada.press("Keep this choice")
-	ada.see("You chose 70.00 KSD, which is not in force yet")
-
-	upgrade(w.skerry.Nodes[1:])
-	console := w.console(t, "skerry-operator")
-	console.see("Nodes 1, 2, 3, 4, 5", "up to level 3")
-	ada.await(`const { Network } = await import("/lib/network.js");
-		await (await Network.load()).here.ask("/readyz");
-		return ` + isUpgraded)
-	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
-	ada.open(ada.origin + "/wallet")
-	ada.see("History", "Daily limit 70.00 KSD")
-	ada.press("Safety")
-	ada.see("Left for now 70.00 KSD")
-	ada.lacks("not in force")
 }
 
 func TestWalletStorageOfTheLastReleaseOpensWhole(t *testing.T) {

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `node.TestARollbackToLevel2CertifiesNoSecondHistory`
+- Test: `cli.TestDataOfLevel2ComesOverTheFloor`
 
 ## How it showed
 
@@ -21,3 +21,5 @@ A snapshot from before this program first heard the follower has neither record,
 ## What it cost
 
 Exports and the receipts of revocations wait for the follower from the install, and not from the activation.
+
+Since [the floor](../floor.md), such a ledger is run by the bundled 0.3, which has this fix and its test.

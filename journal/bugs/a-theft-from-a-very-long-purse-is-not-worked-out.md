@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `cli.longpurse.txtar`
+- Test: `level1.TestATheftFromAVeryLongPurseIsRepaid`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `node.TestAnOldRegionThatKnowsOfNoBackupIsHealthyUntilItActivates`, `cli.TestUpgradeScripts`
+- Test: `cli.TestUpgradeScripts`
 
 ## How it showed
 

@@ -37,14 +37,14 @@ func upgrading(t *testing.T, upgraded int) *region {
 	r := &region{t: t, secret: charter.NewSecret()}
 	program, err := localnet.Build(t.Context(), t.TempDir())
 	r.must(err)
-	r.network, err = localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1), Level: charter.Level1})
+	r.network, err = localnet.Create(localnet.Plan{Dir: t.TempDir(), Regions: localnet.Regions(1), Level: charter.Level3})
 	r.must(err)
 	t.Cleanup(func() { r.must(r.network.Close()) })
 	t.Cleanup(func() { localnettest.Explain(t, r.network) })
 	r.Region = r.network.Regions[0]
 	for i, node := range r.Nodes {
 		if i == upgraded {
-			program = releasetest.Program(t)
+			program = releasetest.ProgramOf(t, 3)
 		}
 		r.programs = append(r.programs, program)
 		r.start(node)
@@ -184,17 +184,19 @@ func TestANodeThatDiffersDoesNotAnswerWronglyOnceItIsPutBackOnThePreviousRelease
 		return strings.Contains(status, "islandline recopy 1")
 	})
 	r.must(odd.Stop())
-	r.network.Binary = releasetest.Program(t)
+	r.network.Binary = releasetest.ProgramOf(t, 3)
 	r.must(odd.Start())
 	r.pay(5)
 	nodetest.Eventually(t, "an answer", func(ctx context.Context) bool {
 		balance, err := r.balance(ctx, odd)
 		if err == nil && balance != 995 {
 			t.Fatalf("the odd node gives a balance of %d", balance)
+		} else if err != nil {
+			r.operate("recopy", "1", "--yes") // It is refused until the node has started.
 		}
 		return err == nil
 	})
-	if kept, _ := filepath.Glob(filepath.Join(odd.DataDir(), "set-aside-*", "store")); len(kept) != 1 {
+	if kept, _ := filepath.Glob(filepath.Join(odd.DataDir(), "disputed-ledger-*")); len(kept) != 1 {
 		t.Errorf("it has kept %v as evidence", kept)
 	}
 }
@@ -238,27 +240,9 @@ func TestAnOperatorCanBreakATieInFavourOfThePreviousRelease(t *testing.T) {
 	for _, node := range r.Nodes {
 		r.start(node)
 	}
-	nodetest.Eventually(t, "the tie to be found, and the old nodes to be shunned", func(context.Context) bool {
+	nodetest.Eventually(t, "the tie to be found", func(context.Context) bool {
 		status, _ := r.operate("status")
-		return strings.Count(status, "waiting: for three nodes to agree") == 3 && strings.Count(status, "waiting: ") == 5
-	})
-	// Only a new leader adds an entry now, and there is none if an upgraded node led already.
-	r.must(r.Nodes[0].Pause())
-	nodetest.Eventually(t, "the leader to be lost", func(ctx context.Context) bool {
-		status, err := r.Nodes[1].Client().Once().As(r.Operator).Status(ctx)
-		return err == nil && status.Leader == 0
-	})
-	r.must(r.Nodes[0].Resume())
-	nodetest.Eventually(t, "the old nodes to fall behind", func(ctx context.Context) bool {
-		applied := make([]uint64, len(r.Nodes))
-		for i, node := range r.Nodes {
-			status, err := node.Client().Once().As(r.Operator).Status(ctx)
-			if err != nil || !status.Full {
-				return false
-			}
-			applied[i] = status.Applied
-		}
-		return applied[2] > max(applied[3], applied[4])
+		return strings.Count(status, "waiting: for three nodes to agree") == 5
 	})
 	if output, err := r.operate("recopy", "3", "--from", "4", "--yes"); err != nil {
 		t.Fatalf("%v: %s", err, output)

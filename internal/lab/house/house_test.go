@@ -31,7 +31,7 @@ var floors = [][]string{
 	{"internal/consensus"},
 	{"internal/ledger", "internal/limit/budget"},
 	{"internal/migrate"},
-	{"internal/opening"},
+	{"internal/opening", "internal/bundled"},
 	{"internal/alarm"},
 	{"internal/webhook", "internal/camt", "internal/ussd"},
 	{"internal/mistake"},

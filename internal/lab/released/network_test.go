@@ -3,6 +3,8 @@ package released
 import (
 	"archive/zip"
 	"encoding/json"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -36,6 +38,15 @@ func stopped(t *testing.T, release string) (*Network, Notes) {
 	return At(t, dir, founding, notes.Stopped.Add(time.Minute)), notes
 }
 
+func (n *Network) belowFloor() bool { return n.Charter.NetworkLevel() < charter.Floor }
+
+func wantHandedOver(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, node.ErrBelowFloor) {
+		t.Errorf("books from below the floor were not left to 0.3: %v", err)
+	}
+}
+
 func wantSound(t *testing.T, report audit.DeepReport, digest uint64) {
 	t.Helper()
 	if got := uint64(report.Snapshot.Digest); got != digest {
@@ -58,6 +69,11 @@ func replayDisks(t *testing.T, release string) {
 			want := notes.Digests[config.Region]
 			if uint64(Salvage(t, config, node.StoreOnly).Snapshot.Digest) == want {
 				t.Errorf("%s has no unapplied log", config.DataDir)
+			}
+			if network.belowFloor() {
+				_, err := node.Salvage(config, t.TempDir(), node.WholeLog, io.Discard)
+				wantHandedOver(t, err)
+				continue
 			}
 			wantSound(t, Salvage(t, config, node.WholeLog), want)
 		}
@@ -87,6 +103,10 @@ func restoreBackup(t *testing.T, release string) {
 	Check(t, os.RemoveAll(config.DataDir))
 	again := newest.Whole()
 	defer again.Close()
+	if network.belowFloor() {
+		wantHandedOver(t, node.RestoreNode(config, again))
+		return
+	}
 	Check(t, node.RestoreNode(config, again))
 	wantSound(t, Salvage(t, config, node.StoreOnly), notes.BackupDigest)
 }
@@ -97,6 +117,14 @@ func TestAStoppedNetworkGoesOnAsItDidUnderTheRelease(t *testing.T) {
 
 func resume(t *testing.T, release string) {
 	network, notes := stopped(t, release)
+	if network.belowFloor() {
+		config := network.Ports[0].Configs[0]
+		before := Salvage(t, config, node.StoreOnly).Snapshot.Digest
+		_, err := node.Open(config)
+		wantHandedOver(t, err)
+		wantSound(t, Salvage(t, config, node.StoreOnly), uint64(before))
+		return
+	}
 	for _, port := range network.Ports {
 		port.Start()
 	}

@@ -1,10 +1,13 @@
 package released
 
 import (
+	_ "embed"
 	"fmt"
+	"os/exec"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
@@ -22,6 +25,16 @@ func (n *Network) do(name string, at charter.Address, body order.Body) {
 	}
 }
 
+//go:embed testdata/to_the_floor.go.txt
+var toTheFloor []byte
+
+// bringToTheFloor has 0.3 run the stopped network until both regions have switched to level 3.
+func (n *Network) bringToTheFloor() {
+	if said, err := exec.CommandContext(n.t.Context(), releasetest.ToolOf(n.t, 3, toTheFloor), n.Dir).CombinedOutput(); err != nil {
+		n.t.Fatalf("%v: %s", err, said)
+	}
+}
+
 // One region hears of the switch while the drive is at sea, and the other only after it has landed.
 func TestTheReleasesPursesAndRecallsOutlastTheSwitch(t *testing.T) { eachRelease(t, switchApart) }
 
@@ -29,6 +42,9 @@ func switchApart(t *testing.T, release string) {
 	for first := range 2 {
 		t.Run(fmt.Sprint("region ", first+1, " hears first"), func(t *testing.T) {
 			network, notes := stopped(t, release)
+			if network.belowFloor() {
+				network.bringToTheFloor()
+			}
 			for _, port := range network.Ports {
 				port.Start()
 			}

@@ -13,8 +13,11 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/bundled"
 )
 
 // commits are the releases, by the highest level that each knows.
@@ -33,11 +36,7 @@ func Program(t testing.TB) string {
 // ProgramOf returns the path of the islandline that was released at a level. Other tests share the file, so leave it as it is.
 func ProgramOf(t testing.TB, level int) string {
 	t.Helper()
-	program, err := inUsersCache(t.Context(), commits[level], nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return program
+	return ToolOf(t, level, nil)
 }
 
 // Build is Program for a caller that is not a test. The working directory must be in the repository.
@@ -48,6 +47,51 @@ func BuildTool(ctx context.Context, tool []byte) (string, error) {
 	return inUsersCache(ctx, commits[1], tool)
 }
 
+// ToolOf is ProgramOf for such a tool.
+func ToolOf(t testing.TB, level int, tool []byte) string {
+	t.Helper()
+	program, err := inUsersCache(t.Context(), commits[level], tool)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return program
+}
+
+// Bundle puts the bundled 0.3 on the PATH of this process, and so of those that it starts.
+func Bundle(t testing.TB) {
+	t.Helper()
+	if err := PutBundledOnPath(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// PutBundledOnPath is Bundle for a caller that has no test at hand.
+var PutBundledOnPath = sync.OnceValue(func() error {
+	ctx := context.Background()
+	root, err := run(ctx, ".", "git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return err
+	}
+	source := filepath.Join(root, "internal", "bundled")
+	recipe, err := run(ctx, source, "find", "build", "_added", "-type", "f", "-exec", "cat", "{}", "+")
+	if err != nil {
+		return err
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return err
+	}
+	dir := filepath.Join(cache, "islandline", "releases", fmt.Sprintf("bundled-%.8x", sha256.Sum256([]byte(recipe))))
+	_, err = buildOnce(filepath.Join(dir, bundled.Name), func(program string) error {
+		_, err := run(ctx, source, "./build", program)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Setenv("PATH", os.Getenv("PATH")+string(os.PathListSeparator)+dir)
+})
+
 func inUsersCache(ctx context.Context, commit string, tool []byte) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
@@ -56,10 +100,20 @@ func inUsersCache(ctx context.Context, commit string, tool []byte) (string, erro
 	return cached(ctx, filepath.Join(cache, "islandline", "releases"), commit, tool)
 }
 
-// cached builds commit's program, or a tool, unless the cache has it. The lock spares other
-// processes the same work, and the rename keeps half a program out of the cache.
+// cached builds commit's program, or a tool, unless the cache has it.
 func cached(ctx context.Context, cache, commit string, tool []byte) (string, error) {
+	name := "islandline"
+	if tool != nil {
+		name = fmt.Sprintf("tool-%.8x", sha256.Sum256(tool))
+	}
 	dir := filepath.Join(cache, commit+"-"+runtime.GOOS+"-"+runtime.GOARCH)
+	return buildOnce(filepath.Join(dir, name), func(program string) error { return build(ctx, commit, tool, program) })
+}
+
+// buildOnce builds a program unless it exists. The lock spares other
+// processes the same work, and the rename keeps half a program out of the cache.
+func buildOnce(program string, build func(program string) error) (string, error) {
+	dir := filepath.Dir(program)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -71,14 +125,10 @@ func cached(ctx context.Context, cache, commit string, tool []byte) (string, err
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", fmt.Errorf("locking %s: %w", dir, err)
 	}
-	program := filepath.Join(dir, "islandline")
-	if tool != nil {
-		program = filepath.Join(dir, fmt.Sprintf("tool-%.8x", sha256.Sum256(tool)))
-	}
 	if _, err := os.Stat(program); err == nil {
 		return program, nil
 	}
-	if err := build(ctx, commit, tool, program+".partial"); err != nil {
+	if err := build(program + ".partial"); err != nil {
 		return "", err
 	}
 	return program, os.Rename(program+".partial", program)

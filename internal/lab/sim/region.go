@@ -47,7 +47,7 @@ func (w *world) found() {
 	w.network = chartertest.New("simulation", w.settings.Regions)
 	w.network.Charter.NumberedInOrder = uint32(w.settings.Accounts) // Purses and newcomers draw their numbers.
 	if w.upgrades {
-		w.network.AtLevel1()
+		w.network.Charter.Level = charter.Floor
 	}
 	w.charter, w.secrets, w.calm = w.network.Charter, map[charter.Key]*charter.Secret{}, true
 	w.editions = []edition{{w.charter, w.network.Trustees}}

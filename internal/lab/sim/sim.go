@@ -65,7 +65,7 @@ type world struct {
 	agenda  agenda
 	calm    bool
 	crowded bool
-	// upgrades is set if the network begins at level 1.
+	// upgrades is set if the network begins at the floor.
 	upgrades bool
 	// inOrdeal is set for a run's last act, which has an operator of its own.
 	inOrdeal bool

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
-// firstUpgraded and every fourth seed after it begin at level 1, and upgrade in the storm.
+// firstUpgraded and every fourth seed after it begin at the floor, and upgrade in the storm.
 // The shorter seeds catch the planted bugs, and so must tell the stories that they always did.
 const firstUpgraded = 20_001
 
@@ -20,7 +20,7 @@ func (w *world) planUpgrade(seed uint64) {
 func (w *world) upgradeBit() {
 	unactivated := slices.DeleteFunc(slices.Clone(w.regions), func(r *region) bool { return r.witness.Level() == charter.NewestLevel })
 	switch {
-	case w.charter.Switched():
+	case w.charter.NetworkLevel() == charter.NewestLevel:
 	case len(unactivated) > 0:
 		pick(w, unactivated...).anyMember().activate()
 	default:
@@ -56,9 +56,9 @@ func (w *world) switchLevel() {
 	}
 }
 
-// finishUpgrade comes before the acts that need corrections, which are drafted only at the newest level.
+// finishUpgrade takes whatever steps the storm has left.
 func (w *world) finishUpgrade() {
-	if !w.until(60*second, func() bool { w.upgradeBit(); return w.charter.Switched() && w.allAmended() }) {
+	if !w.until(60*second, func() bool { w.upgradeBit(); return w.charter.NetworkLevel() == charter.NewestLevel && w.allAmended() }) {
 		w.fail("the upgrade cannot be finished: %s", w.describe())
 	}
 }

@@ -28,6 +28,7 @@ const (
 	storeDir         = "store"
 	corruptFile      = "corrupt"          // the store failed a checksum while running
 	unreadFile       = "unread"           // the store stopped at a read that failed, and may be sound
+	aboveFloorFile   = "above-floor"      // a release after 0.3 has run the node, so its log may be beyond that one
 	quarantinePrefix = "set-aside-"       // a corrupt store, kept for an operator
 	stagingDir       = "restoring"        // a store from a backup, until it is known to fit the log
 	keptPrefix       = "kept-ledger-"     // a snapshot of a ledger that was too old to compare with the region's
@@ -70,17 +71,4 @@ func (d Dir) HoldsLedger() bool {
 	_, err := os.Stat(d.file(fillingFile))
 	log, _ := raftlog.Peek(d.FS, d.Log())
 	return d.CheckEmpty() != nil && (err != nil || log.Owner != "")
-}
-
-// HoldsLogOf reports whether the log is in this release's format, and is an owner's in a founded region.
-// An empty one of the pinned cluster id does not count: any start on an empty disk makes that.
-func (d Dir) HoldsLogOf(owner string, pinned uint64) bool {
-	log, err := raftlog.Peek(d.FS, d.Log())
-	return err == nil && log.Owner == owner && log.ClusterID != 0 && (log.Commit > 0 || log.ClusterID != pinned)
-}
-
-// StartedEmpty reports whether the node has run with no ledger and no cluster id. It has then made a log that holds nothing.
-func (d Dir) StartedEmpty() bool {
-	log, err := raftlog.Peek(d.FS, d.Log())
-	return err == nil && log.Owner != "" && log.ClusterID == 0
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/durable"
 )
 
@@ -59,4 +60,18 @@ func (d Dir) UnmarkDisputed() error {
 		return err
 	}
 	return nil
+}
+
+// MarkAboveFloor records that a release after 0.3 runs the node.
+func (d Dir) MarkAboveFloor() error {
+	if durable.Exists(d.file(aboveFloorFile)) {
+		return nil
+	}
+	return durable.WriteFile(d.file(aboveFloorFile), []byte("a release after 0.3 has run this node\n"), 0o600)
+}
+
+// AwaitsFirstFlush reports, of a directory whose store is empty, whether 0.3 or an earlier release has left committed entries in the log.
+func (d Dir) AwaitsFirstFlush() bool {
+	log, _ := raftlog.Peek(d.FS, d.Log())
+	return log.Commit > 0 && !durable.Exists(d.file(aboveFloorFile))
 }

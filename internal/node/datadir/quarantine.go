@@ -7,8 +7,6 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"kestrelsound.coop/islandline/internal/durable"
 )
 
 // QuarantineStore moves a corrupt store away. It leaves the log, which holds the node's
@@ -36,24 +34,6 @@ func (d Dir) QuarantineAll() (moved string, err error) {
 		}
 	}
 	return d.quarantine(foreignPrefix, names...)
-}
-
-// Retire moves an earlier release's ledger into a directory whose name begins with prefix, and returns that.
-func (d Dir) Retire(prefix string) (moved string, err error) {
-	entries, err := os.ReadDir(d.Path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	var names []string
-	for _, entry := range entries {
-		if name := entry.Name(); name == logDir && entry.IsDir() || name == storeDir || name == corruptFile || isKeptCopy(name) {
-			names = append(names, name)
-		}
-	}
-	if err == nil && len(names) > 0 {
-		moved, err = d.quarantine(prefix, names...)
-	}
-	return moved, errors.Join(err, durable.Sync(durable.Local, d.Path))
 }
 
 func isKeptCopy(name string) bool {
