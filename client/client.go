@@ -51,6 +51,7 @@ type Client struct {
 	nodes   *roster
 	clock   *regionClock
 	made    time.Time
+	named   *firstSeen
 	// restored keeps the old machines of a region from answering for it.
 	restored []string
 
@@ -87,6 +88,7 @@ func New(config Config) (*Client, error) {
 		nodes.all = append(nodes.all, &node{position: i, window: maxWindow, wires: newWires(address, trust, clock)})
 	}
 	return &Client{
+		named:    new(firstSeen),
 		charter:  config.Charter,
 		region:   config.Region,
 		nodes:    nodes,

@@ -15,6 +15,7 @@ const (
 	CodeInsufficientFunds Code = "insufficient_funds"
 	CodeUnknownPayee      Code = "unknown_payee"
 	CodeExpired           Code = "expired"
+	CodeSuperseded        Code = "superseded"
 	CodeNeedsApproval     Code = "needs_approval"
 	CodeAlreadySettled    Code = "already_settled"
 )

@@ -61,18 +61,27 @@ func (r Receipt) MarshalJSON() ([]byte, error) {
 // So a region that has lost history takes an id that is fresh from [order.NewID]. For any other it
 // gives the receipt if it has one, and otherwise CodeBeforeRestore: an earlier attempt may have
 // been carried out and forgotten. See [Client.InGeneration].
+//
+// An order about a limit, an allowance or a freeze names what the region held when this Client first sent it: see [Client.Seen].
 func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.ID, body order.Body, cosigners ...*charter.Secret) (Receipt, error) {
 	if c.signer != nil {
 		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)
 	}
-	signed, err := order.Order{
+	o := order.Order{
 		Network: c.charter.Network, Region: c.region, Generation: c.generationFor(id, body),
 		Account: account, ID: id, Body: body,
-	}.Sign(cosigners...)
+	}
+	if err := c.named.name(ctx, c, &o, cosigners); err != nil {
+		return Receipt{}, err
+	}
+	signed, err := o.Sign(cosigners...)
 	if err != nil {
 		return Receipt{}, because(CodeMalformed, err)
 	}
 	receipt, err := c.Submit(ctx, signed)
+	if receipt.ID == id {
+		c.named.forget(&o)
+	}
 	if problem, ok := errors.AsType[*Problem](err); ok && problem.Code == CodeBeforeRestore {
 		problem.Hint = "If this id was ever sent before, ask the payee whether it came. If not, use the newest charter, and a new id or InGeneration."
 	}

@@ -117,7 +117,7 @@ type Freeze struct {
 	Account charter.AccountID
 	Frozen  bool
 	// Replaces is, for a thaw, the digest of the account's last freeze. See [Subject]. A freeze
-	// always takes effect, and leaves this zero.
+	// leaves this zero.
 	Replaces ID
 }
 

@@ -9,6 +9,7 @@
 //	id         16 bytes
 //	era         2 bytes, or zero
 //	not after   6 bytes: milliseconds since 1970, or zero
+//	seen       the byte 17 and 16 more, or left out
 //	kind        1 byte; a relayed payment has 11 in place of 1
 //	body       as its type describes
 //	generation  4 bytes, left out if zero
@@ -19,7 +20,7 @@
 //
 // The id belongs to the account. Two signed orders are the same order if their
 // content is the same, whoever signed, in whatever generation or era, and whether
-// relayed or dated (kind 16) or not. So any of a member's devices may retry, and so may a till. In the treasury
+// relayed or dated (kind 16) or not, and whatever it has seen. So any of a member's devices may retry, and so may a till. In the treasury
 // each officer has ids of their own.
 //
 // # Rules
@@ -32,7 +33,9 @@
 //     and a kind may be used only by an order of that kind. So no lone officer can use up a draft's
 //     id.
 //   - An order's digest is the first 16 bytes of the SHA-256 of its content, with the generation
-//     left out.
+//     and `seen` left out.
+//   - From level 4, kinds 9, 10, 12 and 40, and a freeze, may have a `seen`, which must not be all
+//     zeros. See "Late orders" in docs/api.md.
 //
 // testdata/vectors.json holds orders that must be accepted, and others that must be refused.
 //

@@ -43,7 +43,10 @@ type Order struct {
 	// Relayed marks a payment that the payer hands to another to send. No answer to
 	// these bytes gives the balance. It must have a NotAfter.
 	Relayed bool
-	Body    Body
+	// Seen, unless zero, is the version of the order's [Setting] that its signer saw. It needs level 4,
+	// and does not make this another order.
+	Seen Seen
+	Body Body
 	// Generation is the region's, in the signer's charter. A region restored from
 	// a backup takes no order of an earlier one: it may have forgotten carrying it out.
 	// No region takes one of a generation that it has not begun.
@@ -62,7 +65,7 @@ func (o *Order) appendContent(to []byte) []byte {
 	if o.Relayed && o.Body.Kind() == KindPay {
 		to = o.Body.append(append(to, relayedPay))
 	} else {
-		to = AppendBody(to, o.Body)
+		to = o.AppendTerms(to)
 	}
 	if o.Generation != 0 {
 		to = binary.BigEndian.AppendUint32(to, o.Generation)
@@ -92,7 +95,7 @@ func ParseContent(content []byte) (Order, error) {
 		r.Byte()
 		o.Body = readPay(r)
 	} else {
-		o.Body = readBody(r)
+		o.readTerms(r, hasKind && content[kindAt] == namesSeen)
 	}
 	if hasKind && o.Body == nil {
 		return Order{}, fmt.Errorf("%w (%v)", ErrNewer, r.Err())
@@ -105,7 +108,7 @@ func ParseContent(content []byte) (Order, error) {
 	if err := r.Close(); err != nil {
 		return o, err
 	}
-	return o, cmp.Or(o.checkDeadline(), o.checkRunLength())
+	return o, cmp.Or(o.checkDeadline(), o.checkSeen(), o.checkRunLength())
 }
 
 // CheckFor returns an error unless the order is meant for this region.

@@ -25,8 +25,17 @@ type Propose struct {
 	Orders []byte // a batch, as by [Signed.Append]
 }
 
-func (Propose) Kind() Kind           { return KindPropose }
-func (Propose) Level() charter.Level { return charter.Level2 }
+func (Propose) Kind() Kind { return KindPropose }
+
+// Level returns the lowest level whose programs can read the proposal, and a draft that names what it has seen.
+func (p Propose) Level() charter.Level {
+	for draft, rest, err := Next(p.Orders); err == nil; draft, rest, err = Next(rest) {
+		if !draft.Seen.IsZero() {
+			return draft.Level()
+		}
+	}
+	return charter.Level2
+}
 
 func (p Propose) append(to []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(to, p.Title), p.Orders)

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -51,7 +52,7 @@ func (o Order) With(signers ...Signer) (*Signed, error) {
 	if o.Body == nil {
 		return nil, fmt.Errorf("%w: the order has no body", ErrMalformed)
 	}
-	if err := o.checkDeadline(); err != nil {
+	if err := cmp.Or(o.checkDeadline(), o.checkSeen()); err != nil {
 		return nil, err
 	}
 	signed, err := parseUnsigned(o.Content())
@@ -119,7 +120,7 @@ func (s *Signed) Fingerprint() [sha256.Size]byte {
 	return sha256.Sum256(substance)
 }
 
-// substance returns the content without its generation, or a refund's time.
+// substance returns the content without its generation, what it has seen, or a refund's time.
 func (s *Signed) substance() []byte {
 	end := len(s.content)
 	if s.Generation != 0 {
@@ -127,6 +128,9 @@ func (s *Signed) substance() []byte {
 	}
 	if isDatedRefund(s.Body) {
 		end -= 8
+	}
+	if !s.Seen.IsZero() {
+		return slices.Concat(s.content[:kindAt], s.content[kindAt+seenBytes:end])
 	}
 	return s.content[:end]
 }

@@ -14,11 +14,11 @@ type Subject struct {
 }
 
 // Digest returns the name by which a later order replaces this one: the first 16 bytes of
-// the SHA-256 of its content, without the generation. Nobody can choose it, and a region
+// the SHA-256 of its content, without the generation or a [Seen]. Nobody can choose it, and a region
 // carries out the same content only once, so a digest that has been replaced never comes back.
 func (o *Order) Digest() ID {
 	substance := *o
-	substance.Generation = 0
+	substance.Generation, substance.Seen = 0, Seen{}
 	sum := sha256.Sum256(substance.Content())
 	return ID(sum[:len(ID{})])
 }

@@ -37,7 +37,7 @@ var openRoutes = []string{
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 	r := start(t)
 	export := r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
-	fill := strings.NewReplacer("peers/{peer}", "peers/2", "{number}", "1", "{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
+	fill := strings.NewReplacer("peers/{peer}", "peers/2", "{number}", "1", "{setting}", "set_limit", "{address}", r.address(alice), "orders/{id}", "orders/"+export.ID.String(), "{id}", export.Export.String())
 	network, later := r.Network.Charter.Network, charter.TimeOf(time.Now().Add(time.Hour))
 	follower := charter.NewSecret()
 	must(0, r.operator.AllowFollower(r.ctx, grantTo(t, follower).Sign(r.officers.Operator, network, r.ID)))(t)
@@ -50,7 +50,8 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 			continue
 		}
 		owner, other := r.officers.Operator, r.Member(alice)
-		if strings.Contains(route, "/v1/accounts") {
+		names := strings.Contains(route, "/v1/seen/")
+		if names || strings.Contains(route, "/v1/accounts") {
 			owner, other = other, owner
 		}
 		if strings.Contains(route, "/v1/registry") {
@@ -76,7 +77,7 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		}
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
-			if approves && stranger == r.officers.Registrars[0] {
+			if (approves || names) && stranger == r.officers.Registrars[0] {
 				continue
 			}
 			// Anyone may list their own accounts, and a treasurer may see the audit.

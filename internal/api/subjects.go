@@ -15,6 +15,7 @@ func (s *Server) addSubjectRoutes() {
 	serve(s, s.reading("/v1/registry/{address}", "registry", "Read, as a registrar, how an account stands, and the orders that a recovery or a thaw must replace"), s.getRegistry)
 	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
 	serve(s, s.reading("/v1/registry/members", "members", "List, as a registrar, the accounts that were opened here"), s.getMembers)
+	serve(s, s.reading("/v1/seen/{address}/{setting}", "seen", "Find the version that an order about a limit, an allowance or a freeze should name"), s.getSeen)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
 		reads: true}, s.getLastCap)
 	serve(s, route{pattern: "GET /v1/reconciliation", name: "lastReconciliation", summary: "Find the order that a new reconciliation must follow",
@@ -35,6 +36,30 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 		out.Latest = view.LatestProtection(account)
 		out.HandedTo = handedTo(view, account, out.LastRecovery)
 		out.KeysChanged = out.HandedTo != nil && slices.ContainsFunc(held.Keys, func(key ledger.AccountKey) bool { return !key.Revoked && key.Key != *out.HandedTo })
+	})
+	return out, err
+}
+
+// settings are named for the kinds of order that set them.
+var settings = map[string]order.Kind{"set_limit": order.KindSetLimit, "standing": order.KindStanding, "freeze": order.KindFreeze}
+
+// getSeen answers the account's own keys, and the registrars, who set limits and freezes unasked.
+func (s *Server) getSeen(ctx context.Context, in *struct {
+	AddressParam
+	Setting string           `path:"setting" enum:"set_limit,standing,freeze"`
+	Region  charter.RegionID `query:"region" doc:"For an allowance, the id of the region that holds it"`
+}) (out client.SettingVersion, err error) {
+	id, err := s.localAccount(in.Address)
+	if err != nil {
+		return out, err
+	}
+	err = s.read(ctx, func(view *store.View) error {
+		account, found := view.Account(id)
+		if key := bearer(ctx); !slices.Contains(s.regionIn(view.View).Registrars, key) && !(found && s.mayRead(view.View, account, key)) {
+			return refuse(client.CodeForbidden, "this needs one of the account's keys, or a registrar's")
+		}
+		out.Seen = view.Seen(order.Setting{Kind: settings[in.Setting], Account: id, Region: in.Region})
+		return nil
 	})
 	return out, err
 }

@@ -228,6 +228,9 @@ func TestChangingAnyFieldOfAnyLineReceiptOrOrderIsFound(t *testing.T) {
 				if err != nil && (strings.HasSuffix(field, ".Relayed") || strings.HasSuffix(field, ".Era")) {
 					return // Only an order with a deadline can have either, so no books can hold this.
 				}
+				if err != nil && strings.Contains(field, ".Seen") {
+					return // Likewise only an order about a setting.
+				}
 				if string(changed.Content()) == string(signed.Content()) {
 					return // Such an order does not have that field.
 				}

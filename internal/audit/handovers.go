@@ -34,7 +34,7 @@ func (d *deep) noteHandover(note order.Note, signers []charter.Key) {
 		return
 	}
 	d.handovers.last[note.Account] = d.official
-	if draft, err := order.Parse(note.Draft); err == nil && d.atLevel3() {
+	if draft, err := order.Parse(note.Draft); err == nil && draft.Seen.IsZero() && d.atLevel3() {
 		d.handovers.noteOf[firstSignature{draft.Digest(), registrars[0]}] = d.official
 	}
 }

@@ -36,6 +36,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 // checkOrder holds an order to its receipt, and to the lines just before that.
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.past3 = d.past3 || d.isAtActivation3()
+	d.past4 = d.past4 || d.levels.Activation4.Taken && d.history == d.levels.History4
 	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
 	d.explaining.reach(d.history)
@@ -58,6 +59,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	} else {
 		d.checkRefusal(&r)
 	}
+	d.noteSettings(&r)
 	d.reportExcess()
 	d.claimLines(&r)
 	r.by.placeCure(signed, len(r.lines))
@@ -136,6 +138,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.forbid(r, r.Generation > home.Generation, "it names a generation that has not begun")
 	}
 	d.checkConfined(r, signers)
+	d.checkNotLate(r)
 	if cost, spends := costOf(r.Body); spends {
 		d.forbid(r, !r.by.spend(cost, d.today(r.receipt.Time)), "it was over the account's daily limit")
 	}

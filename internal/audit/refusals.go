@@ -34,6 +34,8 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return spends && r.by.exceedsLimit(cost, d.today(r.receipt.Time)), true
 	case ledger.NeedsApproval:
 		return d.needsApproval(r), true
+	case ledger.Superseded:
+		return d.isOutdated(r), !r.Seen.IsZero()
 	case ledger.AlreadyRun:
 		return d.isStale(r), true
 	case ledger.NeedsRun:

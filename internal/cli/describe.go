@@ -34,6 +34,53 @@ func (s *session) describe(o order.Order) string {
 	case order.Standing:
 		return fmt.Sprintf("%s tops its purse in %s up to %s when it falls below %s, by at most %s in all.",
 			local(o.Account), s.regionName(body.Region), s.money(body.High), s.money(body.Low), s.money(body.Cap))
+	case order.EndStanding:
+		return fmt.Sprintf("%s ends its standing allowance in %s.", local(o.Account), s.regionName(body.Region))
+	case order.SendHome:
+		return fmt.Sprintf("%s sends home the purse in %s.", local(o.Account), s.regionName(body.Region))
+	case order.Cancel:
+		return fmt.Sprintf("%s cancels its export number %d to %s.", local(o.Account), body.Index, s.regionName(body.Destination))
+	case order.AddKey:
+		if body.ReadOnly {
+			return fmt.Sprintf("%s adds the key %s, to read only.", local(o.Account), body.Key)
+		}
+		return fmt.Sprintf("%s adds the key %s.", local(o.Account), body.Key)
+	case order.RevokeKey:
+		return fmt.Sprintf("%s revokes the key %s.", local(o.Account), body.Key)
+	case order.ConfineKey:
+		return fmt.Sprintf("%s lets the key %s only pay, under a daily limit.", local(o.Account), body.Key)
+	case order.SetLimit:
+		return fmt.Sprintf("%s asks for %s.", local(o.Account), s.describeDaily(body.Daily))
+	case order.GrantLimit:
+		return fmt.Sprintf("Give %s %s.", local(body.Account), s.describeDaily(body.Daily))
+	case order.Freeze:
+		if body.Frozen {
+			return fmt.Sprintf("Freeze %s.", local(body.Account))
+		}
+		return fmt.Sprintf("Thaw %s.", local(body.Account))
+	case order.Close:
+		return fmt.Sprintf("Close %s to payments, for good.", local(body.Account))
+	case order.Open:
+		return fmt.Sprintf("Open %s in %s: %s.", count(len(body.Members), "account"), region,
+			describeEach(body.Members, func(m order.Member) string { return fmt.Sprintf("%q with the key %s", m.Name, m.Key) }))
+	case order.Invite:
+		return fmt.Sprintf("Invite %q to %s, by the invitation %s.", body.Name, region, body.Invitation)
+	case order.Withdraw:
+		return fmt.Sprintf("Withdraw the invitation %s.", body.Invitation)
+	case order.Enrol:
+		return fmt.Sprintf("Use an invitation to open an account in %s, with the key %s.", region, body.Key)
+	case order.FileCards:
+		return fmt.Sprintf("File %s: %s.", count(len(body.Cards), "card"),
+			describeEach(body.Cards, func(c order.Card) string {
+				return fmt.Sprintf("%s has number %q and phone %q", local(c.Account), c.Number, c.Phone)
+			}))
+	case order.Note:
+		if body.Errand == order.Search {
+			return fmt.Sprintf("Put on record a search for %q.", body.Text)
+		}
+		return fmt.Sprintf("Put on record the %s of %s: %q.", body.Errand, local(body.Account), body.Text)
+	case order.Propose:
+		return fmt.Sprintf("A proposal of %s, for a second officer: %q.", local(o.Account), body.Title)
 	case order.Recover:
 		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
 	case order.SetBudget:
@@ -48,7 +95,15 @@ func (s *session) describe(o order.Order) string {
 		}
 		return fmt.Sprintf("From now, %s takes in at most %s net from %s.", region, s.money(body.Cap), s.regionName(body.Source)) + describeReplaces(body.Replaces)
 	}
-	return fmt.Sprintf("An order of %s, of kind %s: %+v", local(o.Account), o.Body.Kind(), o.Body)
+	return fmt.Sprintf("An order of %s, of kind %s.", local(o.Account), o.Body.Kind())
+}
+
+func describeEach[Item any](items []Item, describe func(Item) string) string {
+	described := make([]string, len(items))
+	for i, item := range items {
+		described[i] = describe(item)
+	}
+	return strings.Join(described, "; ")
 }
 
 // describeDraft adds the terms that every order has.
@@ -56,6 +111,9 @@ func (s *session) describeDraft(o order.Order) string {
 	giver := s.charter.FormatAddress(charter.Address{Region: o.Region, Account: o.Account})
 	text := fmt.Sprintf("%s\nIt is order %s of %s, in generation %d, on network %s.\nIt is void after %s.",
 		s.describe(o), o.ID, giver, o.Generation, o.Network, describeDeadline(o))
+	if !o.Seen.IsZero() {
+		text += fmt.Sprintf("\nIt is refused unless what it changes still has the version %s.", order.ID(o.Seen))
+	}
 	if o.Relayed {
 		text += "\nIt is for another to send, who is not told the balance."
 	}

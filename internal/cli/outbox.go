@@ -84,8 +84,12 @@ func (s *session) saveFresh(signed *order.Signed) (savedOrder, error) {
 	return s.save(signed)
 }
 
+func (s *session) savedPath(signed *order.Signed) string {
+	return s.path("orders", filePrefix(signed)+signed.ID.String()+".order")
+}
+
 func (s *session) save(signed *order.Signed) (savedOrder, error) {
-	file, text, err := s.openLocked(s.path("orders", filePrefix(signed)+signed.ID.String()+".order"))
+	file, text, err := s.openLocked(s.savedPath(signed))
 	if errors.Is(err, errLockHeld) {
 		f := unknownf("another command is still sending this order, which may have been applied. This one sent nothing.")
 		f.ID = signed.ID.String()
@@ -97,7 +101,7 @@ func (s *session) save(signed *order.Signed) (savedOrder, error) {
 	held, damaged := decodeOrder(text)
 	switch {
 	case damaged != nil: // It is new, or else only its name says what was sent.
-		_, err = file.WriteAt(encodeOrder(signed), 0)
+		_, err = file.WriteAt(s.encodeSaved(signed), 0)
 	case !held.Same(signed):
 		saved.Close()
 		// The id is not used up yet: the other order may never have arrived.
@@ -302,6 +306,6 @@ func intention(o order.Order) []byte {
 	o = withoutDeadlines(o)
 	o.Body = order.Undated(o.Body)
 	o.ID = order.ID{}
-	o.Generation = 0
+	o.Generation, o.Seen = 0, order.Seen{}
 	return o.Content()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,15 +13,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/lab/disktest"
 	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 
+func newOffice(t *testing.T) *session {
+	return &session{ctx: t.Context(), options: options{Dir: t.TempDir()}, charter: chartertest.New("outbox", 1).Charter}
+}
+
 func savedPayment(t *testing.T) (*session, savedOrder) {
 	t.Helper()
-	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir()}}
+	s := newOffice(t)
 	signed, _ := order.Order{Region: 1, Account: 1, ID: order.NewID(), Body: order.Pay{Amount: 1}}.Sign(charter.NewSecret())
 	saved, err := s.save(signed)
 	if err != nil {
@@ -80,7 +86,8 @@ func TestNoPowerCutBringsBackAnOrderThatWasNotPaid(t *testing.T) {
 }
 
 func TestOfManyCommandsThatGiveOneOrderAtOnceOneSavesIt(t *testing.T) {
-	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir(), Timeout: time.Minute}}
+	s := newOffice(t)
+	s.Timeout = time.Minute
 	var commands sync.WaitGroup
 	for range 16 {
 		signed, _ := order.Order{Region: 1, Account: 1, ID: order.NewID(), Body: order.Pay{Amount: 1}}.Sign(charter.NewSecret())
@@ -108,10 +115,12 @@ func TestACommandThatWaitsForAnOrdersLockEndsOnASignal(t *testing.T) {
 	}
 }
 
-func TestOrdersAreResentInTheTurnOfTheirSaving(t *testing.T) {
-	s := &session{ctx: t.Context(), options: options{Dir: t.TempDir()}}
-	for turn, id := range []order.ID{{2}, {1}} {
-		signed, _ := order.Order{Region: 1, ID: id, Body: order.GrantLimit{Account: 1, Daily: 5}}.Sign(charter.NewSecret())
+func TestOrdersAreResentInTheTurnOfTheirSavingButOfOneSettingTheNewestFirst(t *testing.T) {
+	s := newOffice(t)
+	limit := func(daily charter.Amount) order.Body { return order.GrantLimit{Account: 1, Daily: daily} }
+	bodies := []order.Body{order.Pay{Amount: 2}, limit(5000), order.Pay{Amount: 1}, limit(300), order.GrantLimit{Account: 2}, limit(20)}
+	for turn, body := range bodies {
+		signed, _ := order.Order{Region: 1, ID: order.ID{byte(9 - turn)}, Body: body}.Sign(charter.NewSecret())
 		saved, err := s.save(signed)
 		if err != nil {
 			t.Fatal(err)
@@ -121,7 +130,11 @@ func TestOrdersAreResentInTheTurnOfTheirSaving(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if all := s.oldestFirst(s.readOutbox().abandoned); len(all) != 2 || all[0].ID != (order.ID{2}) {
-		t.Errorf("the outbox has %v", all)
+	var turns []int
+	for _, signed := range s.inTurn(s.readOutbox().abandoned) {
+		turns = append(turns, slices.Index(bodies, signed.Body))
+	}
+	if !slices.Equal(turns, []int{0, 5, 2, 3, 4, 1}) {
+		t.Errorf("they are sent in the turns %v", turns)
 	}
 }

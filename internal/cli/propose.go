@@ -124,7 +124,10 @@ const partLife = 10 * time.Minute
 
 // signPart signs an order to be sent now, or a draft to be proposed.
 func (s *session) signPart(by *actor, id order.ID, body order.Body, life time.Duration) (*order.Signed, error) {
-	o := orderFlags{}.order(s, by, body)
+	o, err := s.naming(by, orderFlags{}.order(s, by, body), nil)
+	if err != nil {
+		return nil, err
+	}
 	now, err := by.Time(s.patience())
 	if err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func (resendCommand) Run(s *session) error {
 	if len(box.sending) > 0 {
 		failures = append(failures, unknownf("another command is still sending %s", count(len(box.sending), "order")))
 	}
-	for _, signed := range s.oldestFirst(box.abandoned) {
+	for _, signed := range s.inTurn(box.abandoned) {
 		if only != nil && !slices.ContainsFunc(signed.Signers, func(signer order.Signer) bool { return signer.Key == *only }) {
 			failures = append(failures, unknownf("an order of another key has had no answer, and was not sent: %s", s.describe(signed.Order)).hinting("leave out --as to send it"))
 		} else if err := s.resend(signed); err != nil {
@@ -48,20 +48,24 @@ func (resendCommand) Run(s *session) error {
 	return s.worstOf(failures)
 }
 
-// oldestFirst goes by the dates of the orders' files, since an id that was given says nothing of its age.
-func (s *session) oldestFirst(saved []*order.Signed) []*order.Signed {
-	savedAt := s.savingTimes(saved)
-	return slices.SortedStableFunc(slices.Values(saved), func(a, b *order.Signed) int { return savedAt[a].Compare(savedAt[b]) })
-}
-
-func (s *session) savingTimes(saved []*order.Signed) map[*order.Signed]time.Time {
+// inTurn puts the oldest first, by the dates of the orders' files, since an id that was given says nothing of its age.
+// But of those about one setting it puts the newest first: only the first to arrive is carried out.
+func (s *session) inTurn(saved []*order.Signed) []*order.Signed {
 	savedAt := map[*order.Signed]time.Time{}
 	for _, signed := range saved {
-		if info, err := os.Stat(s.path("orders", filePrefix(signed)+signed.ID.String()+".order")); err == nil {
+		if info, err := os.Stat(s.savedPath(signed)); err == nil {
 			savedAt[signed] = info.ModTime()
 		}
 	}
-	return savedAt
+	turns := slices.SortedStableFunc(slices.Values(saved), func(a, b *order.Signed) int { return savedAt[a].Compare(savedAt[b]) })
+	for i := range turns {
+		for j := i + 1; j < len(turns); j++ {
+			if overwrites(turns[j], turns[i]) {
+				turns[i], turns[j] = turns[j], turns[i]
+			}
+		}
+	}
+	return turns
 }
 
 func (s *session) resend(signed *order.Signed) error {
@@ -69,7 +73,12 @@ func (s *session) resend(signed *order.Signed) error {
 	if err != nil {
 		return unknownf("%v", err)
 	}
-	receipt, err := s.deliver(region, signed, true)
+	var receipt client.Receipt
+	if s.mightUndo(signed) {
+		receipt, err = s.callOff(signed)
+	} else {
+		receipt, err = s.deliver(region, signed, true)
+	}
 	if err != nil && failureOf(err).Code == client.CodeBeforeRestore && order.Protects(signed.Body) {
 		return s.repeatUnanswered(region, signed)
 	} else if err != nil && failureOf(err).unexplained {

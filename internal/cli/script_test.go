@@ -76,7 +76,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 			"clocks": clocks, "namesake": namesake, "ahead": ahead, "interrupt": interrupt, "relentlessly": relentlessly,
 			"ports": onStage((*stage).ports), "layout": onStage((*stage).layout),
 			"up": onStage((*stage).up), "down": onStage((*stage).down), "crash": onStage((*stage).crash),
-			"trade": trade, "stuck": stuck, "recover": onStage((*stage).recoverRegion),
+			"trade": trade, "stuck": stuck, "unsend": cli.Unsend, "recover": onStage((*stage).recoverRegion),
 			"crowd": onStage((*stage).crowd), "disperse": onStage((*stage).disperse),
 		},
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -61,6 +62,13 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 	if twin != nil && flags.ID == nil {
 		return client.Receipt{}, twin
 	}
+	named, err := s.naming(by, signed.Order, box.under(signed))
+	if err != nil {
+		return client.Receipt{}, s.explainUnsent(err, signed, twin != nil, flags.ID != nil)
+	}
+	if signed, err = named.Sign(by.key.Secret); err != nil {
+		return client.Receipt{}, err
+	}
 	if signed, err = s.withDeadline(by, flags, signed, box); err != nil {
 		return client.Receipt{}, err
 	}
@@ -69,19 +77,14 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 			return client.Receipt{}, err
 		}
 	}
-	var dropped droppedInDoubt
-	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() (err error) {
-		if flags.ID != nil { // Otherwise spend has asked.
-			if err := cmp.Or(s.checkNotMistyped(by, signed, box), s.checkNotProposed(by, signed.Order)); err != nil {
-				return err
-			}
+	receipt, err := s.deliverUnless(by.Client, signed, flags.ID != nil, func() error {
+		if flags.ID == nil { // spend has asked.
+			return nil
 		}
-		dropped, err = s.forgetSuperseded(by, signed, box, flags.ID != nil)
-		return err
+		return cmp.Or(s.checkNotMistyped(by, signed, box), s.checkNotProposed(by, signed.Order))
 	})
-	err = cmp.Or(s.saveAgainIfRetry(dropped, receipt), err)
 	if err == nil && (flags.ID == nil || !receipt.Replayed) {
-		return receipt, s.forgetSaved(s.readOutbox().supersededBy(signed), signed)
+		return receipt, s.forgetReplaced(signed, box)
 	}
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
 		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))
@@ -274,6 +277,8 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	}
 	if onlyThisAttempt || problem.Code == client.CodeIDConflict || problem.Code == client.CodeAlreadyRun {
 		nothing = "This attempt changed nothing."
+	} else if problem.Code == client.Code(ledger.UnknownKey.Code()) {
+		nothing = "No key lost its rights." // The account may have barred it.
 	}
 	f, region := failureOf(problem), s.regionName(signed.Region)
 	f.ID = signed.ID.String()

@@ -10,7 +10,6 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -58,7 +57,7 @@ func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, r
 		if receipt.Replayed && earlier.Generation >= signed.Generation {
 			continue // A replay may be the older of the two.
 		}
-		if earlier.path != latest.path && (supersedes(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
+		if earlier.path != latest.path && (takesPlaceOf(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
 			earlier.forget()
 		}
 	}
@@ -152,7 +151,7 @@ func (s *session) repeatIn(id charter.RegionID, kept []uncopiedOrder) (repeated 
 			s.keepUntilCopied(region, next.Signed, receipt)
 			next.forget()
 			err = s.reportRepeated(next, receipt)
-		case code == client.CodeBeforeRestore || code == client.Code(ledger.Expired.Code()):
+		case code == client.CodeBeforeRestore || code == client.CodeExpired || code == client.CodeSuperseded && !next.Seen.IsZero():
 			err = s.signAfresh(region, next)
 		default:
 			f := failureOf(err)
@@ -218,17 +217,16 @@ func (s *session) signAfresh(region *client.Client, kept uncopiedOrder) error {
 		}
 		return failf("%s", forgotten).hinting("it is drafted again in %s, for two registrars to sign and submit before the fence is lifted. Submit it from here. If it is no longer needed, delete %s", draft.Out, kept.path)
 	}
-	keys, err := s.candidates()
+	by, err := s.signerOf(kept.Signed)
 	if err != nil {
-		return err
+		return failf("%s\nIt could not be signed again: %v", forgotten, err).hinting("name a key that may give it with --as")
 	}
-	signer := slices.IndexFunc(keys, func(key heldKey) bool { return s.As != "" || key.Public() == kept.Signers[0].Key })
-	if signer < 0 {
-		return failf("%s\nThe key that signed it is not here.", forgotten).hinting("name another that may give it with --as")
-	}
-	by, err := s.actor(keys[signer], charter.Address{Region: kept.Region, Account: kept.Account})
-	if err != nil {
-		return err
+	// The version that the order saw may be forgotten too, so only a later one shows that it is no longer wanted.
+	if present, err := by.Seen(s.patience(), kept.Order); err != nil {
+		return failf("%s\nIt did not say what has been ordered since: %v", forgotten, err)
+	} else if !kept.Seen.IsZero() && present.Time() > kept.Seen.Time() {
+		kept.forget()
+		return s.report(fields{}, "%s\nIt is not given again, since it would undo an order of %s.", forgotten, when(present.Time()))
 	}
 	receipt, err := s.send(by, orderFlags{}, kept.Body) // It supersedes the one that was kept.
 	if err != nil {

@@ -146,7 +146,7 @@ func TestAnInvitationEndsWhenItExpiresOrIsWithdrawn(t *testing.T) {
 		}
 		return receipt
 	}
-	s.refused(s.skerry.AsRegistrars(order.Withdraw{Invitation: s.Secret("lost").Key()}), ledger.UnknownInvitation)
+	s.refused(s.skerry.AsRegistrars(order.Withdraw{Invitation: s.Secret("never made").Key()}), ledger.UnknownInvitation)
 	for name, days := range map[string]uint16{"lost": 0, "prompt": 2, "late": 2, "lasting": 0} {
 		s.accepted(s.skerry.AsRegistrars(order.Invite{Invitation: s.Secret(name).Key(), Days: days}))
 	}

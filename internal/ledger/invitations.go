@@ -47,6 +47,9 @@ func (l *Ledger) invite(invite order.Invite, signers []charter.Key) Refusal {
 	if l.view.Get(invitationTable, id[:]) != nil {
 		return AlreadyInvited
 	}
+	if l.view.barred(order.KindInvite, charter.Treasury, invite.Invitation) {
+		return InvitationEnded
+	}
 	if !l.admit(signers, 1) {
 		return Overflow
 	}

@@ -86,7 +86,7 @@ var refusals = [...]struct{ code, text string }{
 
 	AlreadyCorrected:   {"already_corrected", "those sums have been booked with that reason, or one of those exports has been corrected; for exports, work the corrections out again from a new confirmation"},
 	CorrectionOutdated: {"correction_outdated", "a region has been restarted since it confirmed its books; work the corrections out again"},
-	Superseded:         {"superseded", "it does not replace the last cap, recovery, freeze or reconciliation, so a later order may have been carried out; draft it again if it is still wanted"},
+	Superseded:         {"superseded", "it does not follow the last order about the same thing, so a later order may have been carried out; give it anew if it is still wanted"},
 	RecoverFirst:       {"recover_first", "the account's keys were revoked before a restore, and may be a thief's; recover it, and then thaw it"},
 	AlreadyPaid:        {"already_paid", "the same member has already paid that code"},
 	OverDailyLimit:     {"over_daily_limit", "that is more than the account's daily limit has left"},

@@ -57,7 +57,7 @@ func toStored(signed *order.Signed, receipt ledger.Receipt, cause place) storedR
 	if pay, ok := signed.Body.(order.Pay); ok {
 		s.pay = pay
 	} else {
-		s.body = order.AppendBody(nil, signed.Body)
+		s.body = signed.AppendTerms(nil)
 		s.bodyBytes = len(s.body)
 	}
 	return s
@@ -211,8 +211,7 @@ func (r *reader) restore(s *storedReceipt) (ledger.Receipt, *order.Signed) {
 		s.body = r.blobAt(s.bodyAt)
 	}
 	if s.bodyBytes > 0 {
-		var err error
-		if unsigned.Body, err = order.ParseBody(s.body); err != nil {
+		if err := unsigned.ParseTerms(s.body); err != nil {
 			corrupt("order %s: %v", cause.order, err)
 		}
 	}

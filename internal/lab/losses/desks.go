@@ -15,7 +15,7 @@ import (
 // signSeen signs an order as our clients do, naming what its signer has just read.
 func (w *world) signSeen(account charter.AccountID, body order.Body, secrets ...*charter.Secret) *order.Signed {
 	r := w.region(home)
-	return r.Sign(account, r.View.Replacing(body), secrets...)
+	return r.Naming(r.Sign(account, r.View.Replacing(body), secrets...), secrets...)
 }
 
 type desks struct {

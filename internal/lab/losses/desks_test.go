@@ -1,14 +1,5 @@
 package losses
 
-import (
-	"testing"
+import "testing"
 
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
-)
-
-func TestSearchOrdersFromSeveralDesks(t *testing.T) {
-	if knownbug.StillFails(t, "resend-undoes-an-order-from-another-machine", `an old order undoes a newer one`) {
-		return
-	}
-	search(t, "desks")
-}
+func TestSearchOrdersFromSeveralDesks(t *testing.T) { search(t, "desks") }

@@ -6,6 +6,7 @@ import { consentForm } from "/lib/consent.js";
 import { saveCSV, statementRows } from "/lib/csv.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
+import { naming } from "/lib/orders.js";
 import { badge, facts, field, form, heading, memoText, note } from "/lib/parts.js";
 import { balances, boundsOf, dateOf, mostLines, readLines, sum } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
@@ -58,7 +59,8 @@ export async function unconfirmed({ network }, { frozen, last_recovery }) {
 
 /** @param {Console} app @param {Held} held */
 export async function freeze(app, { address, account, history }) {
-  const { bytes } = await signOrder(app, bodies.freeze(account));
+  const named = await naming({ region: app.network.here, key: app.keys.registrar, address }, "freeze");
+  const { bytes } = await signOrder(app, named(bodies.freeze(account)));
   await protect(app, { address, what: "freeze", bytes, history });
 }
 

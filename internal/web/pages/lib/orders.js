@@ -26,6 +26,20 @@ export const setLimit = (daily) => concat([12], u64(daily));
 export const invite = (invitation, name, days) => concat([33], fromHex(invitation), text(name), u16(days));
 export const enrol = (key) => concat([34], fromHex(key));
 
+/**
+ * Returns a function that makes a body name an account's "set_limit" or "freeze" as it stands now, so that it cannot undo a later order.
+ * A region below level 4 gives no version, and its nodes may lack the route.
+ *
+ * @param {{ region: any, key: any, address: string }} account @param {string} setting
+ * @returns {Promise<(body: Uint8Array) => Uint8Array>}
+ */
+export async function naming({ region, key, address }, setting) {
+  const { seen } = await region
+    .ask(`/v1/seen/${address}/${setting}`, { key })
+    .catch((/** @type {any} */ problem) => (["cannot", "not_found"].includes(problem.code) ? {} : Promise.reject(problem)));
+  return (body) => (seen ? concat([17], fromHex(seen), body) : body);
+}
+
 /** Returns a UUID of version 7, dated to the second, as order.NewID does. The region need not look such an id up. */
 export function newID() {
   const time = (Math.max(0, Math.floor(Date.now() / 1000)) * 1000).toString(16).padStart(12, "0").slice(-12);

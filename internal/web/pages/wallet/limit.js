@@ -51,6 +51,7 @@ export function raiseNote(limit) {
 /** @param {any} wallet @param {{ none?: string }} query @param {AbortSignal} signal */
 export async function changeLimit(wallet, { none }, signal) {
   const { home } = wallet;
+  const named = await orders.naming(home, "set_limit"); // It comes first, so that it is no newer than what is shown.
   await home.refresh();
   /** @type {Limit | undefined} */
   const limit = home.summary.limit;
@@ -60,7 +61,7 @@ export async function changeLimit(wallet, { none }, signal) {
     const daily = none ? 0 : money.parse(fields.daily);
     const waits = limit && (!daily || daily > limit.daily);
     const details = [["Daily limit", describe(daily)], ["From", waits ? "24 hours after this order" : "Now"]];
-    return [home, orders.setLimit(daily), { title: "Daily limit", done: waits ? "Asked for" : "Limit set", facts: details }];
+    return [home, named(orders.setLimit(daily)), { title: "Daily limit", done: waits ? "Asked for" : "Limit set", facts: details }];
   }
   return [
     heading(none ? "No daily limit" : "Daily limit", "#safety"),
@@ -128,9 +129,10 @@ export async function setFirstLimit(network, { key, address }) {
   const chosen = await network.shelf.get(`limit/${address}`);
   if (!chosen) return;
   const { region, number } = network.locate(address);
+  const named = await orders.naming({ region, key, address }, "set_limit");
   const { limit } = await region.ask(`/v1/accounts/${address}`, { key });
   if (!limit) {
-    const body = await orders.signOrder({ region, number, key }, chosen.id, orders.setLimit(chosen.daily));
+    const body = await orders.signOrder({ region, number, key }, chosen.id, named(orders.setLimit(chosen.daily)));
     await region.ask("/v1/orders", { body }).catch((/** @type {any} */ problem) => problem.receipt ?? Promise.reject(problem));
   }
   await network.shelf.put(`limit/${address}`, undefined);

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/order"
+)
+
+// A saved order may be sent after a newer one about the same thing. From level 4 its region
+// refuses it then. One that the region could not refuse is called off, and never sent.
+
+// naming returns an order with the version of its setting. A retry keeps what the first attempt saw.
+func (s *session) naming(by *actor, o order.Order, saved *order.Signed) (_ order.Order, err error) {
+	if saved != nil && !saved.Seen.IsZero() && o.MayName() {
+		o.Seen = saved.Seen
+		return o, nil
+	}
+	if o.Seen, err = by.Seen(s.patience(), o); client.Declined(err) {
+		return o, nil // A key that may not ask cannot give the order either, but may be owed its receipt.
+	}
+	return o, err
+}
+
+// levelHeader is in a saved order's file. It gives the level that the network had reached when the order was signed.
+const levelHeader = "Level"
+
+func (s *session) encodeSaved(signed *order.Signed) []byte {
+	headers := map[string]string{levelHeader: strconv.Itoa(int(s.charter.NetworkLevel()))}
+	return pem.EncodeToMemory(&pem.Block{Type: orderLabel, Headers: headers, Bytes: signed.Bytes()})
+}
+
+func (s *session) levelOfSaved(signed *order.Signed) charter.Level {
+	text, _ := durable.ReadFile(s.savedPath(signed))
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return 0
+	}
+	level, _ := strconv.ParseUint(block.Headers[levelHeader], 10, 8)
+	return charter.Level(level)
+}
+
+// mightUndo reports whether a saved order would be carried out even after its opposite. A freeze is better late than never.
+func (s *session) mightUndo(saved *order.Signed) bool {
+	switch saved.Body.(type) {
+	case order.AddKey, order.Invite:
+		return s.levelOfSaved(saved) < charter.GateNamesWhatWasSeen
+	case order.Freeze:
+		return false
+	}
+	return saved.MayName() && saved.Seen.IsZero()
+}
+
+// longExpired is a deadline by which an order uses its id up, and does nothing else.
+const longExpired = 1
+
+// callOff learns a saved order's answer, and makes sure that it is refused if it has none.
+func (s *session) callOff(signed *order.Signed) (client.Receipt, error) {
+	by, err := s.signerOf(signed)
+	if err != nil {
+		return client.Receipt{}, unknownf("it might undo a later order, so it was not sent, and it may have been applied. To learn that takes its key: %v", err).
+			hinting("name the key with --as, or delete %s", s.savedPath(signed))
+	}
+	void := signed.Order
+	void.NotAfter = longExpired
+	cancellation, err := void.Sign(by.key.Secret)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	saved, err := s.save(signed)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	receipt, err := s.submit(by.Client, cancellation)
+	problem, failed := errors.AsType[*client.Problem](err)
+	switch {
+	case !failed:
+		s.unreported = append(s.unreported, saved)
+		return receipt, nil
+	case problem.Receipt == nil && problem.Code != client.CodeIDConflict:
+		saved.Close()
+		return receipt, s.explain(problem, signed, true, false)
+	}
+	s.refused = append(s.refused, saved)
+	f := s.explain(problem, signed, false, false)
+	if problem.Code == client.CodeExpired {
+		f.Message = "order called off: it had not been applied, and might have undone a later one. Nothing changed."
+		f.hinting("give it again if it is still wanted")
+	}
+	return receipt, f
+}
+
+// signerOf returns an actor with the key that --as names, or else with one that signed the order.
+func (s *session) signerOf(signed *order.Signed) (*actor, error) {
+	keys, err := s.candidates()
+	if err != nil {
+		return nil, err
+	}
+	at := slices.IndexFunc(keys, func(key heldKey) bool { return s.As != "" || slices.Contains(signed.Keys(), key.Public()) })
+	if at < 0 {
+		return nil, errors.New("the key that signed it is not here")
+	}
+	return s.actor(keys[at], charter.Address{Region: signed.Region, Account: signed.Account})
+}
+
+// overwrites reports whether an order is about the limit, allowance or freeze that an earlier one sets. A recall does more than set.
+func overwrites(later, earlier *order.Signed) bool {
+	was, sets := earlier.Setting()
+	now, _ := later.Setting()
+	return sets && later.Region == earlier.Region && now == was && earlier.Body.Kind() != order.KindSendHome
+}
+
+// takesPlaceOf reports whether an order that has been carried out leaves no reason to give an earlier one
+// again, even after a restore. A member's raise leaves one, since her lower limit must hold while it waits.
+func takesPlaceOf(later, earlier *order.Signed) bool {
+	if later.Region != earlier.Region {
+		return false
+	}
+	switch was := earlier.Body.(type) {
+	case order.Recover:
+		now, same := later.Body.(order.Recover)
+		return same && now.Account == was.Account
+	case order.SetLimit:
+		if now, same := later.Body.(order.SetLimit); same && order.TighterCap(was.Daily, now.Daily) != now.Daily {
+			return false
+		}
+	}
+	repeats := order.Protects(earlier.Body) && bytes.Equal(intention(later.Order), intention(earlier.Order))
+	return repeats || overwrites(later, earlier)
+}
+
+// forgetReplaced is for an order that has just been carried out.
+func (s *session) forgetReplaced(later *order.Signed, box outbox) error {
+	for _, signed := range box.abandoned {
+		if signed.ID == later.ID || !takesPlaceOf(later, signed) {
+			continue
+		}
+		saved, err := s.save(signed)
+		if err == nil {
+			err = saved.discard()
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(s.stderr, "This takes the place of an order that had no answer, and will not be sent again: %s\n", s.describe(signed.Order))
+	}
+	return nil
+}
