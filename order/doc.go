@@ -50,7 +50,7 @@
 //   - 1, pay: `region:u16 account:u32 amount deliver_by:time memo:text`.
 //   - 2, cancel: `destination:u16 index:u64`. From level 3 a purse may name an export of one that it replaced.
 //   - 3, pay_many: `list(account:u32 amount memo:text)`.
-//   - 4, refund: `posting:u64 amount memo:text`.
+//   - 4, refund: `posting:u64 amount memo:text`. From level 4 it is refused, unless it is a retry. Use kind 16.
 //   - 5, add_key: `key:[32] read_only:flag`.
 //   - 6, revoke_key: `key:[32]`.
 //   - 7, load_purse: `region:u16 amount`.

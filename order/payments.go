@@ -71,7 +71,7 @@ type Refund struct {
 	Amount  charter.Amount
 	Memo    string
 	// Received, unless zero, is the time of that line. A rollback gives a lost line's number to another
-	// payment, which is then not refunded. It needs level 3, and does not make this another order.
+	// payment, which is then not refunded. It needs level 3, is needed from level 4, and does not make this another order.
 	Received charter.Time
 }
 

@@ -301,7 +301,9 @@ func (v *Visit) refund() {
 	merchant := v.payee(v.Town, Member{})
 	for _, line := range v.readNewest(merchant) {
 		if line.Kind == client.KindReceived {
-			refund := func(v *Visit) { v.Send(v.Sign(merchant, order.Refund{Posting: line.Seq, Amount: line.Amount/2 + 1})) }
+			refund := func(v *Visit) {
+				v.Send(v.Sign(merchant, order.Refund{Posting: line.Seq, Amount: line.Amount/2 + 1, Received: line.Time}))
+			}
 			v.atOnce(refund, refund)
 			return
 		}

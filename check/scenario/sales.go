@@ -50,7 +50,7 @@ func (t *trial) refundSale(s *sale, amount charter.Amount) {
 
 func (t *trial) refundLine(s *sale, payment client.Line, amount charter.Amount) {
 	v := t.crowd.Visit(t.regionOf(s.stall))
-	v.Insist(v.Sign(s.stall, order.Refund{Posting: payment.Seq, Amount: amount}))
+	v.Insist(v.Sign(s.stall, order.Refund{Posting: payment.Seq, Amount: amount, Received: payment.Time}))
 }
 
 // paymentsOf returns the lines that gave the stall the price, newest first. A correction may have.

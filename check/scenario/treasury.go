@@ -23,13 +23,13 @@ func treasury(t *trial) {
 	v.Town.Officers = append(v.Town.Officers, r.Registrar)
 	friend := v.Open(1, 1e7)[0]
 	v.Must(v.Sign(friend, order.Pay{To: v.Town.Treasury.Address, Amount: 1e7}))
-	deposit := t.awaitLine(v.Town.Treasury, 1e7).Seq
+	deposit := t.awaitLine(v.Town.Treasury, 1e7)
 	ways := func(amount charter.Amount) []order.Body {
 		return []order.Body{
 			order.Pay{To: friend.Address, Amount: amount},
 			order.Pay{To: v.Towns[abroad.ID].Rich[9].Address, Amount: amount},
 			order.PayMany{Shares: []order.Share{{To: friend.Address.Account, Amount: 1}, {To: friend.Address.Account, Amount: amount}}},
-			order.Refund{Posting: deposit, Amount: amount / 8},
+			order.Refund{Posting: deposit.Seq, Amount: amount / 8, Received: deposit.Time},
 		}
 	}
 	embezzle := func(t *trial) {

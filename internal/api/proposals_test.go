@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -104,7 +105,8 @@ func TestAProposedRefundOfACorrectedLineNamesItsPayer(t *testing.T) {
 	r.decree(order.Reconcile{Exports: []order.ExportCorrection{credit}, Reason: "fire"}, r.Network.Trustees[:2]...)
 	line := must(r.client.As(r.officers.Treasurer).Account(r.ctx, charter.Treasury))(t).Seq
 	draft := order.Order{
-		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindRefund), Body: order.Refund{Posting: line, Amount: 200},
+		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindRefund),
+		Body:     nodetest.Dated(t, r.client.As(r.officers.Treasurer), charter.Treasury, order.Refund{Posting: line, Amount: 200}),
 		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
 	}
 	r.decree(order.Propose{Orders: must(draft.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)

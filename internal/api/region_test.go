@@ -187,7 +187,7 @@ func (r *region) address(account charter.AccountID) string {
 // give has a member's order carried out.
 func (r *region) give(account charter.AccountID, body order.Body) client.Receipt {
 	r.t.Helper()
-	return must(r.as(account).Send(r.ctx, account, order.NewID(), body))(r.t)
+	return must(r.as(account).Send(r.ctx, account, order.NewID(), nodetest.Dated(r.t, r.as(account), account, body)))(r.t)
 }
 
 // decree has an officers' or trustees' order carried out.

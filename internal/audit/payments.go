@@ -36,6 +36,7 @@ func (d *deep) refund(r *ruling, refund order.Refund) {
 	d.maySpend(r)
 	original, found := d.books.Posting(r.Account, refund.Posting)
 	d.forbid(r, found && refund.Received != 0 && refund.Received != original.Time, "its line is of another time")
+	d.forbid(r, d.past4 && refund.Received != original.Time, "it does not give its line's time")
 	corrected, credited := d.cases.CorrectedLines[ledger.Line{Account: r.Account, Seq: refund.Posting}]
 	if credited {
 		export := d.corrected[corrected].Export

@@ -127,6 +127,7 @@ func (listRequestsCommand) Run(s *session, payee *actor) error {
 
 type giveBackCommand struct {
 	Line  client.Cursor `arg:"" help:"As the list gives it."`
+	Named receivedFlag  `embed:""`
 	Spend spendFlags    `embed:""`
 }
 
@@ -140,6 +141,9 @@ func (c giveBackCommand) Run(s *session, payee *actor) error {
 		return usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).hinting(`"islandline refund" returns any payment`)
 	}
 	payment, left := open[at].Payment, open[at].Left
+	if err := c.Named.check(s, payee, c.Spend.Order.ID, payment); err != nil {
+		return err
+	}
 	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.Memo(s.charter.Currency, open[at].named)}
 	if refund.Received, err = s.dateForRefund(payee, &payment); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -12,7 +13,36 @@ type refundCommand struct {
 	Line   client.Cursor `arg:"" help:"The payment's number in your history."`
 	Amount string        `arg:"" optional:"" help:"Default: all of it."`
 	Memo   string        `short:"m" help:"A note that both sides see."`
+	Named  receivedFlag  `embed:""`
 	Spend  spendFlags    `embed:""`
+}
+
+// receivedFlag says which payment a line's number meant. A rollback gives the number to another payment, and so does a new purse.
+type receivedFlag struct {
+	Received charter.Time `placeholder:"MS" help:"The payment's time, as \"history --json\" gives it. A new refund needs it with --id."`
+}
+
+// check lets an id pass alone only if it has been decided, or is saved here with its line's time.
+// Any other may be a retry from another machine, of a refund that never arrived.
+func (f receivedFlag) check(s *session, by *actor, id *order.ID, payment client.Line) error {
+	if f.Received == payment.Time || f.Received == 0 && id == nil {
+		return nil
+	}
+	if id != nil {
+		if s.readOutbox().under(&order.Signed{Order: order.Order{Region: by.region.ID, Account: by.account, ID: *id}}) != nil {
+			return nil
+		}
+		if isRetry, err := s.isDecided(by, *id); isRetry || err != nil {
+			return err
+		}
+	}
+	found := fmt.Sprintf("line %s is %s from %s, at %s", payment.Cursor(), s.money(payment.Amount), s.otherParty(payment), when(payment.Time))
+	if f.Received != 0 {
+		return usagef("%s, which is not the time that --received gives. Nothing was sent.", found).
+			hinting(`a rollback or a new purse has numbered the lines afresh. Pay the money back with "islandline pay"`)
+	}
+	return usagef("no refund is known under that id, and a line's number can pass to another payment. Now %s. Nothing was sent.", found).
+		hinting("if that is the payment, add --received %d", payment.Time)
 }
 
 func (c refundCommand) Run(s *session, member *actor) error {
@@ -29,6 +59,9 @@ func (c refundCommand) Run(s *session, member *actor) error {
 		return usagef("line %s of the history is not a payment received", c.Line).hinting(`"islandline history" numbers the lines`)
 	}
 	payment := found.Lines[0]
+	if err := c.Named.check(s, member, c.Spend.Order.ID, payment); err != nil {
+		return err
+	}
 	refund := order.Refund{Posting: c.Line.Seq, Amount: payment.Amount, Memo: c.Memo}
 	if c.Amount != "" {
 		if refund.Amount, err = s.parseAmount(c.Amount); err != nil {
@@ -63,9 +96,7 @@ func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
 		return by, err
 	}
 	decided, err := by.Order(s.patience(), by.account, *id)
-	if client.CodeOf(err) == client.CodeNotFound {
-		return by, s.checkSamePurse(by, *id)
-	} else if decided.Refusal != "" {
+	if client.CodeOf(err) == client.CodeNotFound || decided.Refusal != "" {
 		return by, nil
 	} else if err != nil {
 		return nil, err
@@ -88,26 +119,4 @@ func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
 	}
 	return nil, unknownf("an order was applied under that id at %s, and no history that this key may read shows whom it paid. Nothing new was sent.", when(decided.Time)).
 		hinting("if the purse has been replaced, ask with a key that the old one had")
-}
-
-// checkSamePurse refuses an undecided id that was meant for a purse which has since been replaced. Its line's number is another payment's now.
-// The outbox shows that on the machine that first sent it, and elsewhere only the id's date can.
-func (s *session) checkSamePurse(by *actor, id order.ID) error {
-	replaced, more, err := s.replacedPurses(by)
-	if err != nil || len(replaced) == 0 && !more {
-		return err
-	}
-	first, err := by.History(s.patience(), by.account, client.HistoryQuery{Limit: 1})
-	if err != nil {
-		return err
-	}
-	box := s.readOutbox()
-	savedForAnother := slices.ContainsFunc(slices.Concat(box.abandoned, box.sending), func(saved *order.Signed) bool {
-		return saved.ID == id && saved.Region == by.region.ID && saved.Account != by.account
-	})
-	if savedForAnother || id.Date() != 0 && len(first.Lines) > 0 && charter.Time(id.Date()) < first.Lines[0].Time/1000 {
-		return usagef("that id is of a refund from a purse that has since been replaced, and the new purse numbers its lines afresh. No refund was made under it, and nothing was sent.").
-			hinting(`"islandline balance" names the old purse, and "islandline history --account" its payer. Pay the money back with "islandline pay"`)
-	}
-	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -20,33 +19,41 @@ func (s *story) decides(signed *order.Signed) ledger.Receipt {
 	return receipt
 }
 
-// refundAcrossARollback signs a refund of Ada's payment as a client of the region's level would, and sends it once that line is Dee's.
-func refundAcrossARollback(s *story) {
+// refundAcrossARollback signs a refund of Ada's payment, with or without its time, and sends it once that line is Dee's.
+func refundAcrossARollback(s *story, dated bool, want ledger.Refusal) {
 	dee := s.skerry.Member("dee", 100)
 	snapshot := s.skerry.Books.Clone()
 	paid := s.ada.Pay(s.ben, 30)
 	refund := order.Refund{Posting: 2, Amount: 30}
-	if s.skerry.Level() >= charter.Level3 {
+	if dated {
 		refund.Received = paid.Time
 	}
-	signed := s.skerry.Sign(s.ben.Account, refund, s.ben.Secret)
+	signed, _ := order.Order{Network: s.Charter.Network, Region: s.skerry.ID, Account: s.ben.Account, Body: refund}.Sign(s.ben.Secret)
 	s.skerry.Restart(snapshot)
 	s.Now++
 	s.accepted(dee.Pay(s.ben, 30))
-	if receipt := s.decides(signed); receipt.Refusal != ledger.NotRefundable || dee.Balance() != 70 {
+	if receipt := s.decides(signed); receipt.Refusal != want || dee.Balance() != 70 {
 		s.Errorf("Ada's refund is %v, and Dee holds %d", receipt.Refusal, dee.Balance())
 	}
 }
 
 func TestARefundInDoubtAcrossARollbackPaysNobodyElse(t *testing.T) {
-	refundAcrossARollback(tell(t))
+	refundAcrossARollback(tell(t), true, ledger.NotRefundable)
 }
 
-func TestARefundInDoubtAcrossARollbackPaysNobodyElseAtLevel2(t *testing.T) {
-	if knownbug.StillFails(t, "an-undated-refund-outlives-a-rollback", "Dee holds 100") {
-		return
-	}
-	refundAcrossARollback(tellOf(t, ledgertest.NewAtLevel2(2)))
+func TestAnUndatedRefundInDoubtAcrossARollbackPaysNobodyElse(t *testing.T) {
+	refundAcrossARollback(tell(t), false, ledger.NeedsTime)
+}
+
+func TestAnUndatedRefundOfLevel3IsStillReplayed(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel3(2))
+	s.ada.Pay(s.ben, 30)
+	undated := s.skerry.Sign(s.ben.Account, order.Refund{Posting: 2, Amount: 10}, s.ben.Secret)
+	receipt := s.decides(undated)
+	s.accepted(receipt)
+	s.skerry.Activate()
+	s.replays(undated, receipt)
+	s.passesTheDeepAudit()
 }
 
 func TestADatedRefundIsHeldToItsTimeThoughItsPaymentCameFromAbroad(t *testing.T) {

@@ -51,6 +51,7 @@ const (
 	NeedsRun
 	AlreadyMember
 	NeedsLimit
+	NeedsTime
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -98,6 +99,7 @@ var refusals = [...]struct{ code, text string }{
 	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
 	AlreadyMember:      {"already_member", "one of those keys has opened an account of that name already; run the command again for the others"},
 	NeedsLimit:         {"needs_limit", "that key may pay only while the account has a daily limit"},
+	NeedsTime:          {"needs_time", "a refund must give the time of its line, since a rollback gives a line's number to another payment"},
 }
 
 // Refusals lists every refusal.

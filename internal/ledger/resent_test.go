@@ -19,7 +19,7 @@ func (s *story) deskOf(region *ledgertest.Region, registrar int) ledgertest.Memb
 	return ledgertest.Member{Region: region, Secret: s.Regions[region.ID].Registrars[registrar]}
 }
 
-func TestAResentOrderLeavesALaterLimitFromAnotherMachine(t *testing.T) {
+func TestAResentLimitLeavesALaterOneFromAnotherMachine(t *testing.T) {
 	s := tell(t)
 	saved := saves(s.deskOf(s.skerry, 0), order.GrantLimit{Account: s.ada.Account})
 	s.accepted(s.decides(saves(s.deskOf(s.skerry, 1), order.GrantLimit{Account: s.ada.Account, Daily: 5})))

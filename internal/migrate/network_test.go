@@ -18,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -233,7 +234,7 @@ func (n *network) as(name string) (*client.Client, charter.AccountID) {
 
 func (n *network) send(name string, body order.Body) (client.Receipt, error) {
 	c, account := n.as(name)
-	return c.Send(n.ctx, account, order.NewID(), body)
+	return c.Send(n.ctx, account, order.NewID(), nodetest.Dated(n.T, c, account, body))
 }
 
 func (n *network) refused(code client.Code, name string, body order.Body) {

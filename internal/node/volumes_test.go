@@ -55,11 +55,11 @@ func insist(t *testing.T, through *node.Node, signed *order.Signed) (answer repl
 func TestOldPaymentsAreRefundedAndReplayedAndANodeWithoutThemSaysSo(t *testing.T) {
 	region := withTinyVolumes(village(t))
 	payment := pay(region, 1, 2, 300)
-	region.Submit(payment)
+	paid := region.Submit(payment).Receipt.Time
 	awaitSeal(t, region)
 	bare := region.Nodes[1]
 	region.LoseVolumes(1)
-	refund := region.Sign(2, order.Refund{Posting: 2, Amount: 100}, region.Member(2))
+	refund := region.Sign(2, order.Refund{Posting: 2, Amount: 100, Received: paid}, region.Member(2))
 	if answer := insist(t, bare, payment); answer.Err != replica.ErrUnknown {
 		t.Errorf("without the receipt, a retry got %+v", answer)
 	}

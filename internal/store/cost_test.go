@@ -119,7 +119,9 @@ func refundAmongPayrolls(v *victim) {
 		v.refusedPayroll()
 		v.export(abroad, 30) // These turn the page.
 	}
-	v.allow(costOfAWalk, func() { v.as(trudy, order.Refund{Posting: 2, Amount: 1}) })
+	var paid ledger.Posting
+	check(0, v.store.View(func(view *View) error { paid, _ = view.Posting(trudy, 2); return nil }))
+	v.allow(costOfAWalk, func() { v.as(trudy, order.Refund{Posting: 2, Amount: 1, Received: paid.Time}) })
 }
 
 // payLongRuns has the shortest rows, each to another payee where it can.

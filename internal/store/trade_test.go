@@ -179,7 +179,12 @@ func (t *trade) next() entry {
 		return t.entry(t.sign(member, keyOf(member, 1), order.Cancel{Destination: abroad, Index: t.Uint64N(9)}))
 	case 4:
 		payee := t.payee()
-		return t.entry(t.sign(payee, keyOf(payee, 0), order.Refund{Posting: t.Uint64N(200), Amount: 3, Memo: memo}))
+		refund := order.Refund{Posting: t.Uint64N(200), Amount: 3, Memo: memo}
+		if t.past.Reader != nil {
+			line, _ := t.past.Posting(payee, refund.Posting)
+			refund.Received = line.Time
+		}
+		return t.entry(t.sign(payee, keyOf(payee, 0), refund))
 	case 5, 6:
 		raw := t.slice(t.source.Size()-min(t.source.Size(), t.Uint64N(9)), 1+t.IntN(100), memo)
 		return t.exhibiting(func(l *ledger.Ledger) (any, error) { return l.ApplySlice(now, raw) })

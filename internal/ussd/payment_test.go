@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/internal/ussd"
 	"kestrelsound.coop/islandline/order"
@@ -68,7 +69,7 @@ func TestARefundedSaleIsNotCalledPaidAndEachLineSaysWhatItIs(t *testing.T) {
 	oars := sale.Sale{To: m.shop, Amount: 5_00, Reference: sale.NewReference()}
 	m.dial("2580", "2", oars.Code(m.Charter), "5", "1").sees("^END Paid")
 	for _, want := range []string{"already paid", "^END The shop has refunded"} {
-		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), order.Refund{Posting: 1, Amount: 2_50}))(t)
+		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), nodetest.Dated(t, m.wallet, m.shop.Account, order.Refund{Posting: 1, Amount: 2_50})))(t)
 		m.dial("2580", "2", oars.Code(m.Charter), "5").sees(want)
 	}
 	m.order(order.NewID(), order.LoadPurse{Region: 2, Amount: 7_00})
@@ -84,7 +85,7 @@ func TestANewCodeRepeatsNoPaymentThatWasRefundedInFull(t *testing.T) {
 	}
 	m.dial("2580", "2", newCode(), "5", "1").sees("^END Paid")
 	for _, want := range []string{"JUST PAID", "^CON Pay 5.00"} {
-		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), order.Refund{Posting: 1, Amount: 2_50}))(t)
+		must(m.wallet.Send(t.Context(), m.shop.Account, order.NewID(), nodetest.Dated(t, m.wallet, m.shop.Account, order.Refund{Posting: 1, Amount: 2_50})))(t)
 		m.dial("2580", "2", newCode(), "5").sees(want)
 	}
 }

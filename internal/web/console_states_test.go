@@ -89,7 +89,7 @@ func TestACorrectedRowIsDueOnceTheWrongSumHasComeBack(t *testing.T) {
 	treasurer.previewPayroll(spreadsheet(t, ann.address+",500,Nets\n"), ann.address)
 	treasurer.press("Pay 1 payment")
 	treasurer.see("Paid 500.00")
-	must(ann.ledger.Send(t.Context(), ann.account, order.NewID(), order.Refund{Posting: ann.lineOf("Nets"), Amount: 500_00}))(t)
+	ann.orders(order.Refund{Posting: ann.lineOf("Nets"), Amount: 500_00})
 	treasurer.previewPayroll(spreadsheet(t, ann.address+",50,Nets\n"), ann.address)
 	treasurer.press("Pay 1 payment")
 	treasurer.see("Paid 50.00")

@@ -16,7 +16,7 @@ func (m member) newestSeq() uint64 {
 // refunds has the ledger give back some of a line, without the till.
 func (m member) refunds(seq uint64, amount charter.Amount) {
 	m.Helper()
-	must(m.ledger.Send(m.Context(), m.account, order.NewID(), order.Refund{Posting: seq, Amount: amount}))(m.T)
+	m.orders(order.Refund{Posting: seq, Amount: amount})
 }
 
 func TestATillSaysThatACodeWhichWasCalledOffCanNeverPay(t *testing.T) {

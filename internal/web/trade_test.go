@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -37,7 +38,7 @@ func TestPastSalesShowWhatHasBeenRefundedByNow(t *testing.T) {
 	w.pays(cai, bram, 7_00, "wool")
 	till.see("2 payments")
 	w.cutOff(w.skerry)
-	sent := must(bram.ledger.Send(t.Context(), bram.account, order.NewID(), order.Refund{Posting: bram.newestSeq(), Amount: 7_00}))(t).Export
+	sent := must(bram.ledger.Send(t.Context(), bram.account, order.NewID(), nodetest.Dated(t, bram.ledger, bram.account, order.Refund{Posting: bram.newestSeq(), Amount: 7_00})))(t).Export
 	till.endDay(bram)
 	bram.refunds(oars, 20_00)
 	must(bram.ledger.Send(t.Context(), bram.account, order.NewID(), order.Cancel{Destination: sent.Destination, Index: sent.Index}))(t)

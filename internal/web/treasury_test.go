@@ -204,7 +204,7 @@ func TestAPaymentToAnotherIslandIsAskedBackAndThePayeeMayKeepIt(t *testing.T) {
 	cai.see("130.01 KSD")
 	cai.lacks("asks you to return")
 
-	must(cai.ledger.Send(t.Context(), cai.account, order.NewID(), order.Refund{Posting: cai.lineOf("wool"), Amount: 10_00}))(t)
+	cai.orders(order.Refund{Posting: cai.lineOf("wool"), Amount: 10_00})
 	cai.see("120.01 KSD")
 	cai.pressFirst("Received")
 	cai.press("See the request")

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
 // orders has the ledger carry out a member's order, without the wallet.
 func (m member) orders(body order.Body) {
 	m.Helper()
-	must(m.ledger.Send(m.Context(), m.account, order.NewID(), body))(m.T)
+	must(m.ledger.Send(m.Context(), m.account, order.NewID(), nodetest.Dated(m.T, m.ledger, m.account, body)))(m.T)
 }
 
 func (m member) beginToAskBack(memo string) {

@@ -71,7 +71,7 @@ func (a *insider) study(r *region) {
 	}
 	a.observe(a.keys[charter.Address{Region: robbed, Account: 1}].Key(), a.keys[charter.Address{Region: insiders, Account: 1}].Key())
 	for account := range charter.AccountID(membersEach + 1) {
-		a.observe(order.Refund{Posting: uint64(len(r.Books.Postings(account))), Amount: 1}, r.View.Standings(account))
+		a.observe(r.Dated(account, order.Refund{Posting: uint64(len(r.Books.Postings(account))), Amount: 1}), r.View.Standings(account))
 		for export := range r.View.Pending(account) {
 			a.observe(order.Cancel{Destination: export.Destination, Index: export.Index})
 			if export.Destination == robbed {
@@ -196,7 +196,7 @@ func lastRefund(in *region, account charter.AccountID) order.Refund {
 			refund.Posting = line.Seq
 		}
 	}
-	return refund
+	return in.Dated(account, refund).(order.Refund)
 }
 
 // send gives a region one order, and judges what it did.

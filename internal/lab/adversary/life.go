@@ -48,7 +48,7 @@ func (w *world) trade(here, there *region) {
 	}
 	body := w.errand(here, there, account)
 	o := here.Sign(account, order.Close{}).Order
-	o.Body = body
+	o.Body = here.Dated(account, body)
 	w.takeToATill(&o)
 	if signed, err := o.Sign(w.keyOf(owner)); err == nil {
 		receipt, _, err := w.submit(here, signed)

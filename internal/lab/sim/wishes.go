@@ -109,8 +109,12 @@ func (w wisher) refund() {
 	if i := slices.IndexFunc(recent, func(line ledger.Posting) bool { return line.Amount > 0 }); i >= 0 && w.chance(70) {
 		line, most = recent[i].Seq, recent[i].Amount
 	}
+	var received charter.Time
+	if i := slices.IndexFunc(recent, func(paid ledger.Posting) bool { return paid.Seq == line }); i >= 0 && w.view.Level() >= charter.Level3 {
+		received = recent[i].Time
+	}
 	for range 2 {
-		w.orders(order.Refund{Posting: line, Amount: 1 + charter.Amount(w.Int64N(int64(most)))})
+		w.orders(order.Refund{Posting: line, Amount: 1 + charter.Amount(w.Int64N(int64(most))), Received: received})
 	}
 }
 

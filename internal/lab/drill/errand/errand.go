@@ -166,12 +166,26 @@ func inParallel(orders int, give func(i int) (answer string)) (count int) {
 // account reads through nodes chosen at random, so that one which is behind
 // gets its chance to answer wrongly.
 func (e *errand) account(m member) (client.Account, error) {
+	return read(e, m, func(ctx context.Context, c *client.Client) (client.Account, error) { return c.Account(ctx, m.account) })
+}
+
+// newestLine returns a blank one if the history could not be read.
+func (e *errand) newestLine(m member) client.Line {
+	lines, _ := read(e, m, func(ctx context.Context, c *client.Client) ([]client.Line, error) {
+		page, err := c.History(ctx, m.account, client.HistoryQuery{NewestFirst: true, Limit: 1})
+		return page.Lines, err
+	})
+	return append(lines, client.Line{})[0]
+}
+
+// read asks one node after another, until it has an answer.
+func read[Answer any](e *errand, m member, ask func(context.Context, *client.Client) (Answer, error)) (Answer, error) {
 	for {
 		ctx, cancel := context.WithTimeout(e.ctx, time.Second)
-		account, err := m.client().Pin(rand.N(charter.RegionSize)).Account(ctx, m.account)
+		answer, err := ask(ctx, m.client().Pin(rand.N(charter.RegionSize)))
 		cancel()
 		if err == nil || client.Declined(err) && client.CodeOf(err) != client.CodePassExpired || e.ctx.Err() != nil {
-			return account, err
+			return answer, err
 		}
 	}
 }

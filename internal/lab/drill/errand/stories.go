@@ -46,10 +46,10 @@ func (e *errand) refundInParts() {
 	if !e.does("a purchase", buyer, pay(seller, 50), applied) {
 		return
 	}
-	sale, _ := e.account(seller)
-	e.expect("refunds of 20 applied, of four on a sale of 50", e.race(seller, order.Refund{Posting: sale.Seq, Amount: 20}, 4), 2)
-	e.does("a refund of the last 10", seller, order.Refund{Posting: sale.Seq, Amount: 10}, applied)
-	e.does("a refund of one more", seller, order.Refund{Posting: sale.Seq, Amount: 1}, refused)
+	sale := e.newestLine(seller)
+	e.expect("refunds of 20 applied, of four on a sale of 50", e.race(seller, order.Refund{Posting: sale.Seq, Amount: 20, Received: sale.Time}, 4), 2)
+	e.does("a refund of the last 10", seller, order.Refund{Posting: sale.Seq, Amount: 10, Received: sale.Time}, applied)
+	e.does("a refund of one more", seller, order.Refund{Posting: sale.Seq, Amount: 1, Received: sale.Time}, refused)
 	e.expect("balances", e.balances(buyer, seller), []int{100, 100})
 }
 
