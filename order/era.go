@@ -3,12 +3,16 @@ package order
 import (
 	"fmt"
 	"math"
+
+	"kestrelsound.coop/islandline/charter"
 )
 
 // An Era is a stretch in which a region's time has not gone back. The first is 1.
 //
 // A deadline that has passed comes round again if the time is put back. An order that names
 // the era of its deadline expires with that era, and so never revives. Zero names none.
+//
+// From level 4 an era also ends at a start whose date the region's clocks do not bear out, since any deadline may have passed.
 type Era uint16
 
 const (
@@ -23,6 +27,15 @@ func EraAfter(setBacks uint64) Era { return Era(min(setBacks, math.MaxUint16-1) 
 
 // EndedBefore reports whether an order that names this era has expired in another.
 func (e Era) EndedBefore(present Era) bool { return e != 0 && e < present }
+
+// EraEnded reports whether the order has expired with its era. A draft is weeks on its way among its signers,
+// so only a step back ends it. drafts is the era that the last such step began.
+func (o *Order) EraEnded(present, drafts Era) bool {
+	if o.Account == charter.Treasury && o.ID.IsDraft() {
+		return o.Era.EndedBefore(drafts)
+	}
+	return o.Era.EndedBefore(present)
+}
 
 func (o *Order) checkDeadline() error {
 	switch {

@@ -159,7 +159,7 @@ func (s *Server) handover(view *store.View, account charter.AccountID, lastRecov
 	recovery, is := draft.Body.(order.Recover)
 	asNoted := is && draft.Account == charter.Treasury && recovery.Account == account && slices.Equal(draft.Keys(), []charter.Key{note.By})
 	_, taken, _ := view.Answered(draft)
-	lapsed := taken || s.node.Now() > draft.NotAfter || draft.Era.EndedBefore(s.node.Era()) || draft.Generation != region.Generation
+	lapsed := taken || s.node.Now() > draft.NotAfter || s.node.EraEnded(&draft.Order) || draft.Generation != region.Generation
 	if !asNoted || lapsed || recovery.Replaces != lastRecovery || !slices.Contains(region.Registrars, note.By) {
 		return nil
 	}

@@ -41,6 +41,7 @@ type identity interface {
 	MaxLevel() charter.Level
 	Now() charter.Time
 	Era() order.Era
+	EraEnded(*order.Order) bool
 	Elapsed() int64
 }
 

@@ -129,7 +129,7 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalRefused, receipt.Refusal.Error()
 	case draft.Generation < s.node.Charter().RestoredGeneration(draft.Region) && paysAbroad(view, draft):
 		return client.ProposalUnknown, ""
-	case taken, s.node.Now() > draft.NotAfter, draft.Era.EndedBefore(s.node.Era()):
+	case taken, s.node.Now() > draft.NotAfter, s.node.EraEnded(&draft.Order):
 		return client.ProposalLapsed, ""
 	case view.UsedByTreasury(draft.ID.AsPayroll()): // At level 2, the same file was run in the moment that it was proposed.
 		return client.ProposalLapsed, ""

@@ -58,8 +58,10 @@ type Entry struct {
 	Elapsed int64
 	// Outage is how many milliseconds the region was off just before this entry, or zero.
 	Outage int64
-	// SetBacks is how many times the region's date has gone back.
+	// SetBacks is how many times the region's date has gone back, or been restarted.
 	SetBacks uint64
+	// Restarts is how many of those have come since it last went back.
+	Restarts uint64
 	// TakenBack is the latest date from which it has gone back, or zero.
 	TakenBack int64
 	// Proposals may be kept, but not changed.

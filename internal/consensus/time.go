@@ -42,6 +42,8 @@ type timekeeping struct {
 	// borneOut is whether the clocks have agreed with the logged time since this process started,
 	// and since a stamp last came so late that it set that time back.
 	borneOut bool
+	// restarted is the SetBacks of the last restart that this process made, or zero.
+	restarted uint64
 	// outage is the last that an entry of this node's log told of, and outageIndex that entry's.
 	outage      int64
 	outageIndex uint64
@@ -162,9 +164,19 @@ func (c *Core) clockOf(p *peer, steady int64) (reading int64, known bool) {
 
 // nextStamp returns the stamp for an entry made at a reading of the steady clock.
 func (c *Core) nextStamp(steady int64) clock.Stamp {
-	next := c.time.logged.Next(steady-c.time.logged.madeBy, c.readings(steady))
+	readings := c.readings(steady)
+	next := c.time.logged.Next(steady-c.time.logged.madeBy, readings)
 	next.Outage = c.outageUntil(next)
+	if c.owesRestart() && !next.BorneOut(readings) {
+		return next.Restart()
+	}
 	return next
+}
+
+// owesRestart reports whether the logged time may leave out a blackout, for which this process has yet to make a restart.
+func (c *Core) owesRestart() bool {
+	made := c.time.restarted != 0 && c.time.restarted <= c.time.logged.SetBacks
+	return !c.time.borneOut && !made && c.time.logged.Set && c.config.MayRestart != nil && c.config.MayRestart()
 }
 
 func (c *Core) outageUntil(next clock.Stamp) int64 {
@@ -173,8 +185,12 @@ func (c *Core) outageUntil(next clock.Stamp) int64 {
 
 // proposeStamped appends entries that bear a stamp made at that reading.
 func (c *Core) proposeStamped(stamp clock.Stamp, steady int64, entries ...*pb.Entry) bool {
+	restarts := stamp.Restarts > c.time.logged.Restarts
 	accepted := c.propose(entries...)
 	if accepted {
+		if restarts {
+			c.time.restarted = stamp.SetBacks
+		}
 		c.noteStamp(stamp, steady)
 		c.time.told = c.time.logged
 	}
@@ -187,7 +203,7 @@ func (c *Core) logTime() {
 	age := steady - c.time.logged.madeBy
 	next := c.nextStamp(steady)
 	strayed := next.Date - c.time.logged.After(age).Date
-	if age >= idleStampMs || max(strayed, -strayed) >= strayMs || next.Set != c.time.logged.Set {
+	if age >= idleStampMs || max(strayed, -strayed) >= strayMs || next.Set != c.time.logged.Set || next.Restarts > c.time.logged.Restarts {
 		c.proposeStamped(next, steady, proposalsEntry(Urgent, next, nil, 0))
 	}
 	c.time.told = c.time.logged

@@ -19,6 +19,11 @@ func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 // a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }
 
+// EraEnded reports whether an order has expired with its era.
+func (n *Node) EraEnded(o *order.Order) bool {
+	return o.EraEnded(n.Era(), order.EraAfter(n.runner.WentBack()))
+}
+
 // Elapsed returns how long the region has been seen to run. It goes on in an idle region, which applies nothing.
 func (n *Node) Elapsed() int64 { return n.runner.Status().Time.Elapsed }
 

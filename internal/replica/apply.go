@@ -36,6 +36,7 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 			work.elapsed = append(work.elapsed, entry.Elapsed)
 			work.takenBack = append(work.takenBack, charter.Time(entry.TakenBack))
 			work.eras = append(work.eras, order.EraAfter(entry.SetBacks))
+			work.draftEras = append(work.draftEras, order.EraAfter(entry.SetBacks-entry.Restarts))
 		}
 	}
 	if err := r.Store.Expect(work.orders); err != nil {
@@ -47,6 +48,7 @@ func (r *Replica) Apply(run consensus.Run) ([]any, error) {
 			work.noteOutages(l, i)
 			l.SetElapsed(work.elapsed[i])
 			l.SetEra(work.eras[i], work.takenBack[i])
+			l.SpareDrafts(work.draftEras[i])
 			r.Budgets.accounts.Advance(work.elapsed[i])
 			results[i] = step(l)
 		}
@@ -71,6 +73,7 @@ type preparation struct {
 	elapsed        []int64        // of each step's entry
 	eras           []order.Era    // likewise
 	takenBack      []charter.Time // likewise
+	draftEras      []order.Era    // likewise
 	orders         []*order.Signed
 	outages        []outage
 	crossesRegions bool

@@ -32,6 +32,7 @@ type Replica struct {
 	id         charter.NodeID
 	keys       *charter.NodeKeys
 	charter    atomic.Pointer[charter.Charter]
+	mayRestart atomic.Bool
 	fence      atomic.Pointer[ledger.Fence]
 	hasEntropy atomic.Bool
 	names      atomic.Pointer[ledger.Names]
@@ -62,6 +63,7 @@ func (r *Replica) remember(l *ledger.Ledger) {
 	r.charter.Store(l.Charter())
 	r.fence.Store(new(l.Fence()))
 	r.hasEntropy.Store(l.HasEntropy())
+	r.mayRestart.Store(l.Level() >= charter.GateUnconfirmedStarts)
 	r.names.Store(new(l.Names()))
 }
 
@@ -70,6 +72,9 @@ func (r *Replica) Charter() *charter.Charter { return r.charter.Load() }
 
 // Fence returns the fence and the hold as this replica has applied them. It never waits for the store.
 func (r *Replica) Fence() *ledger.Fence { return r.fence.Load() }
+
+// MayRestart is for consensus.CoreConfig.
+func (r *Replica) MayRestart() bool { return r.mayRestart.Load() }
 
 // Names returns those of all the accounts in any line that this replica has applied.
 func (r *Replica) Names() *ledger.Names { return r.names.Load() }

@@ -12,6 +12,9 @@
 //     only while that is in doubt. Anything before is taken to have passed, so clocks
 //     that say 1970, or last month, are ignored, and what had expired stays expired.
 //
+// After a blackout, a date that the clocks do not bear out may be behind by any amount. Nobody can
+// say which deadlines have passed, so the leader ends them all: see [Stamp.Restart].
+//
 // Clocks are set one at a time, so the date may go either way in steps. Steps that
 // come close together count as one jump, and a part of a jump can be undone.
 //
@@ -50,9 +53,11 @@ type Stamp struct {
 	Doubt int64
 	// Outage is how long the region was off just before this stamp, or zero. See [Stamp.OutageUntil].
 	Outage int64
-	// SetBacks counts the times that Date has gone back. With it, a date that comes round
+	// SetBacks counts the times that Date has gone back, or been restarted. With it, a date that comes round
 	// again can be told from its first passing.
 	SetBacks uint64
+	// Restarts is how many of those have come since Date last went back.
+	Restarts uint64
 	// TakenBack is the latest date from which Date has gone back, or zero.
 	TakenBack int64
 	// Set is false until clocks first agree. Until then Date is a guess.
@@ -118,14 +123,22 @@ func (s Stamp) Next(elapsed int64, readings Readings) Stamp {
 // countSetBack returns the stamp after s, having noted whether its date went back.
 // Clocks that are right differ a little too.
 func (s Stamp) countSetBack(next Stamp) Stamp {
-	next.SetBacks = s.SetBacks
+	next.SetBacks, next.Restarts = s.SetBacks, s.Restarts
 	next.TakenBack = s.TakenBack
 	if next.Date < s.Date-uncounted {
 		reached := s.After(next.Elapsed - s.Elapsed).Date // Nodes went on telling the time between the two.
 		next.SetBacks++
+		next.Restarts = 0
 		next.TakenBack = max(s.TakenBack, reached)
 	}
 	return next
+}
+
+// Restart counts as a set-back that Date has gone on from where it stopped, though the region may have been off for longer.
+func (s Stamp) Restart() Stamp {
+	s.SetBacks++
+	s.Restarts++
+	return s
 }
 
 // OutageUntil returns how long the region was off between s and the next stamp. A leader that has

@@ -320,3 +320,19 @@ func TestOneSmallStepIsWaitedOut(t *testing.T) {
 		t.Errorf("the date went back: %+v", r.stamp)
 	}
 }
+
+func TestRestartsAreCountedUntilTheDateGoesBack(t *testing.T) {
+	r := found(t)
+	r.run(0, all(ahead)...)
+	r.stamp = r.stamp.Restart().Restart()
+	for _, step := range []struct {
+		wrongBy            int64
+		setBacks, restarts uint64
+	}{{ahead, 2, 2}, {0, 3, 0}} {
+		r.run(second, all(step.wrongBy)...)
+		reader := wire.NewReader(r.stamp.Append(nil))
+		if read := clock.ReadStamp(reader); read != r.stamp || reader.Close() != nil || read.SetBacks != step.setBacks || read.Restarts != step.restarts {
+			t.Errorf("%+v is read as %+v", r.stamp, read)
+		}
+	}
+}

@@ -7,10 +7,11 @@ import (
 )
 
 // MaxStampBytes bounds an encoded Stamp. Most take 15.
-const MaxStampBytes = 7 * binary.MaxVarintLen64
+const MaxStampBytes = 8 * binary.MaxVarintLen64
 
 // Append appends five of the stamp's numbers as signed varints, then SetBacks with the flag,
-// and last TakenBack, which is left out until the date has gone back.
+// and last TakenBack, which is left out until the date has gone back. That is never negative,
+// so minus Restarts can come before it, unless there are none.
 func (s Stamp) Append(to []byte) []byte {
 	for _, number := range [...]int64{s.Date, s.Elapsed, s.Jumped, s.Doubt, s.Outage} {
 		to = binary.AppendVarint(to, number)
@@ -23,6 +24,9 @@ func (s Stamp) Append(to []byte) []byte {
 	if s.SetBacks == 0 {
 		return to
 	}
+	if s.Restarts != 0 {
+		to = binary.AppendVarint(to, -int64(s.Restarts))
+	}
 	return binary.AppendVarint(to, s.TakenBack)
 }
 
@@ -34,6 +38,9 @@ func ReadStamp(r *wire.Reader) Stamp {
 	s.Set = packed&1 == 1
 	if s.SetBacks != 0 {
 		s.TakenBack = r.Varint()
+	}
+	if s.TakenBack < 0 {
+		s.Restarts, s.TakenBack = uint64(-s.TakenBack), r.Varint()
 	}
 	return s
 }

@@ -45,7 +45,7 @@ func (w *witness) judgeDeadline(entry consensus.Entry, proposal []byte, answer r
 	r.must(err, "the witness")
 	notAfter, era := int64(signed.NotAfter), order.EraAfter(entry.SetBacks)
 	named := signed.Era != 0 && signed.Era <= era
-	late := notAfter != 0 && entry.Time > notAfter || signed.Era.EndedBefore(era)
+	late := notAfter != 0 && entry.Time > notAfter || signed.EraEnded(era, order.EraAfter(entry.SetBacks-entry.Restarts))
 	passedAt := func(earlier witnessed) bool { return earlier.Time > notAfter+second } // A second back begins no era.
 	switch {
 	case errors.Is(answer.Err, ledger.ErrEraNeeded):

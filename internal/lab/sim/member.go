@@ -132,6 +132,7 @@ func (m *member) start() {
 		Rand:       rand.New(rand.NewPCG(m.Uint64(), 0)),
 		Wall:       m.wall,
 		Steady:     func() int64 { return m.now - booted },
+		MayRestart: b.MayRestart,
 		Processor:  m.processor(),
 		Incomplete: b.Incomplete(),
 		Logger:     slog.New(narrator{slog.DiscardHandler, m}),

@@ -102,7 +102,7 @@ func sameAnswer(a, b replica.Answer) bool {
 
 func sameEntry(a, b consensus.Entry) bool {
 	return a.Index == b.Index && a.Time == b.Time && a.Elapsed == b.Elapsed && a.Outage == b.Outage &&
-		a.SetBacks == b.SetBacks && a.TakenBack == b.TakenBack && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
+		a.SetBacks == b.SetBacks && a.Restarts == b.Restarts && a.TakenBack == b.TakenBack && slices.EqualFunc(a.Proposals, b.Proposals, bytes.Equal)
 }
 
 // upTo returns how many of the entries witnessed are at or below an index.
@@ -125,7 +125,7 @@ func (w *witness) apply(entry consensus.Entry) {
 	for _, proposal := range entry.Proposals {
 		fence := w.fence()
 		alone := consensus.Entry{
-			Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, SetBacks: entry.SetBacks, TakenBack: entry.TakenBack,
+			Index: entry.Index, Time: entry.Time, Elapsed: entry.Elapsed, SetBacks: entry.SetBacks, Restarts: entry.Restarts, TakenBack: entry.TakenBack,
 			Proposals: [][]byte{proposal},
 		}
 		result, err := w.Apply(consensus.Run{Entries: []consensus.Entry{alone}, Index: entry.Index})
