@@ -120,7 +120,12 @@ func refundAmongPayrolls(v *victim) {
 		v.export(abroad, 30) // These turn the page.
 	}
 	var paid ledger.Posting
-	check(0, v.store.View(func(view *View) error { paid, _ = view.Posting(trudy, 2); return nil }))
+	check(0, v.store.View(func(view *View) error {
+		if view.Level() >= charter.Level3 {
+			paid, _ = view.Posting(trudy, 2)
+		}
+		return nil
+	}))
 	v.allow(costOfAWalk, func() { v.as(trudy, order.Refund{Posting: 2, Amount: 1, Received: paid.Time}) })
 }
 
