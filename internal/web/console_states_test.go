@@ -205,7 +205,7 @@ func TestTheConsoleMakesOnePaymentOnceBeforeLevel3(t *testing.T) {
 	ann.holds(7_00)
 
 	treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
-	treasurer.press("Not paid yet: count as due")
+	treasurer.press("It is a second payment: count as due")
 	treasurer.press("Pay 1 payment")
 	treasurer.see("Paid 7.00")
 	ann.holds(14_00)

@@ -1,6 +1,7 @@
 // @ts-check
 // The treasury's mistaken payments, and those that were made to it.
 
+import { attempt } from "/console/attempt.js";
 import { newPart, openTreasury, Signer } from "/console/spending.js";
 import { largestPage } from "/lib/account.js";
 import { consentForm } from "/lib/consent.js";
@@ -86,12 +87,14 @@ async function orderCard({ network, keys }, { account, generation, compose, amou
   const { limit } = await account.ask("");
   const needsApproval = limit && amount > limit.left;
   const card = h("section.card", { role: "status" });
+  const success = needsApproval ? "Proposed. It waits under Approvals for another treasurer or a registrar." : done;
+  /** @param {Error} [refusal] */
+  const finish = (refusal) => show(card, refusal ? note("bad", `${refusal.message} Open this page again to see where it stands.`) : note("good", success));
   async function give() {
     const body = await compose();
     const signer = new Signer(network, keys.treasurer, generation);
-    const [problem] = await (needsApproval ? signer.propose([newPart(body)], label) : signer.pay([newPart(body)]));
-    if (problem) throw new Error(`${problem.message} Open this page again to see where it stands.`);
-    show(card, note("good", needsApproval ? "Proposed. It waits under Approvals for another treasurer or a registrar." : done));
+    const parts = needsApproval ? await signer.proposals([newPart(body)], label) : [newPart(body)];
+    await attempt(signer, parts, { finish, hold: (notice) => card.replaceChildren(notice) });
   }
   show(card, consentForm(give, { consent: "I have checked the details", signal }, ...details, h("button", needsApproval ? `Propose: ${label}` : label)));
   return card;

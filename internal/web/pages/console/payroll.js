@@ -3,6 +3,7 @@
 // command line's own code, so either can take up what the other began.
 
 import { declinedPayments, paymentKey } from "/console/approvals.js";
+import { attempt } from "/console/attempt.js";
 import { paymentsTable } from "/console/payments-table.js";
 import { newPart, Signer } from "/console/spending.js";
 import { fromBase64 } from "/lib/bytes.js";
@@ -83,15 +84,21 @@ export async function reviewPayroll(app, source, signal) {
     const signer = new Signer(app.network, app.keys.treasurer, plan.generation);
     const parts = plan.parts.map(({ body, id }) => newPart(fromBase64(body), id));
     progress.textContent = "Sending…";
-    const problems = await (plan.needs_approval
-      ? signer.propose(parts, `${source.title} ${source.run ?? ""}`.trim())
-      : signer.pay(parts, (done) => (progress.textContent = `Sent ${count(done)} of ${plural(parts.length, "order")}…`)));
+    await attempt(signer, plan.needs_approval ? await signer.proposals(parts, `${source.title} ${source.run ?? ""}`.trim()) : parts, {
+      finish: (refusal) => showOutcome(plan, refusal),
+      hold: (notice) => screen.replaceChildren(title(), notice),
+      progress: (done) => (progress.textContent = `Sent ${count(done)} of ${plural(parts.length, "order")}…`),
+    });
+  }
+
+  /** @param {Plan} plan @param {Error} [refusal] */
+  async function showOutcome(plan, refusal) {
     const success = plan.needs_approval ? "Proposed. Nothing is paid until another treasurer or a registrar approves it, under Approvals." : sentWords(plan);
-    const outcome = problems.length ? note("bad", `This was cut short. ${problems[0].message} To go on is safe: no row is paid twice.`) : note("good", success);
+    const outcome = refusal ? note("bad", `${plan.parts.length > 1 ? "This was cut short." : "This was refused."} ${refusal.message}`) : note("good", success);
     progress.textContent = "";
     // An answer is not kept for the next plan, in which a single payment would be similar to itself.
     source = { ...source, similar: undefined };
-    if (source.isTyped && !problems.length) return show(screen, title(), h("div.stack", { role: "status" }, outcome), sentCard(plan));
+    if (source.isTyped && !refusal) return show(screen, title(), h("div.stack", { role: "status" }, outcome), sentCard(plan));
     await refresh(outcome).catch(() => show(screen, title(), outcome, note("wait", "The rows' states cannot be read just now."), checkAgain()));
   }
 
@@ -103,8 +110,9 @@ export async function reviewPayroll(app, source, signal) {
     source = { ...source, similar };
     draw(plan, outcome);
   }
-  const answerCard = () =>
-    h("section.card.stack", form(() => answer("skip"), h("button.quiet", "Already paid: skip")), form(() => answer("pay"), h("button.quiet", "Not paid yet: count as due")));
+  // What a single payment resembles has been sent or proposed, so to go on can only make a second.
+  const [skip, pay] = source.isTyped ? ["It is the same payment: skip", "It is a second payment: count as due"] : ["Already paid: skip", "Not paid yet: count as due"];
+  const answerCard = () => h("section.card.stack", form(() => answer("skip"), h("button.quiet", skip)), form(() => answer("pay"), h("button.quiet", pay)));
   /** @param {Plan} plan */
   function sentCard({ rows: [row], needs_approval: isProposed }) {
     const state = isProposed ? "waiting" : isLocal(row) ? "paid" : "on_its_way";

@@ -47,22 +47,12 @@ export class Signer {
     return orders.signOrder({ region, number: 0, key: this.key }, id, body, now + life, here.clock.era);
   }
 
-  /** Sends the parts in turn, and stops at the first problem. Returns that in a list. @param {Part[]} parts @param {(done: number) => void} [progress] */
-  async pay(parts, progress) {
-    for (const [i, part] of parts.entries()) {
-      const problems = await sendAll(this.network, this.key, [part], ({ id, body }) => this.sign(id, body));
-      if (problems.length) return problems;
-      progress?.(i + 1);
-    }
-    return [];
-  }
-
   /** Makes a proposal of each part, so that each is approved or declined whole. @param {Part[]} parts @param {string} title */
-  async propose(parts, title) {
+  async proposals(parts, title) {
     const short = [...title.replace(/\p{Cc}/gu, " ")].slice(0, 30).join("");
     const titleOf = (/** @type {number} */ i) => (parts.length > 1 ? `${short} (${i + 1} of ${parts.length})` : short);
     const drafts = await Promise.all(parts.map(({ draftID, body }) => this.sign(draftID, body, proposalLife)));
-    return this.pay(drafts.map((draft, i) => newPart(concat([13], orders.text(titleOf(i)), counted(draft)))));
+    return drafts.map((draft, i) => newPart(concat([13], orders.text(titleOf(i)), counted(draft))));
   }
 }
 
