@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -62,6 +63,7 @@ func (s *Server) addPayrollRoutes() {
 		return s.previewPayroll(ctx, w, r, planning)
 	},
 		&huma.Param{Name: "run", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: "The payroll's name"},
+		&huma.Param{Name: "amount_column", In: "query", Schema: &huma.Schema{Type: huma.TypeString}, Description: `The heading of the sums to pay, if it is not "amount"`},
 		&huma.Param{Name: "single", In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean}, Description: "In place of a name: the file is one payment, and no payroll"},
 		&huma.Param{
 			Name: "similar", In: "query", Schema: &huma.Schema{Type: huma.TypeString, Enum: []any{string(payroll.PaySimilar), string(payroll.SkipSimilar)}},
@@ -131,8 +133,10 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 		return out, refuse(client.CodeMalformed, "%v", err)
 	}
 	network, generation := s.node.Charter(), s.region().Generation
-	wages, err := payroll.Read(ctx, content, run, network, network.ParseAddress)
-	if err != nil {
+	wages, err := payroll.Read(ctx, payroll.File{Content: content, AmountHeading: query.Get("amount_column")}, run, network, network.ParseAddress)
+	if _, is := errors.AsType[sheet.UnnamedAmounts](err); is {
+		return out, refuse(client.CodeMalformed, "%v. Give the heading of the sums to pay, in %s", err, network.Currency.Code).hint("that is the parameter amount_column")
+	} else if err != nil {
 		return out, refuse(client.CodeMalformed, "%v", err)
 	}
 	if isSingle && len(wages.Rows) > 1 {

@@ -9,12 +9,14 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
 type payrollCommand struct {
 	File    string          `arg:"" help:"CSV rows of address, amount and an optional memo."`
 	Name    string          `name:"run" required:"" placeholder:"NAME" help:"The payroll's name, such as \"wages 2031-05\". Under one name, each row is paid once."`
+	Column  string          `name:"amount-column" placeholder:"HEADING" help:"The heading of the sums to pay, if it is not \"amount\". Columns that a payroll does not use are then passed over."`
 	Yes     bool            `short:"y" help:"Do not show the payments and ask."`
 	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
@@ -80,7 +82,7 @@ func (c payrollCommand) open(s *session) (*payrollRun, error) {
 	if err := c.Spend.check(s, payer); err != nil {
 		return nil, err
 	}
-	wages, err := s.readPayroll(c.File, c.Name)
+	wages, err := s.readPayroll(c.File, c.Column, c.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -96,14 +98,18 @@ func (c payrollCommand) open(s *session) (*payrollRun, error) {
 	return run, nil
 }
 
-func (s *session) readPayroll(path, name string) (*payroll.Payroll, error) {
+func (s *session) readPayroll(path, amountHeading, name string) (*payroll.Payroll, error) {
 	content, err := readTableFile(path)
 	if err != nil {
 		return nil, err
 	}
-	wages, err := payroll.Read(s.ctx, content, name, s.charter, s.parseAddress)
+	wages, err := payroll.Read(s.ctx, payroll.File{Content: content, AmountHeading: amountHeading}, name, s.charter, s.parseAddress)
 	if err != nil {
-		return nil, usagef("%s, %s Nothing was paid.", path, sentence(strings.ReplaceAll(err.Error(), "\n", "\n  ")))
+		f := usagef("%s, %s Nothing was paid.", path, sentence(strings.ReplaceAll(err.Error(), "\n", "\n  ")))
+		if _, is := errors.AsType[sheet.UnnamedAmounts](err); is {
+			f.hinting("name the column of the sums to pay, in %s, with --amount-column HEADING; any that a payroll does not use are then passed over", s.charter.Currency.Code)
+		}
+		return nil, f
 	}
 	s.tellTitles(path, wages.Titles)
 	return wages, nil

@@ -47,12 +47,10 @@ func (s *session) tellTitles(path string, titles []sheet.Row) {
 }
 
 func (s *session) amountsTable() sheet.Table {
-	table := sheet.Amounts(func(cell string) bool {
+	return sheet.Amounts(func(cell string) bool {
 		_, err := s.parseAddress(cell)
 		return err == nil
 	})
-	table.Currency = s.charter.Currency.Code
-	return table
 }
 
 func (s *session) membersTable() sheet.Table {

@@ -96,7 +96,7 @@ func (o *office) travel() *office {
 func (o *office) try(run, rows string, from payroll.Payer) (*payroll.Payroll, payroll.Plan, error) {
 	o.Helper()
 	file := "address,amount,memo\n" + strings.ReplaceAll(rows, " ", "\n")
-	wages, err := payroll.Read(o.Context(), []byte(file), run, o.network.Charter, func(name string) (charter.Address, error) {
+	wages, err := payroll.Read(o.Context(), payroll.File{Content: []byte(file)}, run, o.network.Charter, func(name string) (charter.Address, error) {
 		if member, known := o.members[name]; known {
 			return member.Address(), nil
 		}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/charter"
@@ -99,16 +100,23 @@ func CheckName(run string) error {
 // mostFaults is how many of a file's faulty rows are named.
 const mostFaults = 20
 
+// A File is a spreadsheet as it was saved.
+type File struct {
+	Content []byte
+	// AmountHeading is needed only if its header does not call the amounts "amount".
+	AmountHeading string
+}
+
 // Read takes a name that has passed [CheckName], or none for a single payment, which is a run of its own.
 // Its error has a line for each faulty row.
-func Read(ctx context.Context, content []byte, run string, network *charter.Charter, parseAddress func(string) (charter.Address, error)) (*Payroll, error) {
+func Read(ctx context.Context, file File, run string, network *charter.Charter, parseAddress func(string) (charter.Address, error)) (*Payroll, error) {
 	table := sheet.Amounts(func(cell string) bool {
 		_, err := parseAddress(cell)
 		return err == nil
 	})
-	table.Currency = network.Currency.Code
+	table.AmountHeading = strings.TrimSpace(file.AmountHeading)
 	table.Columns = append(table.Columns, sheet.Column{Name: "name", Words: []string{"employee", "worker", "member"}, Headed: true})
-	titles, records, err := table.Parse(content)
+	titles, records, err := table.Parse(file.Content)
 	if err != nil {
 		return nil, err
 	}

@@ -244,7 +244,7 @@ func TestAFileIsNotReadForACallerWhoHasGone(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	hangUp()
 	file := network.FormatAddress(charter.Address{Region: 1, Account: 2}) + ",1"
-	if _, err := payroll.Read(ctx, []byte(file), "May", network, network.ParseAddress); !errors.Is(err, context.Canceled) {
+	if _, err := payroll.Read(ctx, payroll.File{Content: []byte(file)}, "May", network, network.ParseAddress); !errors.Is(err, context.Canceled) {
 		t.Errorf("reading gives %v", err)
 	}
 }

@@ -1,7 +1,6 @@
 package sheet
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -23,40 +22,45 @@ var (
 	decimalFigure = regexp.MustCompile(`^[-+]?(\pL{1,3}\.?|\p{Sc})?\pZ?\p{Nd}+([\pZ.,'’]\p{Nd}{3})*[.,]\p{Nd}{1,2}\pZ?(\pL{1,3}|\p{Sc})?$`)
 )
 
-// checkAmountIsClear fails if the amounts may be in another column than the one that would be paid, as a total is beside hours.
-// Any of the titles may be the header, in words that are not known.
-func (t Table) checkAmountIsClear(titles, records []Row, places []int) error {
-	amount := slices.IndexFunc(t.Columns, func(c Column) bool { return c.IsAmount })
-	if amount < 0 || places[amount] < 0 {
+// checkAmountIsClear fails if the amounts may be in another column than the one that would be paid.
+func (t Table) checkAmountIsClear(header Row, records []Row, places []int) error {
+	amount := t.amountColumn()
+	switch {
+	case amount < 0:
 		return nil
-	}
-	if len(titles) > 0 && titles[len(titles)-1].cell(places[0]) != "" {
-		header, at := titles[len(titles)-1], places[amount]
-		if err := cmp.Or(t.checkHeadsMoney(header, at, t.Columns[amount]), checkAmountsBeginInPlace(header, records, at)); err != nil {
+	case header.Cells == nil:
+		return t.checkNoRivalFigures(records, places)
+	case slices.ContainsFunc(places[len(t.Columns):], func(unused int) bool { return unused < places[amount] }):
+		if err := checkRowsFillHeader(header, records); err != nil {
 			return err
 		}
 	}
+	return checkAmountsBeginInPlace(header, records, places[amount])
+}
+
+// checkNoRivalFigures is for a file with no header, in which hours may stand where the amount should, and a total beside them.
+func (t Table) checkNoRivalFigures(records []Row, places []int) error {
+	amount := t.amountColumn()
 	for other := amount + 1; other < len(t.Columns); other++ {
 		paid, rival := places[amount], places[other]
-		var header Row
-		for _, title := range titles {
-			if title.cell(paid) != "" || title.cell(rival) != "" {
-				header = title
-			}
-		}
-		words := wordsOf(header.cell(rival))
-		if len(words) == 1 && t.Columns[other].isCalled(words[0]) {
-			continue
-		}
-		isUnclear := header.Cells != nil && (t.headed(header.cell(rival)) != other || t.Columns[other].strangeWord(words, numberingWords, labelWords) != "")
-		isOfFigures := header.cell(rival) == "" && isMostlyFigures(records, rival)
+		isOfFigures := isMostlyFigures(records, rival)
 		for _, record := range records {
 			cell := record.cell(rival)
-			seemsMoney := decimalFigure.MatchString(cell) || isOfFigures && isFigure(cell)
-			if isUnclear && isFigure(cell) || seemsMoney && !record.isQuotedNote(rival, paid) {
-				return fmt.Errorf("line %d: both %s and %s may be the %s. Keep one and head it %[4]q, or if the second is the %[5]s, head that %[5]q",
-					record.Line, nameColumn(header, record, paid), nameColumn(header, record, rival), t.Columns[amount].Name, t.Columns[other].Name)
+			if seemsMoney := decimalFigure.MatchString(cell) || isOfFigures && isFigure(cell); seemsMoney && !record.isQuotedNote(rival, paid) {
+				return fmt.Errorf("line %d: both %s and %s may be the %s. Keep one and head it %[4]q, or if the second is the %[5]s, head that %[5]q too",
+					record.Line, nameColumn(record, paid), nameColumn(record, rival), t.Columns[amount].Name, t.Columns[other].Name)
 			}
+		}
+	}
+	return nil
+}
+
+// checkRowsFillHeader is for figures that are passed over. A comma within one would move another into the amount's place.
+func checkRowsFillHeader(header Row, records []Row) error {
+	for _, record := range records {
+		if len(record.Cells) != len(header.Cells) && slices.Contains(record.afterComma, true) {
+			return fmt.Errorf("line %d: it has %d cells and the header has %d, so its amount may be out of place. A cell with a comma in it needs quotes",
+				record.Line, len(record.Cells), len(header.Cells))
 		}
 	}
 	return nil
@@ -74,13 +78,10 @@ func isMostlyFigures(records []Row, at int) bool {
 			words++
 		}
 	}
-	return figures >= words
+	return figures > 0 && figures >= words
 }
 
-func nameColumn(header, record Row, at int) string {
-	if heading := header.cell(at); heading != "" {
-		return fmt.Sprintf("%.40q", heading)
-	}
+func nameColumn(record Row, at int) string {
 	return fmt.Sprintf("column %d (%.40s)", at+1, record.cell(at))
 }
 
@@ -110,6 +111,8 @@ func (r Row) checkAmountIsWhole(at int) error {
 
 // splitAmount matches two cells that are also one amount: 1,250.00 or 1250,50.
 var splitAmount = regexp.MustCompile(`^` + currency + `?\pZ?(\p{Nd}{1,3},\p{Nd}{3}(\.\p{Nd}*)?|\p{Nd}[\p{Nd}.\pZ]*,\p{Nd}{2})\pZ?` + currency + `?$`)
+
+var numberingWords = strings.Fields("number num no nr id code")
 
 // checkAmountsBeginInPlace fails if a row may have left out the cell before its amount, and a comma in that has filled it.
 func checkAmountsBeginInPlace(header Row, records []Row, at int) error {

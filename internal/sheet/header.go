@@ -46,23 +46,24 @@ var (
 	wholeName = regexp.MustCompile(`^(` + namePattern + `)$`)
 )
 
-// layout returns the first record that is no title or header, and the place of each column in the rest.
+// layout returns the first record that is no title or header, the header if there is one, and the place of each column in the rest.
 // A record that may be somebody's row, however damaged, is never taken for a title.
-func (t Table) layout(records []Row) (first int, places []int, err error) {
+func (t Table) layout(records []Row) (first int, header Row, places []int, err error) {
 	named := slices.IndexFunc(records, t.mayNameSomebody)
 	if named < 0 {
 		named = min(1, len(records))
 	}
 	for at, record := range slices.Backward(records[:named]) {
 		if t.isHeader(record) {
-			places, err = t.placesByHeader(record)
-			return at + 1, places, err
+			places, err = t.placesByHeader(record, records[at+1:])
+			return at + 1, record, places, err
 		}
 	}
 	for first < named && t.isTitle(records[first]) {
 		first++
 	}
-	return first, t.placesByOrder(records[first:]), nil
+	places = t.placesByOrder(records[first:])
+	return first, Row{}, places, t.checkNoOtherHeading(records[:named], places)
 }
 
 // compound is what a title or a heading joins with hyphens, as in "End-of-year" and "Wages-2031-May".
@@ -97,10 +98,16 @@ func (t Table) headed(heading string) int {
 	return column
 }
 
-// isHeader reports whether a record names every required column.
+// isHeader reports whether a record names every required column. Beside the heading of the amounts, a title's words will do.
 func (t Table) isHeader(record Row) bool {
+	names := func(column int) bool {
+		return slices.ContainsFunc(record.Cells, func(cell string) bool { return t.headed(cell) == column })
+	}
+	if t.amountColumn() >= 0 {
+		return slices.ContainsFunc(record.Cells, t.headsAmounts) && (names(0) || t.AmountHeading != "" || t.isTitle(record))
+	}
 	for i := range t.Required {
-		if !slices.ContainsFunc(record.Cells, func(cell string) bool { return t.headed(cell) == i }) {
+		if !names(i) {
 			return false
 		}
 	}
@@ -119,20 +126,43 @@ func (t Table) isTitle(record Row) bool {
 	return rest == "" && (strings.ContainsAny(lead, " =") || lead != strings.ToLower(lead))
 }
 
-func (t Table) placesByHeader(header Row) ([]int, error) {
-	places := slices.Repeat([]int{-1}, len(t.Columns))
+// placesByHeader ends with the places of any columns that are passed over.
+func (t Table) placesByHeader(header Row, records []Row) ([]int, error) {
+	places, amount := slices.Repeat([]int{-1}, len(t.Columns)), t.amountColumn()
+	var unused []int
 	for at, heading := range header.Cells {
-		switch column := t.headed(heading); {
+		column := t.headed(heading)
+		if amount >= 0 && t.headsAmounts(heading) {
+			column = amount
+		} else if column == amount {
+			column = -1
+		}
+		switch {
 		case heading == "":
 		case column < 0:
-			return nil, fmt.Errorf("line %d: the header has a column %q, which would not be used. Rename or delete it: a row is %s", header.Line, heading, t.describe())
+			unused = append(unused, at)
 		case places[column] >= 0:
 			return nil, fmt.Errorf("line %d: in the header, both %q and %q may be the %s", header.Line, header.Cells[places[column]], heading, t.Columns[column].Name)
 		default:
 			places[column] = at
 		}
 	}
-	return places, nil
+	if amount >= 0 {
+		t.placeUnheaded(places, records)
+		unused = slices.DeleteFunc(unused, func(at int) bool { return slices.Contains(places, at) })
+	}
+	if len(unused) > 0 && t.AmountHeading == "" {
+		return nil, t.unusedColumn(header, unused[0])
+	}
+	return append(places, unused...), nil
+}
+
+func (t Table) unusedColumn(header Row, at int) error {
+	err := fmt.Errorf("line %d: the header has a column %q, which would not be used. Rename or delete it: a row is %s", header.Line, header.Cells[at], t.describe())
+	if t.amountColumn() >= 0 {
+		return UnnamedAmounts{err}
+	}
+	return err
 }
 
 // placesByOrder passes over empty columns, but not where a required one

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,8 +13,8 @@ func TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused(t *testing.T) {
 		"Account,Hours,Total\n%s,37.5,562.50":             "",
 		"Wages\nAccount;Staff no;Net\n%s;1041;1.562,50":   "",
 		"Konto;Timer;Amount\n%s;40;562 KSD":               "",
-		"Konto;Beløp;Tekst\n%s;562,50;Uke 5":              "562,50",
-		"Account;Net;Reference\n%s;562,50;1041":           "562,50",
+		"Konto;Amount;Tekst\n%s;562,50;Uke 5":             "562,50",
+		"Account;Amount;Reference\n%s;562,50;1041":        "562,50",
 		"Account;Hours;Total\n%s;40;KSh 5,625":            "",
 		"Account;Hours;Total\n%s;40;562 kr":               "",
 		"Account;Hours;Total\n%s;40;kr 562,-":             "",
@@ -45,7 +46,8 @@ func TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused(t *testing.T) {
 		"Address;Amount;Memo\n%s;600;1041":                "600",
 	} {
 		_, rows, err := table.Parse(fmt.Appendf(nil, file, "skerry-2-2qby"))
-		if amount == "" && !strings.Contains(fmt.Sprint(err), "may be the amount") || amount != "" && (err != nil || rows[0].Cells[1] != amount) {
+		_, isUnnamed := errors.AsType[UnnamedAmounts](err)
+		if amount == "" && !isUnnamed && !strings.Contains(fmt.Sprint(err), "may be the amount") || amount != "" && (err != nil || rows[0].Cells[1] != amount) {
 			t.Errorf("%q gives %v, %v", file, rows, err)
 		}
 	}

@@ -9,7 +9,7 @@ func isTheBakers(cell string) bool { return cell == "skerry-2-2qby" }
 
 func TestATitleWithHyphensIsNoAddress(t *testing.T) {
 	for head, isTitle := range map[string]bool{
-		"End-of-year bonus,,\nAddress,Amount,Memo": true, "End-of-year bonus 2031": true, "Address,Take-home-pay,Memo": true,
+		"End-of-year bonus,,\nAddress,Amount,Memo": true, "End-of-year bonus 2031": true, "Address,Amount,Take-home-note": true,
 		"Wages-2031-May": true, "Wages-May-2031": true,
 		"skerry-l-2qby": false, "skerry-3-abcd": false, "skerry-lO-abcd,5,Rope": false,
 	} {

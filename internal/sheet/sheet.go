@@ -20,8 +20,9 @@ type Table struct {
 	Required int
 	// Names reports whether a cell is a sound value for the first column.
 	Names func(cell string) bool
-	// Currency is set for a table of payments. It is the only unit that the heading of their amounts may name.
-	Currency string
+	// AmountHeading is the heading of the amounts, if a person has named it. Other columns are then passed over.
+	// Otherwise only the amount column's own name is believed, since any other word may change what its figures are.
+	AmountHeading string
 }
 
 // A Row is one record of such a file.
@@ -60,7 +61,7 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	first, places, err := t.layout(records)
+	first, header, places, err := t.layout(records)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -79,7 +80,7 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 	if len(rows) == 0 {
 		return nil, nil, fmt.Errorf("there are no rows of %s", t.describe())
 	}
-	if err := t.checkAmountIsClear(records[:first], records[first:], places); err != nil {
+	if err := t.checkAmountIsClear(header, records[first:], places); err != nil {
 		return nil, nil, err
 	}
 	return records[:first], rows, nil
@@ -161,7 +162,7 @@ func splitRecords(text string, separator rune, limit int) (records []Row, err er
 	return records, nil
 }
 
-// pick returns a record's cells in the table's order, given the place of each column.
+// pick returns a record's cells in the table's order, given the place of each column, and then those of any that are passed over.
 func (t Table) pick(record Row, places []int) (cells []string, err error) {
 	if record.runsOn {
 		return nil, errors.New("a quotation mark opens a cell that takes in the next line. If it is a ditto mark, write the words out; otherwise put the cell on one line")

@@ -63,7 +63,7 @@ func (c *command) pause() error {
 }
 
 func (c *command) plan(answer payroll.Answer, proposes bool) ([]payroll.Row, payroll.Plan, error) {
-	wages, err := payroll.Read(context.Background(), c.file.csv(), c.respell(c.name), c.network, func(name string) (charter.Address, error) {
+	wages, err := payroll.Read(context.Background(), payroll.File{Content: c.file.csv()}, c.respell(c.name), c.network, func(name string) (charter.Address, error) {
 		if at := slices.Index(payeeNames, name); at >= 0 {
 			return c.payees[at].Address(), nil
 		}

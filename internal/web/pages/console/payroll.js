@@ -15,7 +15,7 @@ import { declined } from "/lib/problem.js";
 import { count, moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
-/** @typedef {{ title: string, content: Uint8Array, run?: string, similar?: string, isTyped?: boolean }} Source */
+/** @typedef {{ title: string, content: Uint8Array, run?: string, column?: string, similar?: string, isTyped?: boolean }} Source */
 /** @typedef {{ line: number, to: string, amount: number, memo?: string, state: string, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
 /** @typedef {{ titles: string[], rows: Row[], parts: { body: string, id?: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
 
@@ -42,14 +42,14 @@ const isDue = (/** @type {Row} */ { state }) => state === "due" || state === "re
 const isHeld = (/** @type {Row} */ { state }) => state === "similar" || state === "refunded";
 
 /** Asks one node at a time, since the file may be large. @param {Console} app @param {Source} source @returns {Promise<Plan>} */
-async function readPlan({ network: { here }, keys }, { content, run = "", similar = "", isTyped = false }) {
+async function readPlan({ network: { here }, keys }, { content, run = "", column = "", similar = "", isTyped = false }) {
   if (!content.length) throw new Error("The file is empty.");
   if (content.length > mostBytes) throw new Error("The file is larger than 8 MB. Divide it, or pay it with the command line.");
   await here.ask("/readyz");
   let silence;
   for (const door of here.doors) {
     try {
-      return await here.attempt(`/v1/payrolls?${new URLSearchParams({ run, similar, single: String(isTyped) })}`, { key: keys.treasurer, body: content, door, within: patience });
+      return await here.attempt(`/v1/payrolls?${new URLSearchParams({ run, amount_column: column, similar, single: String(isTyped) })}`, { key: keys.treasurer, body: content, door, within: patience });
     } catch (problem) {
       const { message } = /** @type {Error} */ (problem);
       if (declined(problem)) throw new Error(isTyped ? sentence(message.replace(/^Line \d+: /, "")) : message, { cause: problem });

@@ -24,8 +24,8 @@ export async function treasury(app, _, signal) {
     const cells = [to, money.plain(money.parse(amount)), memo].map((cell) => `"${cell.replaceAll('"', '""')}"`);
     return review({ title: memo, content: utf8(`address,amount,memo\n${cells}`), isTyped: true });
   }
-  /** @param {{ file: File, run: string }} fields */
-  const payFile = async ({ file, run }) => review({ title: file.name, content: new Uint8Array(await file.arrayBuffer()), run });
+  /** @param {{ file: File, run: string, column: string }} fields */
+  const payFile = async ({ file, run, column }) => review({ title: file.name, content: new Uint8Array(await file.arrayBuffer()), run, column });
 
   show(
     screen,
@@ -49,6 +49,7 @@ export async function treasury(app, _, signal) {
           payFile,
           field("Spreadsheet, saved as CSV", { type: "file", name: "file", required: true }, "Rows of address, amount and memo, for any islands. Choose one again to see what became of each row."),
           field("Name of the run", { name: "run", required: true, placeholder: "wages 2031-05" }, "Under one name, each row is paid once. Give the same name to go on with a payroll."),
+          field("Heading of the sums to pay", { name: "column", placeholder: "amount" }, "Needed only if the file has a header, and they are not headed “amount”."),
           h("button", "Preview the payroll"),
         ),
       ),
