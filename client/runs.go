@@ -25,8 +25,9 @@ type RunPage struct {
 
 // A RunOrder is an order that paid or proposed some rows of a run.
 type RunOrder struct {
-	ID  order.ID `json:"id"`
-	Run string   `json:"run"`
+	ID   order.ID     `json:"id"`
+	Run  string       `json:"run"`
+	Time charter.Time `json:"time,omitempty"`
 }
 
 // A RunPayment is one row that a run has sent.

@@ -22,7 +22,6 @@ type payrollCommand struct {
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
 	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" help:"Say whether the rows that are similar to earlier payments, or were refunded, are owed (pay) or not (skip)."`
 	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. With a travel purse: that none was paid from an account of yours that cannot be read."`
-	Alone   bool            `name:"only-here" help:"From a travel purse: state that nobody is paying this payroll from its home or from another purse."`
 	Spend   spendFlags      `embed:""`
 }
 
@@ -160,7 +159,7 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 	if len(done) > 0 && !r.Resume {
 		return r.alreadyPaid(done)
 	}
-	if plan.Obstacle != nil && (r.Spend.Order.ID == nil || plan.Obstacle.Code == client.CodeNeedsApproval) { // An id may have its answer already, but must end no proposal.
+	if plan.Obstacle != nil && (r.Spend.Order.ID == nil || plan.Obstacle.Code == client.CodeNeedsApproval || plan.Account.Home != "") { // An id may have its answer already, but must end no proposal, and spend no purse.
 		return r.nameUnpayable(&failure{
 			Message: fmt.Sprintf("payment refused: %s. Nothing was paid.", plan.Obstacle.Detail),
 			Answer:  plan.Obstacle.Answer, Code: plan.Obstacle.Code, exit: exits[plan.Obstacle.Answer],
@@ -168,10 +167,6 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 	}
 	if plan.Doubt != "" && !r.Checked {
 		return usagef("%s This command paid nothing.", plan.Doubt).hinting("then, or if the payroll is new, add --checked-abroad")
-	}
-	if r.mayRaceHome(plan) {
-		return usagef("this is a travel purse, and nothing stops its home from paying the same payroll at the same time. This command paid nothing.").
-			hinting("pay it from home; or if nobody is paying it from there or from another purse, add --only-here")
 	}
 	if plan.NeedsApproval && !r.Spend.Propose {
 		f := failf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.money(plan.Total), s.money(plan.Account.Limit.Left))
@@ -185,11 +180,6 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 		return exitStatus(0)
 	}
 	return nil
-}
-
-// mayRaceHome is true of a purse, whose ledger cannot refuse what another is paying.
-func (r *payrollRun) mayRaceHome(plan payroll.Plan) bool {
-	return plan.Account.Home != "" && plan.Payments > 0 && !r.Alone
 }
 
 const newRunHint = "if they are due again in a new month or week, give --run its name"

@@ -39,7 +39,7 @@ func (paid paidSoFar) text(s *session) string {
 // isRetry reports whether --id names an order that has paid some of the run.
 func (r *payrollRun) isRetry(plan payroll.Plan) bool {
 	id := r.Spend.Order.ID
-	return id != nil && slices.Contains(plan.Orders, client.RunOrder{ID: *id, Run: r.RunName()})
+	return id != nil && slices.ContainsFunc(plan.Orders, func(made client.RunOrder) bool { return made.ID == *id && made.Run == r.RunName() })
 }
 
 func (r *payrollRun) reportFirstReceipt() error {

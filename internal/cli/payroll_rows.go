@@ -29,9 +29,6 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	if plan.Doubt != "" {
 		p.line("%s", plan.Doubt)
 	}
-	if r.mayRaceHome(plan) {
-		p.line("From a travel purse it needs --only-here.")
-	}
 	if plan.Obstacle != nil {
 		p.line("It cannot be paid: %s.", plan.Obstacle.Detail)
 	} else if plan.NeedsApproval {

@@ -26,6 +26,7 @@ type office struct {
 	members map[string]ledgertest.Member
 	waiting []*order.Signed
 	others  []payroll.OtherAccount
+	home    string // of a purse
 	// beforeRead is called as each read begins.
 	beforeRead func()
 }
@@ -40,7 +41,7 @@ func newOffice(t *testing.T, network *ledgertest.Network) *office {
 
 func (o *office) Account(context.Context) (client.Account, error) {
 	o.beforeRead()
-	return client.Account{Balance: o.payer.Balance()}, nil
+	return client.Account{Balance: o.payer.Balance(), Home: o.home}, nil
 }
 
 func (o *office) Run(_ context.Context, name, from string) (client.RunPage, error) {
@@ -87,7 +88,7 @@ func (o *office) travel() *office {
 	o.payer.Order(order.LoadPurse{Region: 2, Amount: 100_00})
 	o.network.Settle()
 	purse := *o
-	purse.payer = o.payer.In(o.network.Ledgers[1])
+	purse.payer, purse.home = o.payer.In(o.network.Ledgers[1]), o.network.Charter.FormatAddress(o.payer.Address())
 	purse.others, o.others = []payroll.OtherAccount{{Region: 1, Books: o}}, []payroll.OtherAccount{{Region: 2, Books: &purse}}
 	return &purse
 }

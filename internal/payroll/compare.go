@@ -22,6 +22,31 @@ func fold(text string) string {
 	return strings.TrimSpace(punctuation.ReplaceAllString(words, " $3"))
 }
 
+// wordOfAName matches what is left of a name without its marks and spaces.
+var wordOfAName = regexp.MustCompile(`[\pL\pM\pN]+`)
+
+// areAlike reports whether two runs' folded names may have been typed alike but for marks and spaces, as "pay-out" and "payout" are.
+// So may "week 1 12" and "week 11 2", which is why they stay two runs.
+func areAlike(a, b string) bool {
+	isNamed := func(run string) bool { return run != "" && !strings.HasPrefix(run, singleMark) }
+	return isNamed(a) && isNamed(b) && (spells(a, b) || spells(b, a))
+}
+
+// spells allows for the zeros that folding takes from the front of a number: "2031 5" spells "203105".
+func spells(name, other string) bool {
+	rest := strings.Join(wordOfAName.FindAllString(other, -1), "")
+	for _, word := range wordOfAName.FindAllString(name, -1) {
+		if '1' <= word[0] && word[0] <= '9' {
+			rest = strings.TrimLeft(rest, "0")
+		}
+		var found bool
+		if rest, found = strings.CutPrefix(rest, word); !found {
+			return false
+		}
+	}
+	return rest == ""
+}
+
 // A payment is what two rows share if they are the same one.
 type payment struct {
 	to     charter.Address
@@ -47,7 +72,10 @@ func WouldHold(outside, run order.Body, here charter.RegionID) bool {
 	}
 	like := likenesses{}
 	for _, row := range order.PaymentsOf(outside, here) {
-		like.addRecent(new(earlier(row, 0, Sent, "")), outside.Kind() == order.KindPayMany)
+		paid := new(earlier(row, 0, Sent, ""))
+		if like.addByHand(paid); outside.Kind() == order.KindPayMany {
+			like.add(paid, paid.byPayee())
+		}
 	}
 	return slices.ContainsFunc(order.PaymentsOf(run, here), func(row order.RunRow) bool { return like.of(paymentOf(row)) != nil })
 }

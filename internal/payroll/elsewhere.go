@@ -3,7 +3,6 @@ package payroll
 import (
 	"context"
 	"errors"
-	"maps"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -33,7 +32,7 @@ func (p *Payroll) readElsewhere(ctx context.Context, others []OtherAccount, foun
 }
 
 func (p *Payroll) readOther(ctx context.Context, other OtherAccount, found *past) (isWhole bool) {
-	there, err := p.readRun(ctx, other.Books)
+	there, err := p.readRuns(ctx, other.Books)
 	if errors.Is(err, ErrNoRuns) || client.CodeOf(err) == client.CodeCannot {
 		there, err = newPast(client.RunPage{Now: found.Now, Since: found.Now}), nil
 	}
@@ -43,11 +42,6 @@ func (p *Payroll) readOther(ctx context.Context, other OtherAccount, found *past
 	there.Began = min(there.began(), found.began())
 	err = p.readHistory(ctx, other.Books, other.Region, there)
 	found.outside = append(found.outside, there.outside...)
-	for _, paid := range there.inRun {
-		if paid.State != Returned {
-			found.outside = append(found.outside, paid)
-		}
-	}
-	maps.Copy(found.batches, there.batches)
+	found.addOutside(there.inRun)
 	return err == nil && !there.Hidden
 }

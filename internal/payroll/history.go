@@ -3,7 +3,7 @@ package payroll
 import (
 	"cmp"
 	"context"
-	"regexp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,15 +50,14 @@ type past struct {
 	lacksAPurse bool
 
 	runOf map[order.ID]string
-	// batches are the orders that paid several rows, as a payroll of level 2 did under an id with no mark.
-	batches map[order.ID]bool
 }
 
 func newPast(page client.RunPage) *past {
-	return &past{
-		RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{},
-		runOf: map[order.ID]string{}, batches: map[order.ID]bool{},
+	found := &past{RunPage: page, sums: map[charter.Address]charter.Amount{}, proposed: map[charter.Address]bool{}, runOf: map[order.ID]string{}}
+	for _, made := range page.Orders {
+		found.runOf[made.ID] = made.Run
 	}
+	return found
 }
 
 // An earlierPayment was made, or waits to be.
@@ -66,26 +65,12 @@ type earlierPayment struct {
 	payment
 	SimilarPayment
 	refunded charter.Amount
-	// order is set if the payment is in none of the ledger's runs.
-	order order.ID
-	// mayPredateRuns is set if it may have been signed before its region had runs, and then approved or resent.
-	mayPredateRuns bool
+	// mayBeOfAPayroll is set if it has no run that is known, and yet nothing shows that it was made by hand.
+	mayBeOfAPayroll bool
 }
 
 // began is when the run did, or now.
 func (found *past) began() charter.Time { return min(found.Now, cmp.Or(found.Began, found.Now)) }
-
-// isOfNamelessPayroll reports whether a payment is of a payroll of level 2 that had no period.
-// A batch or a proposal from before runs is taken for one, since nothing tells them apart.
-func (found *past) isOfNamelessPayroll(paid *earlierPayment) bool {
-	isMarked := paid.order.IsPayroll() || paid.order.IsDraft() && paid.order.OpenTo(order.KindPayMany)
-	return found.mayBeOfNamelessPayroll(paid) && (isMarked || paid.mayPredateRuns)
-}
-
-// mayBeOfNamelessPayroll is also true of what may as well be a program's batch, or a payment that was proposed by itself.
-func (found *past) mayBeOfNamelessPayroll(paid *earlierPayment) bool {
-	return paid.Run == "" && (paid.order.IsPayroll() || paid.order.IsDraft() || found.batches[paid.order])
-}
 
 func earlier(row order.RunRow, time charter.Time, state State, run string) earlierPayment {
 	if strings.HasPrefix(run, singleMark) {
@@ -104,7 +89,7 @@ func (p *Payroll) readPast(ctx context.Context, books Books, here charter.Region
 	if err != nil {
 		return nil, err
 	}
-	found, err := p.readRun(ctx, books)
+	found, err := p.readRuns(ctx, books)
 	if err != nil {
 		return nil, err
 	}
@@ -130,20 +115,47 @@ func (p *Payroll) readPast(ctx context.Context, books Books, here charter.Region
 	return found, nil
 }
 
-func (p *Payroll) readRun(ctx context.Context, books Books) (*past, error) {
-	page, err := books.Run(ctx, p.run, "")
-	found := newPast(page)
-	for _, made := range page.Orders {
-		found.runOf[made.ID] = made.Run
+// readRuns reads the run, and any whose names may be other spellings of its own.
+func (p *Payroll) readRuns(ctx context.Context, books Books) (*past, error) {
+	found, err := p.readRun(ctx, books, p.run)
+	if err != nil {
+		return nil, err
 	}
-	for ; err == nil; page, err = books.Run(ctx, p.run, page.Next) {
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(found.runOf))) {
+		if name == p.run || !areAlike(name, p.run) {
+			continue
+		}
+		namesake, err := p.readRun(ctx, books, name)
+		if err != nil {
+			return nil, err
+		}
+		if found.began()-namesake.began() <= runLife {
+			found.addOutside(namesake.inRun)
+		}
+	}
+	return found, nil
+}
+
+// addOutside takes another run's payments, but for those that came back.
+func (found *past) addOutside(payments []earlierPayment) {
+	for _, paid := range payments {
+		if paid.State != Returned {
+			found.outside = append(found.outside, paid)
+		}
+	}
+}
+
+func (p *Payroll) readRun(ctx context.Context, books Books, name string) (*past, error) {
+	page, err := books.Run(ctx, name, "")
+	found := newPast(page)
+	for ; err == nil; page, err = books.Run(ctx, name, page.Next) {
 		found.Hidden = found.Hidden || page.Hidden
 		for _, sent := range page.Payments {
 			to, err := p.network.ParseAddress(sent.To)
 			if err != nil {
 				return nil, err
 			}
-			paid := earlier(order.RunRow{To: to, Amount: sent.Amount, Memo: sent.Memo}, sent.Time, State(sent.State), p.run)
+			paid := earlier(order.RunRow{To: to, Amount: sent.Amount, Memo: sent.Memo}, sent.Time, State(sent.State), name)
 			paid.refunded = sent.Refunded
 			found.inRun = append(found.inRun, paid)
 			found.sums[to] += sent.Amount
@@ -161,7 +173,7 @@ func (p *Payroll) addDraft(found *past, draft *order.Signed) {
 	for _, row := range order.PaymentsOf(draft.Body, draft.Region) {
 		switch waiting := earlier(row, made, Waiting, body.Run); {
 		case !isRun:
-			p.addUnnamed(found, draft.ID, waiting)
+			found.addUnnamed(draft.ID, waiting)
 		case body.Run != p.run:
 			found.outside = append(found.outside, waiting)
 		case row.Before >= found.sums[row.To]: // Otherwise it has just been approved, or has gone stale.
@@ -171,22 +183,13 @@ func (p *Payroll) addDraft(found *past, draft *order.Signed) {
 	}
 }
 
-// periodLabel is what a program of level 2 added to each memo of a payroll that was given a period.
-var periodLabel = regexp.MustCompile(`\[[^[]*\]$`)
-
-// addUnnamed takes a payment that is in none of the ledger's runs. A period that it was given serves as its run's name.
-// But the brackets may be the memo's own: so another run's name is believed neither of a recent payment, nor if the file has such memos.
-func (p *Payroll) addUnnamed(found *past, id order.ID, paid earlierPayment) {
-	_, isRow := p.rowOf[paid.payment]
-	if label := periodLabel.FindString(paid.Memo); label != "" && !isRow {
-		paid.memo = fold(strings.TrimSuffix(paid.Memo, label))
-		mayBeMemos := fold(label) != p.run && (p.hasBracketedMemo || paid.Time > found.began()-Lately)
-		if (id.IsPayroll() || id.IsDraft()) && !mayBeMemos {
-			paid.Run = fold(label)
-		}
-	}
-	paid.order = id
-	paid.mayPredateRuns = found.Since != 0 && paid.Time <= found.Since+proposalLife
+// addUnnamed takes a payment that is in no run that is listed. Before its region had runs, and until
+// the proposals of that time had lapsed, a payroll's row could look like any payment. So can one of a run that is too far down the list.
+func (found *past) addUnnamed(id order.ID, paid earlierPayment) {
+	isMarked := id.IsPayroll() || id.IsDraft() && id.OpenTo(order.KindPayMany)
+	predatesRuns := found.Since != 0 && paid.Time <= found.Since+proposalLife
+	isUnlisted := len(found.Orders) == client.MaxPage && paid.Time <= found.Orders[client.MaxPage-1].Time
+	paid.mayBeOfAPayroll = isMarked || predatesRuns || isUnlisted && paid.Time > found.began()-Lately
 	found.outside = append(found.outside, paid)
 }
 
@@ -207,7 +210,6 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 		query.From = max(found.Now-restoredHistory, 0)
 	}
 	cameBack := map[client.ExportID]bool{}
-	var lastPaid order.ID
 	for {
 		history, err := books.History(ctx, query)
 		for _, line := range history.Lines {
@@ -218,12 +220,6 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 			if line.Kind == client.KindReturned {
 				cameBack[*line.Export] = true
 			}
-			if line.Kind == client.KindPaid {
-				if line.Order == lastPaid {
-					found.batches[line.Order] = true
-				}
-				lastPaid = line.Order
-			}
 			to, isInFile := payees[line.Counterparty]
 			stands := line.Kind == client.KindPaid || line.Kind == client.KindExported && !cameBack[*line.Export]
 			if !isInFile || !stands || found.began()-line.Time > runLife {
@@ -231,7 +227,7 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 			}
 			row := order.RunRow{To: to, Amount: -line.Amount, Memo: line.Memo}
 			if run, isRun := found.runOf[line.Order]; !isRun {
-				p.addUnnamed(found, line.Order, earlier(row, line.Time, Sent, ""))
+				found.addUnnamed(line.Order, earlier(row, line.Time, Sent, ""))
 			} else if run != p.run {
 				found.outside = append(found.outside, earlier(row, line.Time, Sent, run))
 			}

@@ -33,16 +33,11 @@ func (all likenesses) add(paid *earlierPayment, shared likeness) {
 	}
 }
 
-// addRecent takes a payment outside the run. One of a payroll may have had both its amount and its memo corrected.
-func (all likenesses) addRecent(paid *earlierPayment, isOfPayroll bool) {
+// addByHand takes a payment that is known to be of no payroll, or any that a single payment is compared with.
+func (all likenesses) addByHand(paid *earlierPayment) {
 	all.add(paid, paid.byAmount())
-	for _, memo := range []string{paid.memo, fold(paid.Memo)} { // They differ if it ends in what may be a period.
-		if memo != "" {
-			all.add(paid, payment{to: paid.to, memo: memo}.byMemo())
-		}
-	}
-	if isOfPayroll {
-		all.add(paid, paid.byPayee())
+	if paid.memo != "" {
+		all.add(paid, paid.byMemo())
 	}
 }
 
@@ -105,22 +100,32 @@ func (p *Payroll) matchRun(found *past, like likenesses) {
 	}
 }
 
-// matchOutside looks for a row that was paid by hand, by a program of level 2, or under another spelling of the run's name.
+// matchOutside looks for a row that was paid by hand, before there were runs, or under another name.
+// A payroll may have had every sum and memo corrected, so its payee is enough.
 func (p *Payroll) matchOutside(found *past, like likenesses) {
 	began := found.began()
+	isNamesake := map[string]bool{}
 	for i := range found.outside {
 		paid := &found.outside[i]
+		if _, known := isNamesake[paid.Run]; !known {
+			isNamesake[paid.Run] = areAlike(paid.Run, p.run)
+		}
 		_, isRow := p.rowOf[paid.payment]
-		mayBeThisOne := found.mayBeOfNamelessPayroll(paid)
 		isRecent := paid.Time > began-Lately || paid.State == Waiting
-		isAnotherRuns := p.run != "" && paid.Run != "" && paid.Run != p.run
+		isAnotherRuns := p.run != "" && paid.Run != ""
 		switch {
-		case isRow && (isRecent || !isAnotherRuns):
-			like.add(paid, paid.exactly())
-		case !isRow && p.run != "" && paid.Run == p.run:
+		case isNamesake[paid.Run] && !isRow:
 			like.add(paid, paid.byPayee())
-		case !isRow && (isRecent || mayBeThisOne):
-			like.addRecent(paid, found.isOfNamelessPayroll(paid))
+			like.add(paid, paid.toAnyone())
+		case isNamesake[paid.Run], paid.mayBeOfAPayroll, isAnotherRuns && isRecent:
+			like.add(paid, paid.byPayee())
+		case isAnotherRuns:
+			continue
+		case !isRow && isRecent:
+			like.addByHand(paid)
+		}
+		if isRow {
+			like.add(paid, paid.exactly())
 		}
 	}
 }

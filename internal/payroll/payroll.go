@@ -28,8 +28,6 @@ type Payroll struct {
 	network *charter.Charter
 	rowOf   map[payment]int
 	run     string // its name, folded. It is empty for a single payment.
-
-	hasBracketedMemo bool
 }
 
 // A Row is one payment of a file. The fields from State on are set by [Payroll.Plan].
@@ -163,7 +161,6 @@ func (p *Payroll) add(record sheet.Row, parseAddress func(string) (charter.Addre
 		return errors.New("with it the total is more than any account can hold")
 	}
 	p.Total += amount
-	p.hasBracketedMemo = p.hasBracketedMemo || periodLabel.MatchString(row.Memo)
 	p.rowOf[row.payment] = len(p.Rows)
 	p.Rows = append(p.Rows, row)
 	return nil

@@ -175,6 +175,8 @@ func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
 		return client.NewProblem(client.Code(code.Code()), fmt.Sprintf(format, args...))
 	}
 	switch {
+	case plan.Account.Home != "" && plan.Payments > 0: // Its ledger could not refuse what its home is paying.
+		return refusal(ledger.NotForVisitors, "a travel purse pays no payroll: pay it from its home account, %s", plan.Account.Home)
 	case slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == Closed }):
 		return refusal(ledger.PayeeClosed, "a payee's account is closed")
 	case slices.ContainsFunc(p.Rows, func(row Row) bool { return row.State == NoAccount }):

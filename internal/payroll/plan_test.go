@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
@@ -93,6 +94,45 @@ func TestAnotherNameAsksForSixDaysAndThenIsAnotherPayroll(t *testing.T) {
 	o.hasPaid(20, 40, 60)
 }
 
+func TestAPayeeOfAnotherRunIsHeldForSixDaysWhateverHerSumAndMemo(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", "ann,10,Wages cai,30,Wages", "")
+	o.network.Now += 5 * day
+	o.pay("May corrected", "ann,11,Pay bo,21,Pay cai,31,Pay", "", similar, due, similar)
+	o.plan("May corrected", "ann,10,Wages ann,1,Bonus", "", similar, similar)
+	o.hasPaid(10, 0, 30)
+	o.network.Now += 2 * day
+	o.plan("week 2", "ann,11,Pay", "", due)
+}
+
+func TestARunHoldsItsPayeesThoughAThousandOrdersHaveFollowedIt(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	o.pay("May", "ann,10,Wages", "")
+	for i := range uint64(client.MaxPage) {
+		o.send(order.PayRun{Run: fmt.Sprint("catch ", i), Follows: i + 1, Rows: []order.RunRow{{To: o.members["bo"].Address(), Amount: 1}}})
+	}
+	o.plan("May corrected", "ann,11,Pay", "", similar)
+}
+
+func TestANameThatDiffersOnlyInMarksAndSpacesHoldsWhatTheRunItselfWould(t *testing.T) {
+	for _, story := range []struct {
+		first, second string
+		want          payroll.State
+	}{
+		{"pay-out 2031-05", "payout 2031-05", similar}, {"wages203105", "Wages 2031/05", similar}, {"w 05", "w05", similar},
+		{"nets+tar", "nets, tar", similar}, {"week 1", "week 10", due}, {"2031-01", "2031-10", due},
+	} {
+		o := newOffice(t, ledgertest.New(2))
+		o.pay(story.first, "ann,10,Wages", "")
+		o.network.Now += 80 * day
+		for _, rows := range []string{"ann,10,Wages", "ann,11,Pay", "bo,10,Wages"} {
+			o.plan(story.second, rows+" cai,7,Late", "", story.want, due)
+		}
+		o.network.Now += 11 * day
+		o.plan(story.second, wages, "", due, due, due)
+	}
+}
+
 func TestLastYearsNameIsRefusedAndNotShownAsPaid(t *testing.T) {
 	o := newOffice(t, ledgertest.New(2))
 	o.pay("March", wages, "")
@@ -138,8 +178,8 @@ func TestAPayrollThatLevel2HalfPaidIsFinishedOnce(t *testing.T) {
 			receipt, _, _ := skerry.Submit(signed)
 			return receipt.Refusal
 		}
-		payAsLevel2("bo", 20_00, "Wages [2031-04]")
-		o.network.Now += 30 * day
+		payAsLevel2("bo", 20_00, "Wages [2031-02]")
+		o.network.Now += 90 * day
 		payAsLevel2("ann", 10_00, "Wages"+label)
 		if _, _, err := o.try("2031-05", wages, payroll.Payer{}); !errors.Is(err, payroll.ErrNoRuns) {
 			t.Errorf("at level 2, planning gives %v", err)
@@ -280,7 +320,7 @@ func TestARunThatHomeHasPaidIsNotPaidAgainFromAPurse(t *testing.T) {
 }
 
 func TestARunThatAPurseBeganIsFinishedAtHome(t *testing.T) {
-	o := newOffice(t, ledgertest.New(2))
+	o := newOffice(t, ledgertest.NewAtLevel3(2))
 	o.travel().pay("May", "ann,9,Pay cai,30,Wages", "")
 	o.network.Now += 30 * day
 	o.pay("May", wages, payroll.SkipSimilar, skipped, due, skipped)
@@ -294,19 +334,25 @@ func TestARunThatAPurseBeganIsFinishedAtHome(t *testing.T) {
 }
 
 func TestHomeAndAPurseThatPlanARunAtOncePayItOnce(t *testing.T) {
-	if knownbug.StillFails(t, "home-and-a-purse-each-pay-one-run", "ann has 2000, want 1000") {
-		return
-	}
 	o := newOffice(t, ledgertest.New(2))
 	purse := o.travel()
-	planned := o.plan("May", wages, "").Parts
-	purse.pay("May", wages, "")
-	o.send(planned...)
+	atHome, abroad := o.plan("May", wages, "").Parts, purse.plan("May", wages, "").Parts
+	if refusal := purse.send(abroad...); refusal != ledger.NotForVisitors {
+		t.Errorf("the purse's order is %s", refusal.Code())
+	}
+	o.send(atHome...)
 	o.hasPaid(10, 20, 30)
 }
 
-func TestAPursePaysARunOnce(t *testing.T) {
-	o := newOffice(t, ledgertest.New(2))
+func TestAPurseIsToldToPayFromHomeThoughItsLedgerWouldLetIt(t *testing.T) {
+	purse := newOffice(t, ledgertest.NewAtLevel3(2)).travel()
+	if obstacle := purse.plan("May", wages, "").Obstacle; obstacle == nil || !strings.Contains(obstacle.Detail, purse.home) {
+		t.Errorf("the obstacle is %v", obstacle)
+	}
+}
+
+func TestAPursePaysARunOnceAtLevel3(t *testing.T) {
+	o := newOffice(t, ledgertest.NewAtLevel3(2))
 	o.payer.Order(order.LoadPurse{Region: 2, Amount: 200_00})
 	o.network.Settle()
 	o.payer = o.payer.In(o.network.Ledgers[1])
@@ -363,7 +409,7 @@ func TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays(t *testing.T) {
 func TestAMemoThatEndsInBracketsHoldsItsRow(t *testing.T) {
 	o := newOffice(t, ledgertest.New(2))
 	o.payer.Order(order.Pay{To: o.members["ann"].Address(), Amount: 10_00, Memo: "Wages[May]"})
-	o.plan("May", "ann,11,Wages[May] ann,12,Wages ann,13,Nets[May]", "", similar, similar, due)
+	o.plan("May", "ann,11,Wages[May] ann,12,wages(may) ann,13,Nets[May]", "", similar, similar, due)
 }
 
 func TestABatchIsRefusedOnlyIfItRepeatsWhatARunHasLatelySent(t *testing.T) {
@@ -376,7 +422,7 @@ func TestABatchIsRefusedOnlyIfItRepeatsWhatARunHasLatelySent(t *testing.T) {
 		}
 	}
 	o.pay("May", wages, "")
-	o.pay("Nets", "cai,2,Nets", "")
+	o.pay("Nets", "cai,2,Nets", payroll.PaySimilar)
 	batch(10_00, ledger.NeedsRun)
 	batch(5_00, ledger.Accepted)
 	o.network.Now += 7 * day

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/payroll"
@@ -79,17 +78,14 @@ func TestAnOldSavedPayrollIsNotPaidAfterARunThatCorrectedEverySum(t *testing.T) 
 	o.hasPaid(19, 38, 0)
 }
 
-func TestAnOldSavedPayrollOfOneRowAbroadIsNotPaidAfterItsRun(t *testing.T) {
-	if knownbug.StillFails(t, "an-old-payroll-can-pass-for-a-payment-by-hand", "cai has 6000, want 3000") {
-		return
-	}
+func TestAnOldPayrollOfOneRowHoldsItsPayeeThoughItsAmountAndMemoAreCorrected(t *testing.T) {
 	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	skerry := o.payer.Region
-	saved := skerry.Sign(o.payer.Account, order.Pay{To: o.members["cai"].Address(), Amount: 30_00, Memo: "Wages"}, o.payer.Secret)
-	skerry.Activate()
-	o.pay("May", "cai,30,Wages", "")
-	skerry.Submit(saved)
-	o.hasPaid(0, 0, 30)
+	o.payer.Order(order.PayMany{Shares: o.misspelt().Shares[:1]})
+	o.payer.Order(order.Pay{To: o.members["cai"].Address(), Amount: 29_00, Memo: "Wagse"})
+	o.payer.Region.Activate()
+	o.network.Now += 80 * day
+	o.pay("May", wages, "", similar, due, similar)
+	o.hasPaid(9, 0, 29)
 }
 
 func TestAnOldPayrollWhoseOwnMemosEndInBracketsHoldsItsPayees(t *testing.T) {
@@ -97,7 +93,7 @@ func TestAnOldPayrollWhoseOwnMemosEndInBracketsHoldsItsPayees(t *testing.T) {
 		later charter.Time
 		memo  string
 		want  payroll.State
-	}{{30 * day, "Wages[net]", similar}, {day, "Wages", similar}, {7 * day, "Wages", due}} {
+	}{{30 * day, "Wages[net]", similar}, {day, "Wages", similar}, {7 * day, "Wages", similar}, {91 * day, "Wages", due}} {
 		o := newOffice(t, ledgertest.NewAtLevel2(2))
 		skerry := o.payer.Region
 		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 9_00, Memo: "Wagse[net]"}}}).Order

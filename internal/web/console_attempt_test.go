@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"strconv"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -16,10 +17,10 @@ func (b tab) loseAnswers(doTheyArrive bool) {
 			if (!url.includes("/v1/orders")) return real(url, options);
 			orders.add(String(options.body));
 			if (!isDeaf) return real(url, options);
-			if (%v) await untilTaken(real)(url, { ...options, signal: null });
+			if (%s === "true") await untilTaken(real)(url, { ...options, signal: null });
 			throw new TypeError();
 		};
-		return true`, doTheyArrive)
+		return true`, strconv.FormatBool(doTheyArrive))
 }
 
 // sendAgain fails unless the only way on is the order that has had no answer.

@@ -166,7 +166,7 @@ func (c *command) send(signed *order.Signed) bool {
 	if c.pause() != nil {
 		return false
 	}
-	if !c.renames || c.isOld || !c.oneIn(8) {
+	if c.isOld || !c.oneIn(8) {
 		return c.submit(signed)
 	}
 	if c.oneIn(2) { // Otherwise it is still on its way.
@@ -216,7 +216,8 @@ func (w *world) complete(p *period) {
 		return
 	}
 	if err != nil || plan.Obstacle != nil || !c.carryOut(rows, plan) {
-		if w.traveler == nil || w.restoredAt == 0 { // A restored purse waits for the trustees' corrections.
+		// A restored purse waits for the trustees' corrections.
+		if w.traveler == nil || w.restoredAt == 0 && w.here.Level() < charter.GatePayrollsFromHome {
 			w.fail("%q cannot be completed: %v, %v", c.name, err, plan.Obstacle)
 		}
 		return

@@ -38,7 +38,7 @@ func (w *world) move() {
 
 // begin gives the old program only untouched periods, since its own guesses are not on trial.
 func (w *world) begin() {
-	if w.renames && w.oneIn(10) {
+	if w.oneIn(10) {
 		w.correctAll()
 		return
 	}
@@ -48,7 +48,7 @@ func (w *world) begin() {
 	switch {
 	case w.here.Level() >= charter.Level3 && w.oneIn(8):
 		c.name = p.otherName()
-	case w.here.Level() >= charter.Level3 && w.renames && w.oneIn(8):
+	case w.here.Level() >= charter.Level3 && w.oneIn(8):
 		c.name = p.nearName()
 	case w.here.Level() >= charter.Level3:
 	case p.isBegun:
@@ -223,9 +223,12 @@ func (w *world) restore() {
 	w.follow()
 }
 
+// activate leaves most purses at level 3, the last at which they pay runs.
 func (w *world) activate() {
-	if w.here.Level() < charter.Level3 {
-		w.tell("level 3 is activated")
-		w.here.Activate()
+	level := w.here.Level()
+	if level < charter.Level3 || level == charter.Level3 && w.oneIn(8) {
+		w.tell("level %d is activated", level+1)
+		w.here.Ledger.Activate(w.Now, level+1)
+		w.here.Flush()
 	}
 }

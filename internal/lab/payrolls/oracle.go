@@ -16,7 +16,7 @@ func (w *world) judgePayments(made []*payment) {
 		return
 	}
 	by := made[0].by
-	if w.renames && w.traveler != nil && by.name != "" && w.here.Level() >= charter.GatePayrollsFromHome {
+	if w.traveler != nil && by.name != "" && w.here.Level() >= charter.GatePayrollsFromHome {
 		w.fail("a purse pays clerk %d's %q, and its home could be paying that too", by.clerk, by.name)
 	}
 	sums, most := map[int]charter.Amount{}, map[int]charter.Amount{}
@@ -38,7 +38,7 @@ func (w *world) judgePayments(made []*payment) {
 			w.fail("paid twice: %v, by clerks %d and %d", p.row, first.by.clerk, by.clerk)
 		}
 		for _, earlier := range wages[p.number] {
-			if earlier != p && !by.file.has(earlier.row) && !earlier.by.file.has(p.row) && w.isSeenAsCorrected(earlier, p) {
+			if earlier != p && !by.file.has(earlier.row) && !earlier.by.file.has(p.row) && isSeenAsCorrected(earlier, p) {
 				w.fail("paid twice: clerk %d's %v, and corrected to clerk %d's %v", earlier.by.clerk, earlier.row, by.clerk, p.row)
 			}
 		}
@@ -49,11 +49,11 @@ func (w *world) judgePayments(made []*payment) {
 }
 
 // isSeenAsCorrected reports whether a wage is still enough like its earlier payment that the manual has it held.
-func (w *world) isSeenAsCorrected(earlier, p *payment) bool {
+func isSeenAsCorrected(earlier, p *payment) bool {
 	if earlier.payee != p.payee {
 		return earlier.amount == p.amount && earlier.by.name == p.by.name && earlier.isRemembered && !earlier.by.isOld && !p.by.isOld
 	}
-	if w.renames && earlier.by.name != "" { // Any run's payment to her holds the row, whatever its sum and memo.
+	if earlier.by.name != "" { // Any run's payment to her holds the row, whatever its sum and memo.
 		return true
 	}
 	return earlier.by.name == p.by.name || earlier.amount == p.amount || earlier.memo == p.memo && p.memo != ""

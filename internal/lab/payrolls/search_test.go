@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
-
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 var (
@@ -21,25 +19,17 @@ var mustSee = []string{
 	"pay_run accepted", "pay_run already_run", "pay_run needs_approval", "propose accepted", "pay_many accepted", "pay_many needs_run",
 	"a row paid", "a row on_its_way", "a row waiting", "a row returned", "a row refunded", "a row similar", "a row skipped",
 	"a payroll in parts", "a replaced purse", "doubt after a restore",
+	"a lost answer", "a payroll corrected under a new name", "pay_run not_for_visitors",
 }
 
-func TestSearchPayrolls(t *testing.T) { search(t, false) }
-
-func TestSearchPayrollsThatAreRenamed(t *testing.T) {
-	if knownbug.StillFails(t, "home-and-a-purse-each-pay-one-run", `paid twice|a purse pays`) {
-		return
-	}
-	search(t, true)
-}
-
-func search(t *testing.T, renames bool) {
+func TestSearchPayrolls(t *testing.T) {
 	var counting sync.Mutex
 	seen := Tally{}
 	players, failed := errgroup.WithContext(t.Context())
 	players.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*stories && failed.Err() == nil; seed++ {
 		players.Go(func() error {
-			tally, err := Play(seed, renames)
+			tally, err := Play(seed)
 			counting.Lock()
 			defer counting.Unlock()
 			for what, times := range tally {

@@ -28,7 +28,6 @@ const (
 type world struct {
 	*ledgertest.Network
 	random       *rand.Rand
-	renames      bool // Clerks rename runs and lose answers, and the oracle holds the planner to that.
 	here, abroad *ledgertest.Region
 
 	payer    ledgertest.Member
@@ -59,9 +58,8 @@ type world struct {
 type Tally map[string]int
 
 // Play plays a seed's story. Its error names the broken promise, and tells the story.
-func Play(seed uint64, renames bool) (Tally, error) {
+func Play(seed uint64) (Tally, error) {
 	w := newWorld(seed)
-	w.renames = renames
 	for range 30 + w.random.IntN(90) {
 		if w.verdict == nil {
 			w.move()
@@ -81,11 +79,7 @@ func Play(seed uint64, renames bool) (Tally, error) {
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), intents: map[order.ID]*intent{}, seen: Tally{}}
-	found := ledgertest.New
-	if w.oneIn(3) {
-		found = ledgertest.NewAtLevel2
-	}
-	w.Network = found(2)
+	w.Network = pick(w, []func(int) *ledgertest.Network{ledgertest.NewAtLevel2, ledgertest.NewAtLevel3, ledgertest.New})(2)
 	w.here, w.abroad = w.Ledgers[0], w.Ledgers[1]
 	for i, region := range []*ledgertest.Region{w.here, w.here, w.here, w.abroad, w.abroad, w.abroad} {
 		w.payees = append(w.payees, region.Member(payeeNames[i], 0))
@@ -118,7 +112,9 @@ func (w *world) loadPurse() {
 
 // finish sends all that is left, and then one clerk completes each payroll undisturbed.
 func (w *world) finish() {
-	w.activate()
+	if w.here.Level() < charter.Level3 {
+		w.activate()
+	}
 	for _, signed := range w.saved {
 		w.submit(signed)
 	}
