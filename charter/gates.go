@@ -12,6 +12,9 @@ const (
 	// GatePayrollsFromHome refuses a payroll's run from a purse.
 	GatePayrollsFromHome = Level4
 
+	// GateProposalsWait leaves a proposal undecided if the treasury cannot afford its approval.
+	GateProposalsWait = Level4
+
 	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
 	GateStoredMeaning = Level4
 

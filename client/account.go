@@ -76,6 +76,7 @@ type Payee struct {
 	NameWithheld bool   `json:"name_withheld,omitempty" doc:"The asker's account has been told too many names lately"`
 	Visitor      string `json:"visitor,omitempty" doc:"For a travel purse, which has no name: the region that its holder is from"`
 	State        string `json:"state" enum:"open,closed,elsewhere" doc:"elsewhere: the address is well formed, and only its own region can say more"`
+	Frozen       bool   `json:"frozen,omitempty" doc:"Told only to a treasurer or a registrar. A frozen account can still be paid"`
 }
 
 // Accounts lists addresses.

@@ -47,6 +47,8 @@ type ProposedPayment struct {
 	Amount charter.Amount `json:"amount"`
 	Memo   string         `json:"memo,omitempty"`
 	State  string         `json:"state,omitempty" enum:"paid,on_its_way,returned,refunded" doc:"What has become of it, once it is approved. returned: another region refused it. refunded: it was cancelled or given back"`
+	Held   bool           `json:"held,omitempty" doc:"It is on its way, and was held by its region's cap on inflow when last heard"`
+	Closed bool           `json:"closed,omitempty" doc:"It has not been paid, and its payee's account is closed"`
 }
 
 // A ProposalPage has some of the last seven days' proposals, newest first.

@@ -37,6 +37,7 @@ type RunPayment struct {
 	Memo     string         `json:"memo,omitempty"`
 	Time     charter.Time   `json:"time"`
 	State    string         `json:"state" enum:"paid,on_its_way,returned,refunded" doc:"returned: its region refused it. refunded: the payer cancelled it, or the payee gave all of it back"`
+	Held     bool           `json:"held,omitempty" doc:"It is on its way, and was held by its region's cap on inflow when last heard"`
 	Refunded charter.Amount `json:"refunded,omitempty" doc:"What the payee has given back"`
 }
 

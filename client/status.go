@@ -140,10 +140,12 @@ type PeerStatus struct {
 	Known   uint64 `json:"known" doc:"Its exports to us that we know to exist"`
 	Decided uint64 `json:"decided" doc:"Those that we have imported or refused"`
 
-	Cap    *charter.Amount `json:"cap,omitempty" doc:"The cap on net inflow from it, if there is one"`
-	Inflow charter.Amount  `json:"inflow,omitempty"`
-	Held   uint64          `json:"held,omitempty" doc:"Its exports that wait for room under the cap"`
-	Halted string          `json:"halted,omitempty" doc:"Why a stream with it has stopped"`
+	Cap       *charter.Amount `json:"cap,omitempty" doc:"The cap on net inflow from it, if there is one"`
+	Inflow    charter.Amount  `json:"inflow,omitempty"`
+	Held      uint64          `json:"held,omitempty" doc:"Its exports that wait for room under the cap"`
+	Room      *charter.Amount `json:"room,omitempty" doc:"About how much more it would take from this region under the charter's cap, if that can be told"`
+	HoldsOurs bool            `json:"holds_ours,omitempty" doc:"Its cap held some of our exports when last heard"`
+	Halted    string          `json:"halted,omitempty" doc:"Why a stream with it has stopped"`
 }
 
 // An Alarm needs an operator.

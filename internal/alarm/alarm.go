@@ -46,6 +46,7 @@ var advised = map[string]advice{
 	"backup_overdue":         {today, "Run `islandline backup make` now, and then read `journalctl -u islandline-backup`."},
 	"cap_reached":            {today, "After a restore, book the corrections first. Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
 	"clock_wrong":            {today, "Set the clock of the node that is named."},
+	"exports_held":           {today, "Run `islandline audit`, and ask the trustees to renew the cap. Payers may cancel meanwhile."},
 	"follower_copy_damaged":  {today, "Make a backup now. Then read `journalctl -u islandline-follower` on the follower's machine, and check its drive."},
 	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},
 	"key_missing":            {today, "Restart the node. If the alarm stays, rotate its keys again."},

@@ -106,6 +106,7 @@ func (s *Server) peekPayee(ctx context.Context, text string) (out client.Payee, 
 	if account.Closed {
 		out.State = "closed"
 	}
+	out.Frozen = isOfficer && (account.Frozen || account.FrozenAtHome)
 	if isOfficer || isMember && s.namesTold.allow(asker, account.ID, time.Since(started)) {
 		out.Name = account.Name
 		if account.Visitor() {

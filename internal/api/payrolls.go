@@ -42,6 +42,7 @@ type PayrollPlan struct {
 	NeedsApproval bool           `json:"needs_approval" doc:"The parts must be proposed"`
 	Obstacle      string         `json:"obstacle,omitempty" doc:"Why none of them should be sent"`
 	Doubt         string         `json:"doubt,omitempty" doc:"Why some may have been paid all the same, for the treasurer to read"`
+	Room          []string       `json:"room,omitempty" doc:"How the rows for each other region stand to its cap on inflow, for the treasurer to read"`
 	Generation    uint32         `json:"generation" doc:"The generation that was read, and that they must be signed for"`
 }
 
@@ -176,7 +177,19 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 	if plan.Obstacle != nil {
 		out.Obstacle = plan.Obstacle.Detail
 	}
-	return out, nil
+	peers, err := s.roomAtPeers(ctx)
+	out.Room = wages.RoomAbroad(s.node.Region(), peers)
+	return out, err
+}
+
+func (s *Server) roomAtPeers(ctx context.Context) (peers []client.PeerStatus, err error) {
+	err = s.peek(ctx, func(view *store.View) error {
+		for _, peer := range view.Peers() {
+			peers = append(peers, client.PeerStatus{ID: peer.Region, Room: s.roomAt(view.View, peer)})
+		}
+		return nil
+	})
+	return peers, err
 }
 
 // treasuryBooks reads as a client would, a short turn at a time, so that no payment waits behind a long payroll.
@@ -217,7 +230,7 @@ func (b treasuryBooks) Payees(ctx context.Context, accounts []charter.AccountID)
 		if !exists {
 			return client.Payee{}
 		}
-		return client.Payee{Name: account.Name, State: map[bool]string{false: "open", true: "closed"}[account.Closed]}
+		return client.Payee{Name: account.Name, Frozen: account.Frozen || account.FrozenAtHome, State: map[bool]string{false: "open", true: "closed"}[account.Closed]}
 	})
 }
 

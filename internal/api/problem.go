@@ -76,6 +76,7 @@ var rejections = []struct {
 	{ledger.ErrFenced, client.CodeFenced},
 	{ledger.ErrBeforeRestore, client.CodeBeforeRestore},
 	{ledger.ErrEraNeeded, client.CodeEraNeeded},
+	{ledger.ErrUnaffordable, client.CodeCannot},
 	{ledger.ErrFutureGeneration, client.CodeFutureGeneration},
 }
 

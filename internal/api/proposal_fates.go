@@ -14,11 +14,15 @@ func (s *Server) paymentsWithFates(view *store.View, draft *order.Signed) []clie
 	payments := s.paymentsOf(view, draft.Body)
 	receipt, _, decided := view.Answered(draft)
 	if !decided || receipt.Refusal != ledger.Accepted {
+		for at, row := range order.PaymentsOf(draft.Body, draft.Region) {
+			payments[at].Closed = isClosed(view, row.To)
+		}
 		return payments
 	}
+	capped := payroll.NewCapped(view.View)
 	follow := func(at int, paid ledger.RunPayment) {
 		state, _ := payroll.Fate(view.View, charter.Treasury, paid)
-		payments[at].State = string(state)
+		payments[at].State, payments[at].Held = string(state), capped.Holds(state, paid)
 	}
 	switch body := draft.Body.(type) {
 	case order.PayRun:
@@ -35,4 +39,12 @@ func (s *Server) paymentsWithFates(view *store.View, draft *order.Signed) []clie
 		}
 	}
 	return payments
+}
+
+func isClosed(view *store.View, payee charter.Address) bool {
+	if payee.Region != view.Region() {
+		return false
+	}
+	account, _ := view.Account(payee.Account)
+	return account.Closed
 }

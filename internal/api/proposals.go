@@ -109,6 +109,11 @@ func (s *Server) obstacleToApproval(view *store.View, waiting charter.Amount, fi
 			return "an earlier proposal of the same payroll must be approved first"
 		}
 	}
+	for _, row := range order.PaymentsOf(first, s.node.Region()) {
+		if isClosed(view, row.To) {
+			return "the account " + s.format(row.To) + " is closed, so it should be declined, and proposed again without that payee"
+		}
+	}
 	if pay, is := first.(order.Pay); is && pay.DeliverBy != 0 && pay.DeliverBy < s.node.Now() && pay.To.Region != s.node.Region() {
 		return "its time for delivery has passed, so it could only come back, and should be declined"
 	}

@@ -114,3 +114,25 @@ func TestAProposedRefundOfACorrectedLineNamesItsPayer(t *testing.T) {
 		t.Errorf("the refund is shown as for %s, want %s", got, want)
 	}
 }
+
+func TestOfTwoApprovalsWithFundsForOneTheSecondGoesOnWaiting(t *testing.T) {
+	r := startLimited(t)
+	balance := must(r.client.As(r.officers.Treasurer).Account(r.ctx, charter.Treasury))(t).Balance
+	var approvals []*order.Signed
+	for range 2 {
+		draft := order.Order{
+			Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindPay), Body: order.Pay{To: r.at(bob), Amount: balance},
+			NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+		}
+		r.decree(order.Propose{Orders: must(draft.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+		approvals = append(approvals, must(draft.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t))
+	}
+	// Both officers have read that nothing is in the way.
+	must(r.client.Submit(r.ctx, approvals[0]))(t)
+	refused(r.client.Submit(r.ctx, approvals[1]))(t, client.CodeCannot)
+	if second := r.newestProposal(t); second.State != client.ProposalWaiting || second.Obstacle == "" {
+		t.Errorf("the second is %s, with the obstacle %q", second.State, second.Obstacle)
+	}
+	r.decree(order.Issue{Number: 100, Amount: balance}, r.Network.Trustees[:2]...)
+	must(r.client.Submit(r.ctx, approvals[1]))(t)
+}

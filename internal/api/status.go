@@ -193,12 +193,20 @@ func (s *Server) peerStatus(view ledger.View, peer ledger.Peer, halts []ledger.H
 	if peer.Cap != 0 {
 		status.Cap = &peer.Cap
 	}
+	status.Room, status.HoldsOurs = s.roomAt(view, peer), view.HasHeld(peer.Region)
 	for _, halt := range halts {
 		if halt.Stream.Source == peer.Region || halt.Stream.Destination == peer.Region {
 			status.Halted = halt.Why
 		}
 	}
 	return status
+}
+
+func (s *Server) roomAt(view ledger.View, peer ledger.Peer) *charter.Amount {
+	if room, known := view.RoomAt(peer, s.node.Charter()); known {
+		return &room
+	}
+	return nil
 }
 
 // knownExports is how many exports a peer has made to us, by its newest

@@ -33,7 +33,10 @@ func (n *limited) approve(draft *order.Signed) ledger.Receipt {
 
 func TestARunsOrderPaysAllOrNoneAndOnlyOnTheSumsThatItStates(t *testing.T) {
 	n := limitTreasury(t)
-	n.gets(n.approve(n.draft(n.wages(0, 6000))), ledger.InsufficientFunds)
+	dear, _ := n.draft(n.wages(0, 6000)).Order.Sign(n.Regions[1].Treasurer, n.Regions[1].Registrars[0])
+	if _, _, err := n.skerry.Submit(dear); err != ledger.ErrUnaffordable {
+		t.Errorf("a run that is too dear gives %v", err)
+	}
 	n.gets(n.skerry.Treasury().Order(n.wages(0, 51)), ledger.NeedsApproval)
 	declined := n.draft(n.wages(0, 1))
 	n.skerry.Submit(declined)

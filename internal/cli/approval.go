@@ -94,13 +94,15 @@ func (s *session) describeProposal(region *charter.Region, proposal client.Propo
 		if draft.CheckFor(s.charter.Network, region.ID) != nil || draft.Account != charter.Treasury || !draft.ID.IsDraft() || order.Commits(draft.Body) == 0 {
 			return nil, failf("the proposal holds an order that is no spending of this treasury's. Tell the trustees")
 		}
-		names := map[string]string{}
+		names, remarks := map[string]string{}, map[string]string{}
 		for _, payment := range proposed.Payments {
-			names[payment.To] = payment.Name
+			if names[payment.To] = payment.Name; payment.Closed {
+				remarks[payment.To] = "its account is closed"
+			}
 		}
 		row := func(to string, amount charter.Amount, note string) {
 			payments++
-			p.line("  %s\t%s\t%15s\t%s\t%s %s", to, oneLine(names[to]), s.charter.Currency.Number(amount), note, proposed.State, proposed.Refusal)
+			p.line("  %s\t%s\t%15s\t%s\t%s %s", to, oneLine(names[to]), s.charter.Currency.Number(amount), note, proposed.State, remarks[to])
 		}
 		for _, payment := range order.PaymentsOf(draft.Body, region.ID) {
 			row(s.charter.FormatAddress(payment.To), payment.Amount, fmt.Sprintf("%q", payment.Memo))
@@ -116,6 +118,9 @@ func (s *session) describeProposal(region *charter.Region, proposal client.Propo
 			}
 		case order.Standing:
 			row(s.regionName(body.Region)+"'s treasury", body.Cap, fmt.Sprintf("at most, in top-ups to %s whenever it is below %s", s.money(body.High), s.money(body.Low)))
+		}
+		if proposed.Refusal != "" {
+			p.line("None of that was paid: %s.", proposed.Refusal)
 		}
 		total += order.Commits(draft.Body)
 	}
@@ -168,7 +173,7 @@ func (c approveCommand) Run(s *session) error {
 	return s.report(fields{"proposal": proposal.Number, "total": total}, "Approved %s.", s.money(total))
 }
 
-// checkApprovable keeps an approval from being sent to a refusal, which would be final.
+// checkApprovable keeps an approval from being sent to a refusal, which may be final.
 func checkApprovable(proposal client.Proposal) error {
 	if proposal.Obstacle == "" {
 		return nil

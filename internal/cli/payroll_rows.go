@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/sheet"
 )
@@ -29,13 +30,26 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	if plan.Doubt != "" {
 		p.line("%s", plan.Doubt)
 	}
+	room := r.roomAbroad()
+	for _, remark := range room {
+		p.line("%s", remark)
+	}
 	if plan.Obstacle != nil {
 		p.line("It cannot be paid: %s.", plan.Obstacle.Detail)
 	} else if plan.NeedsApproval {
 		p.line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle},
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room},
 		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
+}
+
+// roomAbroad does without the region's figures if it cannot have them, since they stop no payment.
+func (r *payrollRun) roomAbroad() []string {
+	var status client.Status
+	if r.payer.account == charter.Treasury {
+		status, _ = r.payer.Status(r.s.patience())
+	}
+	return r.RoomAbroad(r.payer.region.ID, status.Peers)
 }
 
 func (r *payrollRun) list(rows []payroll.Row, most int) *page {
@@ -63,8 +77,18 @@ var stateWords = map[payroll.State]string{
 	payroll.Closed: "is closed", payroll.NoAccount: "has never been opened",
 }
 
+func wordsFor(row payroll.Row) string {
+	if row.Capped {
+		return "held by its region's cap"
+	}
+	return stateWords[row.State]
+}
+
 func (r *payrollRun) stateOf(row payroll.Row) string {
-	words := stateWords[row.State]
+	words := wordsFor(row)
+	if row.Frozen {
+		words += " (the account is frozen)"
+	}
 	switch like := row.Like; {
 	case like != nil:
 		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.s.money(like.Amount), oneLine(like.Memo), stateWords[like.State], when(like.Time))
@@ -84,27 +108,31 @@ func (r *payrollRun) stateOf(row payroll.Row) string {
 
 // summary is empty if every row is due.
 func (r *payrollRun) summary() *page {
-	var states []payroll.State
-	rows, totals := map[payroll.State]int{}, map[payroll.State]charter.Amount{}
+	var states []string
+	rows, totals := map[string]int{}, map[string]charter.Amount{}
 	for _, row := range r.Rows {
-		if rows[row.State]++; rows[row.State] == 1 {
-			states = append(states, row.State)
+		state := wordsFor(row)
+		if rows[state]++; rows[state] == 1 {
+			states = append(states, state)
 		}
-		totals[row.State] += row.Amount
+		totals[state] += row.Amount
 	}
 	var p page
 	for _, state := range states {
-		if rows[payroll.Due] < len(r.Rows) {
-			p.line("%s:\t%s\t%s", stateWords[state], count(rows[state], "row"), r.s.money(totals[state]))
+		if rows[stateWords[payroll.Due]] < len(r.Rows) {
+			p.line("%s:\t%s\t%s", state, count(rows[state], "row"), r.s.money(totals[state]))
 		}
 	}
 	return &p
 }
 
-// tellOfRun says whether the run is new, and lists the rows that are left out.
+// tellOfRun says whether the run is new, and how it stands to the caps abroad. It lists the rows that are left out.
 func (r *payrollRun) tellOfRun(plan payroll.Plan) {
 	if latest := plan.LatestRuns(); plan.IsNew && len(latest) > 0 {
 		fmt.Fprintf(r.s.stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
+	}
+	for _, remark := range r.roomAbroad() {
+		fmt.Fprintln(r.s.stderr, remark)
 	}
 	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
 		fmt.Fprintf(r.s.stderr, "This command passes over %s of %s:\n%s", count(len(left), "row"), r.File, r.list(left, mostRowsShown))

@@ -271,6 +271,8 @@ func (s *session) peerRemark(peer client.PeerStatus) string {
 		return "HALTED: " + peer.Halted
 	case peer.Paused:
 		return "paused"
+	case peer.HoldsOurs:
+		return "its cap on inflow holds payments from here"
 	case peer.Held > 0:
 		return fmt.Sprintf("%s held by the cap on inflow", count(peer.Held, "import"))
 	case peer.Known > peer.Decided:

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -21,6 +22,13 @@ const MaxProposals = 1024
 func (l *Ledger) LacksApproval(now charter.Time, signed *order.Signed) bool {
 	cost := l.costAlone(signed)
 	return cost != 0 && (signed.ID.IsDraft() || cost > l.view.leftOf(l.charter.TreasuryLimit, charter.Treasury, l.countedAt(now)))
+}
+
+// ErrUnaffordable is no refusal, since that would end the proposal for good.
+var ErrUnaffordable = errors.New("the treasury's balance is too small, so the proposal goes on waiting")
+
+func (l *Ledger) waitsForFunds(o *order.Order, refusal Refusal) bool {
+	return refusal == InsufficientFunds && o.IsProposed() && l.Level() >= charter.GateProposalsWait
 }
 
 // LeftAlone returns how much more one officer may spend from the treasury, if the charter has a limit.

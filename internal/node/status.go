@@ -135,6 +135,9 @@ func (n *Node) alarms(disk datadir.Space) (alarms []Alarm) {
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
 		}
 		for _, peer := range view.Peers() {
+			if view.HasHeld(peer.Region) {
+				raise("exports_held", "payments to %s are held there by its cap on inflow", held.RegionName(peer.Region))
+			}
 			if peer.Waiting > 0 && peer.Uncounted {
 				raise("cap_reached", "imports from %s wait until the trustees have booked the corrections with it, or renewed the cap: %d so far",
 					held.RegionName(peer.Region), peer.Waiting)

@@ -65,6 +65,7 @@ type earlierPayment struct {
 	payment
 	SimilarPayment
 	refunded charter.Amount
+	isCapped bool
 	// mayBeOfAPayroll is set if it has no run that is known, and yet nothing shows that it was made by hand.
 	mayBeOfAPayroll bool
 }
@@ -156,7 +157,7 @@ func (p *Payroll) readRun(ctx context.Context, books Books, name string) (*past,
 				return nil, err
 			}
 			paid := earlier(order.RunRow{To: to, Amount: sent.Amount, Memo: sent.Memo}, sent.Time, State(sent.State), name)
-			paid.refunded = sent.Refunded
+			paid.refunded, paid.isCapped = sent.Refunded, sent.Held
 			found.inRun = append(found.inRun, paid)
 			found.sums[to] += sent.Amount
 		}

@@ -54,7 +54,7 @@ func (all likenesses) of(row payment) *earlierPayment {
 func (p *Payroll) match(found *past, answer Answer) {
 	for at := range p.Rows {
 		row := &p.Rows[at]
-		row.State, row.Time, row.Refunded, row.Like = Due, 0, 0, nil
+		row.State, row.Time, row.Refunded, row.Like, row.Capped = Due, 0, 0, nil, false
 	}
 	like := likenesses{}
 	p.matchRun(found, like)
@@ -91,7 +91,7 @@ func (p *Payroll) matchRun(found *past, like likenesses) {
 			like.add(paid, paid.toAnyone())
 		case isRow && !p.Rows[at].State.IsDone():
 			row := &p.Rows[at]
-			row.State, row.Time, row.Refunded = paid.State, paid.Time, paid.refunded
+			row.State, row.Time, row.Refunded, row.Capped = paid.State, paid.Time, paid.refunded, paid.isCapped
 			delete(like, paid.exactly()) // A row that was sent again has had its answer.
 			if paid.State == Refunded {
 				like.add(paid, paid.exactly())

@@ -40,6 +40,8 @@ type Row struct {
 
 	State    State           `json:"state" enum:"due,returned,refunded,paid,on_its_way,waiting,similar,skipped,closed,no_account"`
 	Name     string          `json:"name,omitempty" doc:"The name of the account, if it is in this region"`
+	Frozen   bool            `json:"frozen,omitempty" doc:"The account can be paid, and cannot spend. Only a treasury is told"`
+	Capped   bool            `json:"held,omitempty" doc:"It is on its way, and was held by its region's cap on inflow when last heard"`
 	Time     charter.Time    `json:"time,omitempty" doc:"When it was sent or proposed"`
 	Refunded charter.Amount  `json:"refunded,omitempty" doc:"What the payee has given back"`
 	Like     *SimilarPayment `json:"like,omitempty" doc:"The earlier payment that the row may repeat"`

@@ -159,7 +159,7 @@ func (p *Payroll) LookUp(ctx context.Context, books Books, here charter.RegionID
 		if !found || row.to.Region != here {
 			continue
 		}
-		row.Name = payees[i].Name
+		row.Name, row.Frozen = payees[i].Name, payees[i].Frozen
 		if row.State.IsDue() && payees[i].State == "" {
 			row.State = NoAccount
 		} else if row.State.IsDue() && payees[i].State == "closed" {

@@ -11,10 +11,10 @@ import * as money from "/lib/money.js";
 import { badge, facts, figure, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { moment, plural, sentence } from "/lib/words.js";
+import { moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
-/** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string, state?: string }[] }} Proposed */
+/** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string, state?: string, held?: boolean, closed?: boolean }[] }} Proposed */
 /** @typedef {{ number: number, title: string, by: string, made: number, state: string, payments: number, total: number, waiting: number, obstacle?: string, orders?: Proposed[] }} Proposal */
 
 /** @type {Record<string, [tone: string, words: string]>} */
@@ -37,6 +37,12 @@ const fates = {
   returned: { tone: "bad", state: "Sent back", detail: "Its island refused it, and the treasury has the money again." },
   refunded: { tone: "bad", state: "Refunded", detail: "It was cancelled, or given back." },
 };
+
+/** What is so of one payment alone. @param {Proposed["payments"][number]} payment */
+function fateOf({ state = "paid", held, closed }) {
+  if (closed) return { tone: "bad", state: "Account closed" };
+  return held ? { tone: "bad", state: "Held", detail: "Its island's cap on inflow has no room for it yet." } : fates[state];
+}
 
 /** @param {Console} app */
 async function readAll({ network, keys }) {
@@ -105,16 +111,18 @@ export async function proposal({ network, keys }, query, signal) {
   const trouble = history.state?.trouble;
   /** @type {Proposal} */
   const { number, title, by, made, state, total, waiting, obstacle, orders = [] } = await here.ask(`/v1/proposals/${Number(query.number)}`, { key: keys.approver });
-  const payments = orders.flatMap(({ kind, state, refusal, payments }) =>
-    payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: refusal ? sentence(refusal) : kinds[kind], ...fates[payment.state ?? "paid"] })),
+  const payments = orders.flatMap(({ kind, state, payments }) =>
+    payments.map((payment) => ({ ...payment, tone: states[state][0], state: states[state][1], detail: kinds[kind], ...fateOf(payment) })),
   );
+  // The ledger gives one reason for a whole order, though it may be so of a single row.
+  const refusals = new Set(orders.map(({ refusal }) => refusal).filter(Boolean));
   const drafts = orders.filter(isWaiting).map(({ order }) => fromBase64(order));
   const second = keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && [here.treasurers, here.registrars].flat().includes(id));
 
   // The screen is read again, so that it shows what the ledger did and not what was asked.
   /** @param {any[]} problems */
   const showOutcome = (problems) => signal.aborted || replace("proposal", { number }, /** @type {any} */ ({ trouble: problems[0]?.message }));
-  // A refusal would be final, and this screen may have been open for long.
+  // A refusal may be final, and this screen may have been open for long.
   async function approve() {
     const now = await here.ask(`/v1/proposals/${number}`, { key: keys.approver });
     return showOutcome(now.obstacle || !isWaiting(now) ? [] : await sendAll(network, second, drafts, (draft) => countersign(draft, second)));
@@ -125,8 +133,9 @@ export async function proposal({ network, keys }, query, signal) {
   return [
     heading(`Proposal ${number}`, "#approvals"),
     state === "unknown" && note("bad", "The region has since been restored. If this had been approved, its payees on other islands have the money: ask them."),
+    [...refusals].map((refusal) => note("bad", `It was refused whole: ${refusal}.`)),
     obstacle && note("bad", `It cannot be approved now: ${obstacle}.`),
-    trouble && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
+    trouble && !obstacle && state === "waiting" && note("bad", `${trouble} It is safe to try again: nothing is paid twice.`),
     h(
       "section.card.stack",
       h("div.centred", figure(total), badge(...states[state])),

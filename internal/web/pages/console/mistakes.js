@@ -46,9 +46,9 @@ async function requestNotes(account, requests, signal) {
 function onItsWayBadge(account, line, ask) {
   const element = h("span");
   account.ask(`/exports/${line.export}`).then(
-    (/** @type {{ state: string }} */ { state }) => {
+    (/** @type {{ state: string, held?: boolean }} */ { state, held }) => {
       if (state === "refunded") ask.remove();
-      show(element, state === "refunded" ? badge("bad", "Sent back") : state !== "imported" && badge("wait", "On its way"));
+      show(element, state === "refunded" ? badge("bad", "Sent back") : state !== "imported" && (held ? badge("bad", "Held") : badge("wait", "On its way")));
     },
     () => show(element, badge("plain", "Not known to have arrived")),
   );

@@ -16,8 +16,8 @@ import { count, moment, plural, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ title: string, content: Uint8Array, run?: string, column?: string, similar?: string, isTyped?: boolean }} Source */
-/** @typedef {{ line: number, to: string, amount: number, memo?: string, state: string, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
-/** @typedef {{ titles: string[], rows: Row[], parts: { body: string, id?: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, generation: number }} Plan */
+/** @typedef {{ line: number, to: string, amount: number, memo?: string, state: string, held?: boolean, frozen?: boolean, time?: number, refunded?: number, like?: { amount: number, memo: string, time: number, state: string, run?: string, to?: string } }} Row */
+/** @typedef {{ titles: string[], rows: Row[], parts: { body: string, id?: string }[], total: number, new: boolean, latest?: string[], needs_approval: boolean, obstacle?: string, doubt?: string, room?: string[], generation: number }} Plan */
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
@@ -146,15 +146,18 @@ export async function reviewPayroll(app, source, signal) {
 }
 
 /** @param {Plan} plan @param {Source} source @param {boolean} hasRun */
-function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval, new: isNew, latest }, { isTyped, run }, hasRun) {
+function warnings({ rows, titles, obstacle, doubt, room = [], needs_approval: needsApproval, new: isNew, latest }, { isTyped, run }, hasRun) {
   const among = (/** @type {string[]} */ ...wanted) => rows.filter(({ state }) => wanted.includes(state)).length;
   const [done, similar] = [among("paid", "on_its_way", "waiting"), among("similar", "refunded")];
+  const frozen = rows.filter((row) => row.frozen && isDue(row)).length;
   const again = "If they are due again in a new month or week, give the run its name.";
   return [
     !isTyped && titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
     !isTyped && isNew && latest && note("plain", `“${run}” is a new run. The latest are ${latest.map((name) => `“${name}”`).join(", ")}.`),
     obstacle && note("bad", `Nothing can be paid: ${obstacle}.`),
     doubt && note("bad", doubt),
+    room.map((remark) => note("plain", remark)),
+    frozen > 0 && note("wait", `To frozen accounts, which can be paid but cannot spend: ${plural(frozen, "payment")}.`),
     done > 0 && !hasRun && note("wait", `Already paid or proposed, and not paid again: ${plural(done, "payment")}. ${again}`),
     similar > 0 &&
       note("bad", `Similar to earlier payments, or refunded: ${plural(similar, "row")}. Nothing is paid until you say below whether they were paid.`, !isTyped && ` If only some were, delete those from the file. ${done ? "" : again}`),
@@ -164,11 +167,12 @@ function warnings({ rows, titles, obstacle, doubt, needs_approval: needsApproval
 
 /** @param {Row} row @param {number} [declinedIn] a proposal of the same payment */
 function describe(row, declinedIn) {
-  const [tone, state] = states[row.state];
-  if (declinedIn && row.state === "due" && !row.like) return { ...row, tone, state, detail: `Declined before, in proposal ${declinedIn}` };
+  const [tone, state] = row.held ? ["bad", "Held"] : states[row.state];
+  const declinedBefore = declinedIn && row.state === "due" && `Declined before, in proposal ${declinedIn}`;
   const when = row.time && moment(row.time);
   const { like, refunded } = row;
   const earlier = like && [`Earlier: ${money.format(like.amount)}`, `“${like.memo}”`, states[like.state][1].toLowerCase(), moment(like.time), like.to && `to ${like.to}`, like.run && `in the run “${like.run}”`];
-  const detail = (earlier ?? [when, refunded && `${money.format(refunded)} was given back`]).filter(Boolean).join(", ");
+  const own = [declinedBefore, when, refunded && `${money.format(refunded)} was given back`, row.held && "its island's cap on inflow has no room for it yet"];
+  const detail = [row.frozen && "The account is frozen", ...(earlier ?? own)].filter(Boolean).join(", ");
   return { ...row, tone, state, detail: detail || undefined };
 }
