@@ -22,36 +22,36 @@ func payrolls(t *trial) {
 	for _, firm := range t.crowd.Visit(r).Open(3, clerkFunds) {
 		desks := []*rig.Desk{t.deskFor(firm), t.NewDesk()}
 		rig.Copy(desks[0].Path("keys"), desks[1].Path(""))
-		earlier := sums{}
+		earlier := paidBefore{}
 		firms = append(firms, func(t *trial) { t.payWages(firm, desks, earlier) })
 	}
 	branch := t.NewDesk()
 	rig.Copy(t.Office().Path("keys"), branch.Path(""))
-	earlier := sums{}
+	earlier := paidBefore{}
 	firms = append(firms, func(t *trial) { t.payAndPropose(r, branch, earlier) })
 	t.trade(60)
 	t.repeatUnderFaults(r, 20*time.Second, 1, firms...)
 	t.finish()
 }
 
-// sums has the payee and amount of each row in a firm's earlier files.
-type sums map[string]bool
+// paidBefore has the payees of a firm's earlier files.
+type paidBefore map[string]bool
 
-// answerFor notes a new file. If it repeats a sum by chance, it returns the flag by which a clerk says that the row is new.
+// answerFor notes a new file. If it pays someone again, it returns the flag by which a clerk says that the row is new.
 // Any other file must be paid with no question.
-func (earlier sums) answerFor(rows []string) (flags []string) {
-	sumOf := func(row string) string { return row[:strings.LastIndex(row, ",")] }
-	if slices.ContainsFunc(rows, func(row string) bool { return earlier[sumOf(row)] }) {
+func (earlier paidBefore) answerFor(rows []string) (flags []string) {
+	payeeOf := func(row string) string { return row[:strings.Index(row, ",")] }
+	if slices.ContainsFunc(rows, func(row string) bool { return earlier[payeeOf(row)] }) {
 		flags = []string{"--similar", "pay"}
 	}
 	for _, row := range rows {
-		earlier[sumOf(row)] = true
+		earlier[payeeOf(row)] = true
 	}
 	return flags
 }
 
 // payWages pays one new file, from two computers that have the same key.
-func (t *trial) payWages(firm crowd.Member, desks []*rig.Desk, earlier sums) {
+func (t *trial) payWages(firm crowd.Member, desks []*rig.Desk, earlier paidBefore) {
 	rows, errands := t.drawWages(firm)
 	answer, name := earlier.answerFor(rows), rows[0]
 	run := func(flags ...string) []string { // Each run's file is sorted and saved in its own way.
@@ -83,7 +83,7 @@ func (t *trial) payWages(firm crowd.Member, desks []*rig.Desk, earlier sums) {
 }
 
 // payAndPropose has a treasury's file paid directly at one computer, while it is proposed and approved at the office.
-func (t *trial) payAndPropose(r *rig.Region, desk *rig.Desk, earlier sums) {
+func (t *trial) payAndPropose(r *rig.Region, desk *rig.Desk, earlier paidBefore) {
 	rows, errands := t.drawWages(t.crowd.Towns[r.ID].Treasury)
 	file := t.NewFile("wages")
 	rig.Must(os.WriteFile(file, []byte(strings.Join(rows, "\n")), 0o600))

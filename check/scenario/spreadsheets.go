@@ -63,7 +63,7 @@ var waysToSave = []func(rows string) string{
 	},
 }
 
-// A firm never pays one sum twice, so none of its rows is similar to another.
+// A firm never pays one sum twice, so each of its rows is owed, though it may have paid that payee lately.
 type firm struct {
 	crowd.Member
 	desk *rig.Desk
@@ -87,7 +87,7 @@ func (t *trial) drawTable(f *firm, promised int) (rows string, errands []*record
 func (t *trial) runTable(f *firm, table, flag string) record.Command {
 	file := t.NewFile("table")
 	rig.Must(os.WriteFile(file, []byte(table), 0o600))
-	args := []string{"payroll", file, "--run", fmt.Sprint("wages ", f.sum), "--account", t.written(f.Member), flag}
+	args := []string{"payroll", file, "--run", fmt.Sprint("wages ", f.sum), "--account", t.written(f.Member), "--similar", "pay", flag}
 	if flag == "--yes" {
 		args = append(args, "--resume") // A fault may cut it short.
 	}
