@@ -1,8 +1,8 @@
-# Some headings in other units are read as sums
+# Some headings in other units were read as sums
 
 - Kind: wrong answer
-- State: open
-- Test: `cli.TestAHeadingInAnUnknownUnitIsRefused`
+- State: fixed
+- Test: `cli.TestAHeadingInAnUnknownUnitIsRefused`, `sheet.TestOnlyTheColumnThatAPersonNamesIsTakenForTheAmount`, `web.TestATreasurerNamesTheColumnOfSumsToPay`
 
 ## How it showed
 
@@ -12,11 +12,12 @@ A model acting as a tester previewed payrolls headed `Payment in yen`, `Total in
 
 A heading must have only known words if it has one of the amount's own names. "Payment", "total" and "net" are not among those, and most numbers are passed over.
 
-## What was tried
+## How it was fixed
 
-[Known words, a list of units, and then both](headings-were-refused-for-words-and-not-for-units.md). Each tester found headings that were wrongly read, and others that were wrongly refused, such as `Betrag (brutto)`.
-Only a demand for one exact heading would end both, and that refuses files that the last release pays.
+Only `amount` is believed. With any other heading the refusal lists the columns, and the clerk names one.
 
-## Known issue
+Tried before that: [known words, a list of units, and then both](headings-were-refused-for-words-and-not-for-units.md). Each tester found headings that were wrongly read, and others that were wrongly refused, such as `Betrag (brutto)`.
 
-Head the column `amount`, and check the total that the preview shows.
+## What it cost
+
+Files headed `Net pay` or `Betrag` need `--amount-column`. So does a title whose second cell stands over the amounts, since nothing tells it from a header.
