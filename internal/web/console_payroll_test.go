@@ -45,7 +45,7 @@ func TestOnlyTheRowWhosePayeeHasClosedSaysSo(t *testing.T) {
 	}
 	registrar.reload()
 	registrar.see("Not paid 1 payment, 3.00", "Account closed 1 payment, 5.00")
-	if row := registrar.read(`document.querySelector("tbody tr").innerText`); row == "" || strings.Contains(row, "closed") {
+	if row := registrar.read(`[...document.querySelectorAll("tbody tr")].find((row) => row.innerText.includes("Peat")).innerText`); row == "" || strings.Contains(row, "closed") {
 		t.Errorf("Ann's row says %q", row)
 	}
 }
