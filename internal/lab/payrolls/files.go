@@ -124,7 +124,7 @@ func (w *world) correctAll() {
 	f := slices.Clone(pickRecent(w, p.files))
 	for at := range f {
 		f[at].amount += charter.Amount(1 + at + len(p.files)*len(f))
-		f[at].memo = fmt.Sprint("correction ", len(p.files))
+		f[at].memo = fmt.Sprint("correction ", len(p.files), " of line ", at) // No two rows may become one.
 	}
 	p.files, p.isBegun = append(p.files, f), true
 	c := w.newCommand(p, f, pick(w, []string{p.name() + " corrected", p.nearName()}))
