@@ -152,6 +152,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Bringing in the existing members](roll.md) | Keys that nobody holds, and ids that follow the accounts and not the file |
 | [A payroll asks, where it used to guess](similar-rows.md) | A row that is only like a paid one stops the run until a person answers |
 | [Payrolls have named runs](payroll-runs.md) | The ledger keeps what each run has sent to whom, and refuses an order that has gone stale |
+| [Payrolls stop guessing](payrolls-stop-guessing.md) | A person names the column, a payee is enough to hold a row, and a purse pays no run |
 | [A search judges payrolls](payroll-search.md) | Clerks race on real ledgers, and an oracle reads only the accounts' histories |
 | [Two officers, long payrolls and mistaken payments](treasury.md) | A daily limit on one treasurer, proposals that no rule reads, and requests that are payments |
 | [Reports](reports.md) | Read from an audited backup, and not from a node |

@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 178 | 6 | 6 |
-| Wrong answers | 321 | 5 | 1 |
+| Money or keys lost, doubled or taken | 181 | 5 | 6 |
+| Wrong answers | 324 | 4 | 1 |
 | Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
 | Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
@@ -23,7 +23,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
-- [An account and its travel purse can each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 
 **Limits**
 
@@ -90,6 +89,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
+- [A renamed and corrected payroll was paid again](a-renamed-and-corrected-payroll-was-paid-again.md)
 - [Repeating a recovery that the last release began moved the live ledger](a-repeated-recovery-of-the-last-release-moved-the-live-ledger.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
 - [A restore gave a second daily limit](a-restore-gave-a-second-daily-limit.md)
@@ -160,6 +160,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A mistaken vouch overruled the logs, and erased a payment](false-vouch-overruled-the-logs.md)
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
+- [An account and its travel purse could each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
 - [Home pays the debt of a thief's purse, if it once booked his load](home-pays-a-thiefs-purse-whose-load-it-booked.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
@@ -194,6 +195,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Secrets were reported as made, and were not on the disk](secrets-reported-but-not-on-disk.md)
 - [Machines that had been suspended spent what the restored region had spent](suspended-machines-spent-after-a-restore.md)
 - [The console forgot a freeze or a recovery that was not confirmed](the-console-forgot-an-unconfirmed-freeze.md)
+- [The console paid twice after a lost answer](the-console-paid-twice-after-a-lost-answer.md)
 - [The example shop lost a paid order in a power cut](the-example-shop-lost-a-paid-order-in-a-power-cut.md)
 - [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
@@ -223,7 +225,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 - [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
-- [Some headings in other units are read as sums](some-headings-in-other-units-are-read-as-sums.md)
 
 **Limits**
 
@@ -356,6 +357,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A salvage of a log that had lost its end passed for whole](a-salvage-of-a-log-that-had-lost-its-end-passed-for-whole.md)
 - [A saved lowering of a limit ended a later, higher one](a-saved-lowering-ended-a-later-limit.md)
 - [`resend` showed a payroll of 1,500.00 as 150000](a-saved-payroll-was-shown-in-minor-units.md)
+- [The second of two approvals ended its proposal, and one closed payee marked every row](a-second-approval-ended-its-proposal.md)
 - [A second drive took an export without its cancel](a-second-drive-took-an-export-without-its-cancel.md)
 - [A second relay's load freed an export from its damaged cancel](a-second-relay-freed-a-cancelled-export.md)
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
@@ -488,7 +490,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
 - [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
 - [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
+- [Rows that a cap held were called on their way](rows-that-a-cap-held-were-called-on-their-way.md)
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
+- [Some headings in other units were read as sums](some-headings-in-other-units-are-read-as-sums.md)
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
