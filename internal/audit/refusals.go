@@ -40,6 +40,8 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return d.isStale(r), true
 	case ledger.NeedsRun:
 		return d.past3 && d.needsRun(r), true
+	case ledger.NotForVisitors:
+		return d.past4 && r.by.purse != nil, r.Body.Kind() == order.KindPayRun
 	case ledger.AccountFrozen:
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:

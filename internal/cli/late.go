@@ -58,14 +58,23 @@ func (s *session) mightUndo(saved *order.Signed) bool {
 	return saved.MayName() && saved.Seen.IsZero()
 }
 
+// mightPayAgain reports whether a saved order may be a payroll that an earlier release signed, whose rows a run may have paid since.
+// One row abroad was a plain payment, and a run may have been a purse's.
+func (s *session) mightPayAgain(saved *order.Signed) bool {
+	pay, isPay := saved.Body.(order.Pay)
+	mayBePayroll := isPay && pay.To.Region != saved.Region || saved.Body.Kind() == order.KindPayMany || saved.Body.Kind() == order.KindPayRun
+	return mayBePayroll && s.levelOfSaved(saved) == 0
+}
+
 // longExpired is a deadline by which an order uses its id up, and does nothing else.
 const longExpired = 1
 
 // callOff learns a saved order's answer, and makes sure that it is refused if it has none.
-func (s *session) callOff(signed *order.Signed) (client.Receipt, error) {
+// The harm is what it might do if it were sent.
+func (s *session) callOff(signed *order.Signed, harm string) (client.Receipt, error) {
 	by, err := s.signerOf(signed)
 	if err != nil {
-		return client.Receipt{}, unknownf("it might undo a later order, so it was not sent, and it may have been applied. To learn that takes its key: %v", err).
+		return client.Receipt{}, unknownf("it might %s, so it was not sent, and it may have been applied. To learn that takes its key: %v", harm, err).
 			hinting("name the key with --as, or delete %s", s.savedPath(signed))
 	}
 	void := signed.Order
@@ -91,7 +100,7 @@ func (s *session) callOff(signed *order.Signed) (client.Receipt, error) {
 	s.refused = append(s.refused, saved)
 	f := s.explain(problem, signed, false, false)
 	if problem.Code == client.CodeExpired {
-		f.Message = "order called off: it had not been applied, and might have undone a later one. Nothing changed."
+		f.Message = "order called off: it had not been applied, and might " + harm + ". Nothing changed."
 		f.hinting("give it again if it is still wanted")
 	}
 	return receipt, f

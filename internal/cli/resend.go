@@ -74,9 +74,12 @@ func (s *session) resend(signed *order.Signed) error {
 		return unknownf("%v", err)
 	}
 	var receipt client.Receipt
-	if s.mightUndo(signed) {
-		receipt, err = s.callOff(signed)
-	} else {
+	switch {
+	case s.mightUndo(signed):
+		receipt, err = s.callOff(signed, "undo a later order")
+	case s.mightPayAgain(signed):
+		receipt, err = s.callOff(signed, "repeat what a payroll has paid since")
+	default:
 		receipt, err = s.deliver(region, signed, true)
 	}
 	if err != nil && failureOf(err).Code == client.CodeBeforeRestore && order.Protects(signed.Body) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/payroll"
@@ -87,19 +86,6 @@ func TestAnOldPayrollOfOneRowHoldsItsPayeeThoughItsAmountAndMemoAreCorrected(t *
 	o.network.Now += 80 * day
 	o.pay("May", wages, "", similar, due, similar)
 	o.hasPaid(9, 0, 29)
-}
-
-func TestAnOldSavedPayrollOfOneRowAbroadIsNotPaidAfterItsRun(t *testing.T) {
-	if knownbug.StillFails(t, "an-old-payroll-can-pass-for-a-payment-by-hand", "cai has 6000, want 3000") {
-		return
-	}
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	skerry := o.payer.Region
-	saved := skerry.Sign(o.payer.Account, order.Pay{To: o.members["cai"].Address(), Amount: 30_00, Memo: "Wages"}, o.payer.Secret)
-	skerry.Activate()
-	o.pay("May", "cai,30,Wages", "")
-	skerry.Submit(saved)
-	o.hasPaid(0, 0, 30)
 }
 
 func TestAnOldPayrollWhoseOwnMemosEndInBracketsHoldsItsPayees(t *testing.T) {

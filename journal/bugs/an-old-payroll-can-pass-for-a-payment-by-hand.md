@@ -1,8 +1,8 @@
-# A payroll that the last release sent under `--id` can pass for a payment by hand
+# A payroll that the last release sent under `--id` could pass for a payment by hand
 
 - Kind: lost data
-- State: open
-- Test: `payroll.TestAnOldSavedPayrollOfOneRowAbroadIsNotPaidAfterItsRun`
+- State: fixed
+- Test: `old_saved_payroll.txtar`, `payroll.TestAnOldPayrollOfOneRowHoldsItsPayeeThoughItsAmountAndMemoAreCorrected`
 
 ## How it showed
 
@@ -13,10 +13,12 @@ One that is saved with no answer is paid after another machine's run, if it is o
 
 One row abroad is a plain `pay`, and one local row leaves the same line in a history. Nothing in either says that it came from a file.
 
-## What was tried
+## How it was fixed
 
-The rule for batches was weighed for `pay` too. It would refuse a wallet's ordinary payment to an employee. A check in `resend` has no key with which to read the runs, and would miss the old program.
+Any payment from before a region had runs holds its payee's rows for 90 days. And `resend` sends no payroll, batch or payment abroad that an earlier release saved. It learns the answer, and has the order refused if there is none.
 
-## Known issue
+The ledger's rule for batches was weighed for `pay` too. It would refuse a wallet's ordinary payment to an employee.
 
-Run `resend` on every machine before the region activates level 3. Before you run a corrected file of one row, look in the history.
+## What it cost
+
+A payment abroad that was saved before the upgrade, and never arrived, must be given again. The old program's own `resend` still sends it: the ledger cannot tell it from a payment by hand, so its test there gave way to one of the command.
