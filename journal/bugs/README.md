@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 181 | 5 | 6 |
+| Money or keys lost, doubled or taken | 182 | 4 | 6 |
 | Wrong answers | 324 | 4 | 1 |
 | Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
 | Security | 94 | 6 | 1 |
@@ -21,7 +21,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
-- [A payroll that the last release sent under `--id` can pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
 
 **Limits**
@@ -151,6 +150,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
 - [An import on a home from before the migration moved a live ledger aside](an-import-on-an-old-home-moved-a-live-ledger.md)
 - [An old charter hid proposals, and a row was paid twice](an-old-charter-hid-proposals.md)
+- [A payroll that the last release sent under `--id` could pass for a payment by hand](an-old-payroll-can-pass-for-a-payment-by-hand.md)
 - [An old payroll whose memos end in brackets was paid again](an-old-payroll-with-bracketed-memos-was-paid-again.md)
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
