@@ -24,11 +24,10 @@ The floor only stops the old rules from running. Deleting them is a separate ste
 | Store | The home's charter | Program |
 |---|---|---|
 | Has applied the switch to 3 | Any | This |
-| Has not | Below 3 | 0.3 |
-| Has not, and is not empty | 3 | 0.3 |
+| Has not, and is not empty | Up to 3 | 0.3 |
 | Has not, and is not empty | 4 | Neither, since 0.3 cannot read the charter. The operator empties it |
-| Empty, beside a log that only older releases have written | 3 | 0.3 |
-| Empty, otherwise | 3 or 4 | This, which copies a peer's ledger |
+| Empty, beside a log that only older releases have written | Up to 3 | 0.3 |
+| Empty, otherwise | Any | This, which copies a peer's ledger. If that is below the floor, it hands over |
 
 In a trial, an emptied node of a small region replayed the log from level 1. A leader may be 0.3, so the follower must refuse: `DiskConfig.MustCopy` drops entries until a snapshot is in.
 A log that such a node already has is hidden, as beyond a gap, so it keeps its promises.
@@ -36,6 +35,8 @@ A log that such a node already has is hidden, as beyond a gap, so it keeps its p
 The first rule was "an empty store copies". But a small region's store may never have been flushed, so after a power cut all five are empty, and nobody has a copy to give.
 The next was "an empty store beside a log goes to 0.3". That sends a node whose corrupt store was set aside to a program that cannot read its peers' copies.
 The file `above-floor` tells the two apart.
+An empty store under an old charter went to 0.3 at first. But a home that is put back from its first backup has such a charter, and 0.3 cannot copy a ledger of level 4.
+So this program must go on being able to copy from the nodes of every earlier release.
 
 ## Lifting a backup
 

@@ -33,17 +33,14 @@ func (c Config) checkFloor(books *store.Store) (mustCopy bool, err error) {
 	if !belowFloor(books) {
 		return false, nil
 	}
-	own, err := c.amended()
+	err = c.errBelowFloor()
 	switch {
-	case err != nil:
-		return false, err
-	case own.NetworkLevel() < charter.Floor:
-		return false, ErrBelowFloor
 	case books.Applied().Index > 0:
-		return false, c.errBelowFloor()
-	case own.NetworkLevel() == charter.Floor && c.Dir().AwaitsFirstFlush():
-		return false, ErrBelowFloor // The log may be all that any node has.
+		return false, err
+	case err == ErrBelowFloor && c.Dir().AwaitsFirstFlush():
+		return false, err // The log may be all that any node has.
 	}
+	// The home may be far older than the region, so only the copy can tell who is to run it.
 	return true, nil
 }
 
@@ -59,6 +56,9 @@ func (c Config) errBelowFloor() error {
 func (c *Config) passFloor(books *store.Store) (err error) {
 	if c.mustCopy, err = c.checkFloor(books); err != nil || c.Charter.NetworkLevel() >= charter.Floor {
 		return err
+	}
+	if own, err := c.amended(); err != nil || c.mustCopy && own.NetworkLevel() < charter.Floor {
+		return err // The directory may yet be 0.3's.
 	}
 	return c.Dir().MarkAboveFloor()
 }
