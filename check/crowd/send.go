@@ -37,6 +37,17 @@ func (v *Visit) Sign(by Member, body order.Body) *Sent {
 	return v.SignAs(by.Address, order.NewID(), 0, body, by.Secret)
 }
 
+// SignHavingSeen is Sign for an order that names the version of its setting.
+func (v *Visit) SignHavingSeen(by Member, seen order.Seen, body order.Body) *Sent {
+	o := v.draft(by.Address, order.NewID(), 0, body)
+	o.Seen = seen
+	signed, err := o.Sign(by.Secret)
+	rig.Must(err)
+	s := v.enter(signed, record.Sound)
+	s.payer = by.Secret
+	return s
+}
+
 // SignAs signs any order, in the generation of the ledger that is being visited.
 func (v *Visit) SignAs(account charter.Address, id order.ID, notAfter charter.Time, body order.Body, secrets ...*charter.Secret) *Sent {
 	signed, err := v.draft(account, id, notAfter, body).Sign(secrets...)

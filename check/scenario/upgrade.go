@@ -103,11 +103,14 @@ func (t *trial) amidst(r *rig.Region, state string, promised int, steps ...func(
 func (t *trial) activate(r *rig.Region, old rig.Build) {
 	v := t.crowd.Visit(r)
 	member := v.Town.Rich[100]
-	phone := crowd.Member{Address: member.Address, Secret: charter.NewSecret()}
-	v.Must(v.Sign(member, order.AddKey{Key: phone.Secret.Key()}))
+	limit := order.SetLimit{Daily: crowd.Supply}
 	var newer []*crowd.Sent
 	if old == rig.Level1 {
-		newer = append(newer, v.Sign(phone, order.ConfineKey{Key: phone.Secret.Key()}), v.Sign(member, order.SetLimit{Daily: crowd.Supply}))
+		phone := crowd.Member{Address: member.Address, Secret: charter.NewSecret()}
+		v.Must(v.Sign(member, order.AddKey{Key: phone.Secret.Key()}))
+		newer = append(newer, v.Sign(phone, order.ConfineKey{Key: phone.Secret.Key()}), v.Sign(member, limit))
+	} else {
+		newer = append(newer, v.SignHavingSeen(member, order.NeverSet, limit))
 	}
 	for _, s := range newer {
 		for _, m := range r.Machines() {

@@ -177,40 +177,6 @@ func TestAFinishedRecoveryIsShownAsFinishedAndIsWholeInTheRecord(t *testing.T) {
 	console.see("Froze Una "+una.address, "Began a recovery Una "+una.address, "Gave a new key to Una "+una.address, " and registrar ", "Thawed Una "+una.address)
 }
 
-func TestTheConsoleMakesOnePaymentOnceBeforeLevel3(t *testing.T) {
-	w := must(newWorldOf(islands(t).Binary))(t)
-	t.Cleanup(func() { w.Close() })
-	ann, treasurer := w.openAccount(t, "Ann"), w.console(t, "skerry-treasurer")
-	treasurer.see("Treasury")
-	treasurer.previewPayroll(spreadsheet(t, ann.address+",7,rope\n"), "May")
-	treasurer.see("needs level 3")
-
-	// The first order is held up until the treasurer has paid again in another tab.
-	late := treasurer.anotherTab()
-	late.open(w.front(w.skerry) + "/console")
-	late.reviewTreasuryPayment(ann.address, "7", "rope")
-	late.await(`const real = fetch;
-		window.fetch = (url, options) => {
-			if (!url.includes("/v1/orders")) return real(url, options);
-			window.arrive = () => untilTaken(real)(url, { ...options, signal: null });
-			return new Promise(() => {});
-		};
-		return true`)
-	late.press("Pay 1 payment")
-	late.await(`return Boolean(window.arrive)`)
-	treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
-	treasurer.press("Pay 1 payment")
-	treasurer.see("Paid 7.00")
-	late.await(`return (await window.arrive()).status`)
-	ann.holds(7_00)
-
-	treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
-	treasurer.press("It is a second payment: count as due")
-	treasurer.press("Pay 1 payment")
-	treasurer.see("Paid 7.00")
-	ann.holds(14_00)
-}
-
 func TestAskBackOpensTheRowThatWasChosenAmongEqualOnes(t *testing.T) {
 	w := rough(t) // Another test's run would make its plan stale.
 	ann, treasurer := w.openAccount(t, "Ann"), w.console(t, "skerry-treasurer")

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `web.TestTheConsoleMakesOnePaymentOnceBeforeLevel3`
+- Test: `cli.TestDataOfLevel2ComesOverTheFloor`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ Below level 3 a node plans a plain payment, under the first undecided id that fo
 ## What it cost
 
 Nothing.
+
+Since [the floor](../floor.md), such a region serves the pages of the bundled 0.3, which has this fix and its test.
