@@ -301,6 +301,9 @@ func (v *Visit) refund() {
 	merchant := v.payee(v.Town, Member{})
 	for _, line := range v.readNewest(merchant) {
 		if line.Kind == client.KindReceived {
+			if v.network.Charter().NetworkLevel() < charter.Floor {
+				line.Time = 0 // Its nodes may be unable to read a refund that is dated.
+			}
 			refund := func(v *Visit) {
 				v.Send(v.Sign(merchant, order.Refund{Posting: line.Seq, Amount: line.Amount/2 + 1, Received: line.Time}))
 			}

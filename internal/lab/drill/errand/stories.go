@@ -47,6 +47,9 @@ func (e *errand) refundInParts() {
 		return
 	}
 	sale := e.newestLine(seller)
+	if e.network.Charter.NetworkLevel() < charter.Floor {
+		sale.Time = 0 // Its nodes may be unable to read a refund that is dated.
+	}
 	e.expect("refunds of 20 applied, of four on a sale of 50", e.race(seller, order.Refund{Posting: sale.Seq, Amount: 20, Received: sale.Time}, 4), 2)
 	e.does("a refund of the last 10", seller, order.Refund{Posting: sale.Seq, Amount: 10, Received: sale.Time}, applied)
 	e.does("a refund of one more", seller, order.Refund{Posting: sale.Seq, Amount: 1, Received: sale.Time}, refused)
