@@ -19,6 +19,9 @@ type appointment struct {
 
 const cargoJob = "cargo"
 
+// followersPlace is no node's id. It has a follower's key retired as a machine's is.
+const followersPlace NodeID = MaxNodeID + 1
+
 // appointments lists every key in the charter.
 func (c *Charter) appointments() (all []appointment) {
 	add := func(job string, region RegionID, node NodeID, keys ...Key) {
@@ -31,6 +34,9 @@ func (c *Charter) appointments() (all []appointment) {
 		add("registrar", region.ID, 0, region.Registrars...)
 		add("treasurer", region.ID, 0, region.Treasurers...)
 		add("operator", region.ID, 0, region.Operators...)
+		if region.Follower != (Key{}) {
+			add("follower", region.ID, followersPlace, region.Follower)
+		}
 		for _, node := range region.Nodes {
 			add("checkpoint", region.ID, node.ID, node.CheckpointKey)
 			add("TLS", region.ID, node.ID, node.TLSKey)

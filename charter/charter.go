@@ -85,6 +85,9 @@ type Region struct {
 	Registrars []Key `json:"registrars"`
 	Treasurers []Key `json:"treasurers"`
 	Operators  []Key `json:"operators"`
+	// Follower is the key of the machine that keeps a copy of the region in another building. The region
+	// signs nothing for others, and confirms no revocation, that the copy lacks. Zero is none.
+	Follower Key `json:"follower,omitzero"`
 	// Generation is raised by one to begin all the region's streams afresh, in
 	// both directions, after it forked, was restored from a backup, or had its keys stolen.
 	Generation uint32 `json:"generation,omitempty"`
@@ -246,7 +249,7 @@ func (c *Charter) checkShape() error {
 			exclusive = append(exclusive, node.CheckpointKey, node.TLSKey, node.CargoKey)
 		}
 	}
-	return errors.Join(checkDistinct(exclusive), c.checkOperators(), c.checkLevel())
+	return errors.Join(checkDistinct(exclusive), c.checkOperators(), c.checkFollowers(exclusive), c.checkLevel())
 }
 
 // checkOperators keeps an operator's key, which is in daily use, from signing any order anywhere.
@@ -266,6 +269,20 @@ func (c *Charter) checkOperators() error {
 				return fmt.Errorf("region %s: the operator's key %s could move money: give each role its own key", region.Name, key)
 			}
 		}
+	}
+	return nil
+}
+
+// checkFollowers gives each follower a key of its own, since its machine stands unguarded. taken has the nodes' keys.
+func (c *Charter) checkFollowers(taken []Key) error {
+	for _, region := range c.Regions {
+		if region.Follower == (Key{}) {
+			continue
+		}
+		if c.InOffice(region.Follower) || slices.Contains(taken, region.Follower) {
+			return fmt.Errorf("region %s: the backup follower's key %s has another job: make it a key of its own", region.Name, region.Follower)
+		}
+		taken = append(taken, region.Follower)
 	}
 	return nil
 }

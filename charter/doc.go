@@ -33,8 +33,9 @@
 //   - `numbered_in_order`: for rehearsals, such as the demo and the drills; `init charter` never
 //     writes it. In its first generation, each region numbers accounts from 1 until it has so many.
 //   - `regions`: each is
-//     `{id, name, hostname, nodes, registrars, treasurers, operators, generation}`. The id is from
-//     1 to 65,535. An empty hostname or a generation of 0 is left out.
+//     `{id, name, hostname, nodes, registrars, treasurers, operators, follower, generation}`. The id is
+//     from 1 to 65,535. An empty hostname or a generation of 0 is left out. So is `follower`, the key
+//     of the backup follower, if there is none. It needs level 4.
 //   - A region's `nodes`: five of `{id, checkpoint_key, tls_key, cargo_key, peer, link, api}`. The
 //     cargo key is X25519.
 //   - `openings`: in a migrated network, by region id: the hash of the books that it began with.

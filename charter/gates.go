@@ -3,7 +3,7 @@ package charter
 // A gate names one change of rule or format, and is the level that brings it.
 // These hold in a region once it has activated that level.
 const (
-	// GateFollowerCard makes the backup follower a card in the charter, in place of an operator's grant.
+	// GateFollowerCard has the ledger name the backup follower. From the switch, the charter names it too.
 	GateFollowerCard = Level4
 
 	// GateNamesWhatWasSeen lets an order name the state that its signer saw, and refuses it if that has changed.

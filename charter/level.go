@@ -35,6 +35,9 @@ func (c *Charter) Switched() bool { return c.Level >= Level2 }
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {
+	if a.Region != nil && a.Region.Follower != (Key{}) {
+		return max(a.Level, GateFollowerCard)
+	}
 	if a.Level != 0 || a.Activations != nil || a.InflowCap != 0 || a.TreasuryLimit != 0 || a.StolenSince != 0 {
 		return max(a.Level, Level2)
 	}
@@ -43,6 +46,9 @@ func (a Amendment) NeedsLevel() Level {
 
 // needsLevel is [Amendment.NeedsLevel] for a charter.
 func (c *Charter) needsLevel() Level {
+	if slices.ContainsFunc(c.Regions, func(region Region) bool { return region.Follower != Key{} }) {
+		return GateFollowerCard
+	}
 	if c.Former != nil {
 		return Level3
 	}

@@ -34,16 +34,17 @@ type BackupStatus struct {
 // FollowerStatus is how far a backup follower has got.
 type FollowerStatus struct {
 	Key       charter.Key `json:"key"`
+	Awaited   bool        `json:"awaited,omitempty" doc:"Exports and the receipts of revocations wait for it. False from when it is given up until it has caught up"`
 	Index     uint64      `json:"index" doc:"The last entry on its disk, or 0 if this node has not heard from it"`
 	LagMillis int64       `json:"lag_ms" doc:"How long ago it last had everything, or 0 if it still has"`
 	Site      string      `json:"site,omitempty" doc:"The building that it says it stands in"`
 }
 
 // A FollowerGrant is an operator's word that one key may fetch a region's backup, encrypted
-// to some recipients. It lapses when that operator leaves office.
+// to some recipients. Below level 4 it lapses when that operator leaves office.
 type FollowerGrant struct {
 	Number     uint64            `json:"number" doc:"Above that of every earlier grant, which this one replaces"`
-	Follower   charter.Key       `json:"follower" doc:"All zeros to allow none"`
+	Follower   charter.Key       `json:"follower" doc:"All zeros to give the follower up. The charter's may return"`
 	Recipients string            `json:"recipients" doc:"The public halves of backup keys, one on each line"`
 	Operator   charter.Key       `json:"operator"`
 	Signature  charter.Signature `json:"signature"`
@@ -85,7 +86,7 @@ func (c *Client) AcceptContradiction(ctx context.Context) error {
 	return err
 }
 
-// FollowLog, FollowBase, Contradict and ExchangeGrant need a follower's key, and a Client that is pinned.
+// FollowLog, FollowBase and Contradict need a follower's key, and a Client that is pinned.
 // What they send and return is for "islandline backup follow" alone, and may change with any release.
 func (c *Client) FollowLog(ctx context.Context, request json.RawMessage) ([]byte, error) {
 	return c.fetch(ctx, followersRequest("log", request))
@@ -100,11 +101,6 @@ func (c *Client) FollowBase(ctx context.Context, request json.RawMessage) (io.Re
 func (c *Client) Contradict(ctx context.Context, request json.RawMessage) error {
 	_, err := c.fetch(ctx, followersRequest("contradiction", request))
 	return err
-}
-
-// ExchangeGrant is described at FollowLog.
-func (c *Client) ExchangeGrant(ctx context.Context, sealed []byte) ([]byte, error) {
-	return c.fetch(ctx, followersRequest("grant", sealed))
 }
 
 func followersRequest(name string, body json.RawMessage) *request {

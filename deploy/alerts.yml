@@ -59,6 +59,12 @@ groups:
         annotations:
           summary: "A fire in {{ $labels.region }} would lose {{ $value | humanizeDuration }} of payments."
           next: "Read journalctl -u islandline-follower on the follower's machine."
+      - alert: FollowerAwaited
+        expr: max by (region) (islandline_alarms{code="follower_awaited"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing settles between {{ $labels.region }} and other regions until its backup follower is back."
+          next: "Start the follower, and read journalctl -u islandline-follower on its machine."
       - alert: BackupContradicted
         expr: max by (region) (islandline_alarms{code="backup_contradicted"}) > 0
         labels: {severity: critical}
@@ -185,7 +191,7 @@ groups:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
           next: "Check its disk, and do not empty it."
       - alert: OtherAlarm
-        expr: islandline_alarms{code!~"backup_.*|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|ledger_.*|two_histories|over_budget|disk_.*|store_.*"} > 0
+        expr: islandline_alarms{code!~"backup_.*|follower_awaited|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|ledger_.*|two_histories|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} raises {{ $labels.code }}."

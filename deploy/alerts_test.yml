@@ -96,6 +96,7 @@ tests:
       - {series: 'islandline_backup_lag_seconds{region="skerry", instance="1"}', values: '0.03x9 10+60x20'}
       - {series: 'islandline_backup_lag_seconds{region="skerry", instance="2"}', values: '10+60x30'}
       - {series: 'islandline_alarms{region="skerry", instance="1", code="backup_contradicted"}', values: '_x9 1x20'}
+      - {series: 'islandline_alarms{region="skerry", instance="1", code="follower_awaited"}', values: '_x9 1x20'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
@@ -106,3 +107,4 @@ tests:
           - {labels: '{alertname="BackupOverdue"}', value: 1}
           - {labels: '{alertname="BackupFollowerBehind"}', value: 1}
           - {labels: '{alertname="BackupContradicted"}', value: 1}
+          - {labels: '{alertname="FollowerAwaited"}', value: 1}

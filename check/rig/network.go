@@ -30,6 +30,9 @@ type Plan struct {
 	Joiner string
 	// TwoRegistrars gives each region a second, so that budgets can be raised.
 	TwoRegistrars bool
+	// Followers founds each region with a backup follower, as the manual does. The scenario starts them.
+	// Any other network is founded with --no-follower, and its nodes are told to raise no alarm for that.
+	Followers bool
 	// Marks names the regions whose nodes have a mark on a second device.
 	Marks []string
 	// MaxOutage is the charter's longest outage that needs no operator, or zero for the default.
@@ -186,6 +189,9 @@ func (n *Network) enrol(name string, place int) *Region {
 	}
 	r.Treasurer = n.newKey(name+"-treasurer", r.Roll())
 	r.Operator = n.newKey(name+"-operator", r.Roll())
+	if n.plan.Followers {
+		n.newKey(name+"-follower", r.Roll())
+	}
 	for node := range charter.NodeID(charter.RegionSize) {
 		r.machines = append(r.machines, r.Hire(node+1))
 	}
@@ -262,6 +268,9 @@ func (n *Network) commandOf(ctx context.Context, build Build, args ...string) *e
 	cmd := exec.CommandContext(ctx, n.program+string(build), args...)
 	cmd.Dir = n.Dir
 	cmd.Env = []string{"ISLANDLINE_DIR=" + n.Path("office"), "HOME=" + n.Dir, "TMPDIR=" + n.Dir, "ISLANDLINE_ALLOW_OWN_DISK=true"}
+	if !n.plan.Followers {
+		cmd.Env = append(cmd.Env, "ISLANDLINE_NO_FOLLOWER=true")
+	}
 	return cmd
 }
 

@@ -18,7 +18,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A follower keeps a region's copy in the directory "copy".
+// A follower keeps a region's copy.
 type follower struct {
 	*service
 	// All that the region acknowledged before the record.Time in copied is said to be in the copy.
@@ -29,7 +29,22 @@ type follower struct {
 func (t *trial) follow(r *rig.Region) *follower {
 	t.Do("key", "new", "follower", "--no-passphrase")
 	t.Do("backup", "allow", "follower", "--region", r.Name)
-	f := &follower{service: serve(t.Office(), "backup", "follow", "copy", "--as", "follower", "--region", r.Name)}
+	return t.watch(r, serve(t.Office(), "backup", "follow", "copy", "--as", "follower", "--region", r.Name))
+}
+
+// followAsFounded starts the follower that the charter names, and waits until it has a copy. That is in copyOf.
+func (t *trial) followAsFounded(r *rig.Region) *follower {
+	t.Do("backup", "allow", "--region", r.Name)
+	f := t.watch(r, serve(t.Office(), "backup", "follow", copyOf(r), "--as", r.Name+"-follower"))
+	t.awaitCopy(f)
+	return f
+}
+
+func copyOf(r *rig.Region) string { return "copy-of-" + r.Name }
+
+// watch keeps asking how far a follower has got.
+func (t *trial) watch(r *rig.Region, running *service) *follower {
+	f := &follower{service: running}
 	var stopped atomic.Bool
 	var asking sync.WaitGroup
 	asking.Go(func() {

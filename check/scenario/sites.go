@@ -58,7 +58,6 @@ func sites(t *trial) {
 	}
 	last := t.Run("recover", "copy", "papers", "--region", r.Name)
 	t.expect([]int{promise.Corrections, promise.Recover}, last.Exit == 0, "recover, once every correction is in: %v", last)
-	t.Do("backup", "allow", "--none", "--region", r.Name)
 	t.finish(promise.Corrections)
 }
 
@@ -119,6 +118,7 @@ func (t *trial) recoverByOneCommand(lost *rig.Region, origin *record.Restore) *r
 	each(restored.Machines(), func(m *rig.Machine) { m.Do("recover", "copy", "papers") })
 	each(restored.Machines(), start)
 	office("account for every other machine")
+	t.Do("backup", "allow", "--none", "--region", lost.Name) // It burnt too.
 	t.Sign(t.Path(draftToSign.FindStringSubmatch(office("sign papers/reopen", "--unaccounted").Output)[1]))
 	office("Then run this with --reopen")
 	t.ReadCharter()

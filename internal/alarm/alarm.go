@@ -53,6 +53,7 @@ var advised = map[string]advice{
 	"ledger_replaced":        {today, "Give the kept ledger to the trustees, and test the machine's memory."},
 	"mark_unusable":          {today, "Mount or replace the second device, and restart the node while three others run."},
 	"meaningless_entry":      {today, "Keep the nodes' logs, run `islandline audit --deep`, and report it with `islandline doctor --bundle`."},
+	"no_follower":            {today, "Start the backup follower. If it is lost, or there is none, set one up and run `islandline backup allow` with its key."},
 	"other_lineage":          {today, "Find the region's lineage with `islandline backup verify`, and switch off the machines of any other."},
 	"over_budget":            {today, "Ask its owner. A registrar can raise the budget of true trade, or freeze the account."},
 	"store_damaged":          {today, "Check the disk, and start any node that is down. Do not empty this one."},
@@ -60,14 +61,15 @@ var advised = map[string]advice{
 	"store_set_aside":        {today, "Check the disk. Keep what was set aside until the node is whole."},
 	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
 
-	"cap_near":             {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
-	"certificate_expiring": {soon, "Send its card to the secretary, for a new certificate."},
-	"disk_filling":         {soon, "Order larger disks for all five. `islandline status --writers` shows who writes most."},
-	"no_backup":            {soon, "Set up the backup follower and the nightly backup."},
-	"no_bbr":               {soon, "Run `modprobe tcp_bbr` there, and add it to /etc/modules."},
-	"no_cap":               {soon, "Have the trustees switch the network, or cap each pair of regions."},
-	"no_mark_device":       {soon, "Mount a small SSD at /mnt/islandline-mark, set mark_dir in config.json, and restart the node."},
-	"versions_differ":      {soon, "Finish the upgrade, or put the old program back. `islandline upgrade` says how far it has got."},
+	"cap_near":                {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
+	"certificate_expiring":    {soon, "Send its card to the secretary, for a new certificate."},
+	"disk_filling":            {soon, "Order larger disks for all five. `islandline status --writers` shows who writes most."},
+	"follower_not_in_charter": {soon, "If that is your follower's key, put its follower.pub in the roll, and have the region amended. If not, run `islandline backup allow`."},
+	"no_backup":               {soon, "Set up the backup follower and the nightly backup."},
+	"no_bbr":                  {soon, "Run `modprobe tcp_bbr` there, and add it to /etc/modules."},
+	"no_cap":                  {soon, "Have the trustees switch the network, or cap each pair of regions."},
+	"no_mark_device":          {soon, "Mount a small SSD at /mnt/islandline-mark, set mark_dir in config.json, and restart the node."},
+	"versions_differ":         {soon, "Finish the upgrade, or put the old program back. `islandline upgrade` says how far it has got."},
 }
 
 // Known reports whether a code has advice of its own.

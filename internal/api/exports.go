@@ -180,6 +180,8 @@ func (s *Server) export(e ledger.Export, held certificate.Intervals) client.Expo
 		out.State, out.Words = client.ExportPending, "waiting to hear from "+out.Region
 		if out.Held = held.Contains(e.Index); out.Held {
 			out.Words = "held by " + out.Region + "'s cap on inflow when last heard; wait for room, or cancel it"
+		} else if s.node.FollowerIsMissed() {
+			out.Words += "; nothing leaves here while this region's backup follower is away"
 		}
 	case ledger.Cancelling:
 		out.State, out.Words = client.ExportCancelling, "asked to cancel; it comes back unless it reached "+out.Region+" first"

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,15 +23,13 @@ const maxGrant = 64 << 10
 func (s *Server) addFollowerRoutes() {
 	serve(s, route{pattern: "GET /v1/copied", name: "copied", summary: "Ask whether all that was acknowledged has reached the backup follower"},
 		func(ctx context.Context, _ *struct{}) (client.Copied, error) { return s.node.AwaitCopied(ctx) })
-	allowing := s.operating("POST /v1/backup/follower", "allowFollower", "Say which key may follow the log, and to whom that is encrypted")
+	allowing := s.operating("POST /v1/backup/follower", "allowFollower", "Say which key follows the log and to whom that is encrypted, or give the follower up")
 	allowing.maxBody = maxGrant
 	serve(s, allowing, s.allowFollower)
 	serve(s, s.operating("POST /v1/backup/made", "noteBackup", "Say that a backup has just been made"),
 		func(ctx context.Context, _ *struct{}) (done, error) { return done{}, s.node.NoteBackup(ctx) })
 	serve(s, s.operating("POST /v1/backup/accept", "acceptContradiction", "Certify again, without what only the follower holds"), s.acceptContradiction)
 
-	s.handle(route{pattern: "POST /v1/follower/grant", name: "exchangeGrant", summary: "Show the follower's sealed grant, and fetch the newest",
-		access: member, takes: binaryType, gives: binaryType}, s.exchangeGrant)
 	s.handle(route{pattern: "POST /v1/follower/log", name: "followLog", summary: "Fetch the follower's next entries, encrypted",
 		access: member, takes: binaryType, gives: binaryType}, forFollower(s, smallBody, s.feedLog))
 	s.handle(route{pattern: "POST /v1/follower/base", name: "followBase", summary: "Stream the follower a new base, encrypted",
@@ -41,11 +38,11 @@ func (s *Server) addFollowerRoutes() {
 		access: member, takes: binaryType, gives: done{}}, forFollower(s, smallBody, s.contradict))
 }
 
-// forFollower admits only the key that an operator has allowed to follow the log, and reads its request.
+// forFollower admits only the key that may follow the log, and reads its request.
 func forFollower[Request any](s *Server, maxBytes int64, answer func(context.Context, http.ResponseWriter, Request) error) handler {
 	return func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		if err := s.checkFollower(ctx); err != nil {
-			return err
+		if !s.node.IsFollower(bearer(ctx)) {
+			return s.refuseStranger(ctx, w, r)
 		}
 		httpd.Exempt(ctx)
 		body, err := s.readBody(w, r, maxBytes)
@@ -60,27 +57,16 @@ func forFollower[Request any](s *Server, maxBytes int64, answer func(context.Con
 	}
 }
 
-func (s *Server) checkFollower(ctx context.Context) error {
-	if s.node.IsFollower(bearer(ctx)) {
-		return nil
+// refuseStranger first lets it show that the region has gone back, as to before it was the follower.
+func (s *Server) refuseStranger(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	var asked backup.Request
+	if body, err := s.readBody(w, r, smallBody); err == nil && json.Unmarshal(body, &asked) == nil {
+		if err := s.node.HeedStranger(ctx, asked); err != nil {
+			return err
+		}
 	}
-	return refuse(client.CodeForbidden, "no serving operator of %s has allowed this key to follow its log", s.region().Name).
+	return refuse(client.CodeForbidden, "this key is not the backup follower of %s, or the nodes have no backup key to encrypt its copy to", s.region().Name).
 		hint(`an operator runs "islandline backup allow"`)
-}
-
-// exchangeGrant checks the key last, since the grant may be what allows it.
-func (s *Server) exchangeGrant(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-	kept, err := s.readBody(w, r, maxGrant+smallBody)
-	if err != nil {
-		return err
-	}
-	newest, err := s.node.ExchangeGrant(ctx, bearer(ctx), kept)
-	if err := cmp.Or(err, s.checkFollower(ctx)); err != nil {
-		return err
-	}
-	w.Header()["Content-Type"] = binaryHeader
-	_, _ = w.Write(newest) // The follower asks again.
-	return nil
 }
 
 func (s *Server) feedLog(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {

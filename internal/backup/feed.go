@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -84,9 +85,10 @@ const runBytes = 256 << 10
 // A Feed is a node's side of following: it encrypts what the follower lacks.
 // It has no clock, and is safe for concurrent use.
 type Feed struct {
-	recipients Recipients
-	keyID      string
-	books      *store.Store
+	recipients   Recipients
+	keyID        string
+	books        *store.Store
+	provesHashes atomic.Bool
 
 	mu  sync.Mutex
 	key dataKey

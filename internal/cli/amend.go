@@ -26,8 +26,9 @@ type amendCommand struct {
 	Since     moment         `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
 	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	// Destroyed is as in oldMachinesFlags.
-	Destroyed bool       `help:"With --fence: state that all but two of the old machines are destroyed or in hand, and that none in hand knows more than the backup."`
-	Draft     draftFlags `embed:""`
+	Destroyed bool           `help:"With --fence: state that all but two of the old machines are destroyed or in hand, and that none in hand knows more than the backup."`
+	Placement placementFlags `embed:""`
+	Draft     draftFlags     `embed:""`
 }
 
 func (c amendCommand) Run(s *session) (err error) {
@@ -42,6 +43,7 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err != nil {
 		return err
 	}
+	roll := c.Placement.roll(s, s.charter.NetworkLevel())
 	switch entry := s.entryFor(home.RegionName(c.From)); {
 	case len(c.Held.HeldBy) > 0 && !c.Displace:
 		err = usagef("--held-by goes with --displace")
@@ -67,14 +69,14 @@ func (c amendCommand) Run(s *session) (err error) {
 		entry.Generation++
 		amendment.Region = &entry
 	case c.Displace:
-		entry, err = s.displacing(c.From, c.Held)
+		entry, err = s.displacing(roll, c.From, c.Held)
 		amendment.Region = &entry
 	case c.Stolen:
-		entry, err = s.withNewKeys(c.From, entry, s.charter)
+		entry, err = withNewKeys(roll, c.From, entry, s.charter)
 		entry.Generation++
 		amendment.Region = &entry
 	default:
-		entry, err = s.roll().Region(c.From, entry, []byte(s.charter.Authority))
+		entry, err = roll.Region(c.From, entry, []byte(s.charter.Authority))
 		amendment.Region = &entry
 	}
 	if err != nil {
@@ -149,11 +151,11 @@ func (s *session) newAuthority(roll string, held *charter.Charter) (string, erro
 
 // withNewKeys returns a region as the roll has it, if none of its checkpoint keys is left.
 // Nobody can know that a thief who took three did not take the other two.
-func (s *session) withNewKeys(dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
+func withNewKeys(roll home.Roll, dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
 	if len(was.Nodes) == 0 {
 		return was, failf("the charter has no region named %s", filepath.Base(dir))
 	}
-	is, err := s.roll().Region(dir, was, []byte(network.Authority))
+	is, err := roll.Region(dir, was, []byte(network.Authority))
 	if err != nil {
 		return is, err
 	}

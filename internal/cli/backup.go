@@ -21,7 +21,7 @@ import (
 type backupCommand struct {
 	Key        newBackupKeyCommand  `cmd:"" help:"Make a key that opens backups, and have this office encrypt them to its public half."`
 	Make       makeBackupCommand    `cmd:"" help:"Add what is new in a region's ledger to an encrypted directory, while payments go on."`
-	Allow      allowFollowerCommand `cmd:"" help:"Name the one key that may follow a region's log."`
+	Allow      allowFollowerCommand `cmd:"" help:"Give the nodes the backup keys for the follower's copy, name a stand-in, or give the follower up."`
 	Follow     followBackupCommand  `cmd:"" help:"Keep an encrypted copy of a region that is a fraction of a second behind."`
 	AcceptLoss acceptLossCommand    `cmd:"" help:"Let a region certify again, although it has forgotten payments that its follower holds."`
 	Salvage    salvageBackupCommand `cmd:"" help:"Make one from a stopped node's disk, when its region cannot answer."`

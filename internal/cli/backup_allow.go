@@ -1,27 +1,41 @@
 package cli
 
 import (
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 )
 
 type allowFollowerCommand struct {
-	Follower string        `arg:"" optional:"" name:"key" help:"The follower's public key, or its .pub file."`
-	None     bool          `help:"Allow no follower."`
+	Follower string        `arg:"" optional:"" name:"key" help:"The follower's public key, or its .pub file. Default: the one that the charter names."`
+	None     bool          `help:"Give the follower up, and wait for none. The charter's is awaited again once it has caught up."`
 	Key      backupKeyFlag `embed:""`
 }
 
 func (c allowFollowerCommand) Run(s *session) error {
-	if c.None == (c.Follower != "") {
+	if c.None && c.Follower != "" {
 		return usagef("name the follower's key, or else say --none")
 	}
 	by, err := s.officer(operator)
 	if err != nil {
 		return err
 	}
-	grant, err := c.grant(s)
+	grant, err := c.grant(s, by.region)
 	if err != nil {
 		return err
 	}
+	if err := s.allowFollower(by, grant); err != nil {
+		return err
+	}
+	if c.None {
+		return s.report(fields{"region": by.region.Name},
+			"Nothing in %s waits for a follower, until one has caught up. A fire or a rollback can now undo exports and revocations.", by.region.Name)
+	}
+	return s.report(fields{"region": by.region.Name, "follower": grant.Follower},
+		"The key %s may follow the log of %s, in place of any other. Start \"islandline backup follow\" on its machine.", grant.Follower, by.region.Name)
+}
+
+// allowFollower numbers a grant, signs it and gives it to the operator's region.
+func (s *session) allowFollower(by *actor, grant client.FollowerGrant) error {
 	if err := by.Ready(s.patience()); err != nil {
 		return err
 	}
@@ -33,22 +47,21 @@ func (c allowFollowerCommand) Run(s *session) error {
 			return failf("node %d runs a release that cannot feed a follower, so none was allowed", node.Node).hinting("upgrade every node first")
 		}
 	}
-	if err := by.AllowFollower(s.patience(), grant.Sign(by.key.Secret, s.charter.Network, by.region.ID)); err != nil {
-		return err
-	}
-	if c.None {
-		return s.report(fields{"region": by.region.Name}, "No key may follow the log of %s, and nothing there waits for a follower. A fire or a rollback can now undo exports and revocations.", by.region.Name)
-	}
-	return s.report(fields{"region": by.region.Name, "follower": grant.Follower},
-		"The key %s may follow the log of %s, in place of any other. Start \"islandline backup follow\" on its machine.", grant.Follower, by.region.Name)
+	return by.AllowFollower(s.patience(), grant.Sign(by.key.Secret, s.charter.Network, by.region.ID))
 }
 
-func (c allowFollowerCommand) grant(s *session) (grant client.FollowerGrant, err error) {
-	if c.None {
+func (c allowFollowerCommand) grant(s *session, region *charter.Region) (grant client.FollowerGrant, err error) {
+	switch {
+	case c.None:
 		return grant, nil
-	}
-	if grant.Follower, err = s.parsePublicKey(c.Follower); err != nil {
-		return grant, err
+	case c.Follower != "":
+		if grant.Follower, err = s.parsePublicKey(c.Follower); err != nil {
+			return grant, err
+		}
+	case region.Follower == charter.Key{}:
+		return grant, usagef("the charter names no follower of %s: name the follower's key, or else say --none", region.Name)
+	default:
+		grant.Follower = region.Follower
 	}
 	to, err := c.Key.forWriting(s, "")
 	if err == nil && to.Recipients == nil {

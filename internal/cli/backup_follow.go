@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -23,8 +23,8 @@ type followBackupCommand struct {
 }
 
 func (followBackupCommand) Help() string {
-	return `Run it in another building, with --region and a key of its own that an operator has named with "backup allow". ` +
-		`It cannot read what it keeps. It runs until it is stopped. Once it has a copy, exports wait for it, though no local payment does.`
+	return `Run it in another building, with the key that the charter names as the region's follower. ` +
+		`It cannot read what it keeps. It runs until it is stopped. Exports and the receipts of revocations wait for it, though no local payment does.`
 }
 
 func (c followBackupCommand) Run(s *session) error {
@@ -34,6 +34,9 @@ func (c followBackupCommand) Run(s *session) error {
 	by, err := s.follower()
 	if err != nil {
 		return err
+	}
+	if saved, _ := durable.ReadFile(s.path(siteFile)); c.At.Site == "" {
+		c.At.Site = string(saved)
 	}
 	site, err := c.At.parse()
 	if err != nil {
@@ -71,11 +74,10 @@ func (c followBackupCommand) follow(s *session, by *actor, dir backup.Dir, site 
 	if err != nil {
 		return failf("cannot keep a copy in %s: %v", c.Into, err)
 	}
-	grant := readKeptGrant(s.path(fmt.Sprintf(grantForm, by.region.Name)), log)
 	patience := new(pollPatience)
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience, failed: failed})
+		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, patience: patience, failed: failed})
 	}
 	follower.Run(s.ctx, nodes, log)
 	return follower.Close()
@@ -109,18 +111,20 @@ func (s *session) follower() (*actor, error) {
 	if err := s.readCharter(); err != nil {
 		return nil, err
 	}
-	region := &s.charter.Regions[0]
-	if s.Region != "" {
-		var err error
-		if region, err = s.parseRegion(s.Region); err != nil {
-			return nil, err
-		}
-	} else if len(s.charter.Regions) > 1 {
-		return nil, usagef("the network has %d regions", len(s.charter.Regions)).hinting("name the one to follow with --region")
-	}
 	key, err := s.chosenKey("the follower's", func(heldKey) bool { return true })
 	if err != nil {
 		return nil, err
+	}
+	region := &s.charter.Regions[0]
+	switch named := slices.IndexFunc(s.charter.Regions, func(region charter.Region) bool { return region.Follower == key.Public() }); {
+	case s.Region != "":
+		if region, err = s.parseRegion(s.Region); err != nil {
+			return nil, err
+		}
+	case named >= 0:
+		region = &s.charter.Regions[named]
+	case len(s.charter.Regions) > 1:
+		return nil, usagef("the network has %d regions", len(s.charter.Regions)).hinting("name the one to follow with --region")
 	}
 	return s.actor(key, charter.Address{Region: region.ID})
 }
@@ -143,35 +147,21 @@ func (p *pollPatience) note(err error, timedOut bool) {
 	}
 }
 
-// grantInterval is how soon the follower learns of a new grant that changes nothing for it.
-const grantInterval = time.Second
-
 type followedNode struct {
 	session  *session
 	pinned   *client.Client
 	site     string
-	grant    *keptGrant
 	patience *pollPatience
 	failed   chan<- struct{}
-	// The grants were last exchanged for a poll at this time, and under these recipients.
-	exchanged time.Time
-	keyID     string
 }
 
 func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
-	if asked.KeyID != n.keyID || time.Since(n.exchanged) > grantInterval {
-		n.exchanged, n.keyID = time.Now(), asked.KeyID
-		err = n.grant.exchange(ctx, n.pinned)
-	}
-	if err == nil {
-		asked.Site = n.site
-		request, _ := json.Marshal(asked)
-		answer, err = n.pinned.FollowLog(ctx, request)
-	}
+	asked.Site = n.site
+	request, _ := json.Marshal(asked)
+	answer, err = n.pinned.FollowLog(ctx, request)
 	if n.patience.note(err, ctx.Err() != nil); err != nil {
-		n.exchanged = time.Time{}
 		select {
 		case n.failed <- struct{}{}:
 		default:
@@ -183,9 +173,6 @@ func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 	request, _ := json.Marshal(asked)
 	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) {
-		if err := n.grant.exchange(ctx, n.pinned); err != nil {
-			return nil, err
-		}
 		return n.pinned.FollowBase(ctx, request)
 	})
 }
@@ -193,9 +180,6 @@ func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 func (n *followedNode) Contradict(entry consensus.Cursor) error {
 	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
-	if err := n.grant.exchange(ctx, n.pinned); err != nil {
-		return err
-	}
 	request, _ := json.Marshal(entry)
 	return n.pinned.Contradict(ctx, request)
 }

@@ -39,7 +39,7 @@ func (c newBackupKeyCommand) Run(s *session) error {
 	p.line("Made the key %s. NO BACKUP CAN BE RESTORED WITHOUT IT: keep copies in two other buildings, and none in this office or on a backup's drive.", c.File)
 	p.line("Backups are encrypted to its public half, in %s.", s.path(backup.RecipientsFile))
 	if len(others) > 0 {
-		p.line("That now names %d keys, any one of which opens a new backup. Back up to a new directory, and allow the follower again.", len(others)+1)
+		p.line("That now names %d keys, any one of which opens a new backup. Back up to a new directory, and run \"islandline backup allow\" again.", len(others)+1)
 	}
 	return s.report(fields{"key": c.File, "recipients": s.path(backup.RecipientsFile), "keys": len(others) + 1}, "%s", &p)
 }

@@ -132,6 +132,9 @@ func describeCharter(c *charter.Charter) string {
 	describeTerms(&p, c)
 	for _, region := range c.Regions {
 		describeRegion(&p, &charter.Region{}, &region)
+		if c.Number == 0 && c.Level >= charter.GateFollowerCard && region.Follower == (charter.Key{}) {
+			p.line("  It has %s.", noFollower)
+		}
 	}
 	return strings.TrimSuffix(p.String(), "\n")
 }
@@ -224,6 +227,8 @@ func describeTrustees(p *page, trustees charter.Trustees) {
 	}
 }
 
+const noFollower = "NO BACKUP FOLLOWER, so a fire can undo payments and revocations that it has confirmed"
+
 // describeRegion lists what differs from the entry that was held before.
 func describeRegion(p *page, held, next *charter.Region) {
 	p.line("Region %d, %s, at %q:", next.ID, next.Name, next.Hostname)
@@ -243,6 +248,12 @@ func describeRegion(p *page, held, next *charter.Region) {
 			p.line("\tTLS        %s", node.TLSKey)
 			p.line("\tcargo      %s", node.CargoKey)
 		}
+	}
+	switch none := (charter.Key{}); {
+	case next.Follower != none && next.Follower != held.Follower:
+		p.line("  follower\t%s", next.Follower)
+	case next.Follower == none && held.Follower != none:
+		p.line("  It is left with %s.", noFollower)
 	}
 	for _, role := range []role{registrar, treasurer, operator} {
 		for _, key := range role.keys(held) {

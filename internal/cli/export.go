@@ -61,13 +61,14 @@ func payeeOf(export client.Export) string {
 }
 
 func awaitSettled(ctx context.Context, payer *client.Client, account charter.AccountID, id client.ExportID) (client.Export, error) {
-	for {
+	for words := "it has not been read"; ; {
 		export, err := payer.Export(ctx, account, id)
 		if ctx.Err() != nil {
-			return export, failf("export %s is still on its way", id)
+			return export, failf("export %s is still on its way: %s", id, words)
 		} else if err != nil || export.State != client.ExportPending && export.State != client.ExportCancelling {
 			return export, err
 		}
+		words = export.Words
 		time.Sleep(100 * time.Millisecond)
 	}
 }

@@ -24,6 +24,11 @@ func describeFounding(file *founding.File) string {
 	for _, region := range c.Regions {
 		p.line("  %s\t%q\t%s\t%s\t%s", region.Name, region.Hostname, founding.CheckCode(region), c.Currency.Format(file.SupplyOf(region.ID)), describeOfficers(region))
 	}
+	for _, region := range c.Regions {
+		if region.Follower == (charter.Key{}) {
+			p.line("%s has %s.", region.Name, noFollower)
+		}
+	}
 	var latest charter.Time
 	for _, issue := range file.Issues {
 		latest = max(latest, issue.NotAfter)

@@ -27,6 +27,7 @@ type initCommand struct {
 	Start     initStartCommand     `cmd:"" help:"4. Each operator: install that file on the region's machines, and start them."`
 
 	Node        initNodeCommand        `cmd:"" help:"On one node: make its secrets, and a card for the roll."`
+	Follower    initFollowerCommand    `cmd:"" help:"On the backup follower's machine: make its key, for the roll."`
 	Charter     initCharterCommand     `cmd:"" help:"Draft only the charter from the roll."`
 	Certificate initCertificateCommand `cmd:"" help:"Offline: make a certificate beside each card."`
 	Join        initJoinCommand        `cmd:"" help:"On one node: install the charter and its certificate."`

@@ -12,7 +12,7 @@ import (
 )
 
 type initCharterCommand struct {
-	Roll     string     `arg:"" type:"existingdir" help:"Holds authority.crt, *trustee*.pub, and a directory for each region with its *.card, *registrar*.pub, *treasurer*.pub and *operator*.pub."`
+	Roll     string     `arg:"" type:"existingdir" help:"Holds authority.crt, *trustee*.pub, and a directory for each region with its *.card, follower.pub, *registrar*.pub, *treasurer*.pub and *operator*.pub."`
 	Name     string     `required:"" help:"The cooperative's."`
 	Currency string     `required:"" placeholder:"CODE" help:"Such as KSD."`
 	Decimals int        `default:"2"`
@@ -21,6 +21,7 @@ type initCharterCommand struct {
 
 	InflowCap string            `placeholder:"AMOUNT" help:"Required: the most that any region takes from another, net, until the trustees renew it."`
 	Treasury  treasuryLimitFlag `embed:""`
+	Placement placementFlags    `embed:""`
 	MaxOutage time.Duration     `default:"24h" help:"A region that was off for longer waits for its operator, and one that is restored with --unaccounted waits this long before it spends."`
 }
 
@@ -58,7 +59,7 @@ func (c initCharterCommand) draft(s *session) (*charter.Charter, error) {
 	if founding.Trustees, err = s.roll().Trustees(c.Roll, c.Quorum); err != nil {
 		return nil, err
 	}
-	if founding.Regions, err = s.roll().Regions(c.Roll, authority); err != nil {
+	if founding.Regions, err = c.Placement.roll(s, founding.Level).Regions(c.Roll, authority); err != nil {
 		return nil, err
 	}
 	if err := founding.Check(); err != nil {
@@ -103,9 +104,5 @@ func (f draftFlags) reportKept(s *session, meaning string) error {
 func (s *session) roll() home.Roll {
 	return home.Roll{PassOver: func(path string) {
 		fmt.Fprintf(s.stderr, "islandline: %s is no key or card, and was passed over.\n", oneLine(path))
-	}, Placed: func(region string, sites map[string][]charter.NodeID) {
-		for _, warning := range placement(sites).warnings("") {
-			fmt.Fprintf(s.stderr, "%s: %s\n", region, warning)
-		}
 	}}
 }

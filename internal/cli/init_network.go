@@ -40,11 +40,13 @@ func (c initNetworkCommand) Run(s *session) error {
 	s.draftedAt = client.Readiness{Time: charter.TimeOf(time.Now())} // No region runs yet, to tell its own.
 	file := &founding.File{Document: s.charter.Draft(), Charter: s.charter}
 	for _, region := range s.charter.Regions {
-		machines := inventory.Of(region.Name)
-		if err := c.addCertificates(file, authority, machines); err != nil {
+		if err := checkFollowerIsFiled(inventory, region); err != nil {
 			return err
 		}
-		if err := c.addIssue(s, file, region.ID, machines); err != nil {
+		if err := c.addCertificates(file, authority, inventory.Of(region.Name)); err != nil {
+			return err
+		}
+		if err := c.addIssue(s, file, region.ID, inventory.Rows(region.Name)); err != nil {
 			return err
 		}
 	}

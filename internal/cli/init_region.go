@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
@@ -13,14 +12,24 @@ import (
 )
 
 type initRegionCommand struct {
-	List   inventoryArgument `embed:""`
-	Folder string            `arg:"" name:"directory" type:"path" help:"Named after the region, such as roll/skerry. It holds the officers' .pub files, and gets the nodes' cards."`
-	Remote remoteFlags       `embed:""`
+	List      inventoryArgument `embed:""`
+	Folder    string            `arg:"" name:"directory" type:"path" help:"Named after the region, such as roll/skerry. It holds the officers' .pub files, and gets the nodes' cards and the follower's key."`
+	Remote    remoteFlags       `embed:""`
+	Placement placementFlags    `embed:""`
 }
 
 func (c initRegionCommand) Run(s *session) error {
-	machines, err := c.List.machinesOf(s, home.RegionName(c.Folder))
+	name := home.RegionName(c.Folder)
+	inventory, err := c.List.readFor(s, name)
 	if err != nil {
+		return err
+	}
+	machines, sites := inventory.Of(name), placement{}
+	for _, machine := range machines {
+		sites[machine.Site] = append(sites[machine.Site], machine.Node)
+	}
+	follower, hasFollower := inventory.FollowerOf(name)
+	if err := c.Placement.check(name, sites, hasFollower, `a row in the inventory, with "follower" for its node`); err != nil {
 		return err
 	}
 	if !c.Remote.ByHand {
@@ -29,13 +38,21 @@ func (c initRegionCommand) Run(s *session) error {
 				return err
 			}
 		}
+		if hasFollower {
+			if err := s.fetchFollowersKey(follower, c.Folder); err != nil {
+				return err
+			}
+		}
 	}
 	if _, err := cardsOf(c.Folder, machines); err != nil {
 		return err
 	}
-	region, err := s.roll().Members(c.Folder, charter.Region{})
+	region, err := c.Placement.roll(s, charter.NewestLevel).Members(c.Folder, charter.Region{})
 	if err != nil {
 		return failf("%v", err).hinting("the nodes' cards are kept. Mend that, and repeat this command")
+	}
+	if err := checkFollowerIsFiled(inventory, region); err != nil {
+		return err
 	}
 	if len(region.Registrars) < 2 {
 		fmt.Fprintln(s.stderr, "Warning: there is one registrar, and it takes two to recover a member's account.")
@@ -48,16 +65,10 @@ func (c initRegionCommand) Run(s *session) error {
 
 // fetchCard has a machine make its secrets, or keep those that it has. Only the card leaves it.
 func (c initRegionCommand) fetchCard(s *session, machine founding.Machine) error {
-	command := []string{adminProgram, "init", "node", machine.Region, fmt.Sprint(machine.Node), machine.Public.API, "--json"}
-	if machine.Site != "" {
-		command = append(command, "--site="+machine.Site)
-	}
-	output, err := s.onMachine(machine, nil, command...)
+	output, err := s.askMachine(machine, adminProgram, "init", "node", machine.Region, fmt.Sprint(machine.Node), machine.Public.API, "--json")
 	if err != nil {
 		return err
 	}
-	output = bytes.TrimSpace(output)
-	output = output[bytes.LastIndexByte(output, '\n')+1:] // A login's own scripts may print first.
 	var card home.Card
 	if err := json.Unmarshal(output, &card); err != nil {
 		return failf("%s answered with no card: %.80q", machine, output)
@@ -77,7 +88,7 @@ func cardsOf(dir string, machines []founding.Machine) ([]home.Card, error) {
 	if err != nil {
 		return nil, err
 	} else if len(cards) != len(machines) {
-		return nil, failf("%s holds %s, and the inventory has %d machines there", dir, count(len(cards), "card"), len(machines))
+		return nil, failf("%s holds %s, and the inventory has %d nodes there", dir, count(len(cards), "card"), len(machines))
 	}
 	for i, machine := range machines {
 		if err := machine.CheckCard(cards[i]); err != nil {

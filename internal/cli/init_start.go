@@ -18,7 +18,8 @@ type initStartCommand struct {
 }
 
 func (c initStartCommand) Run(s *session) error {
-	machines, err := c.List.machinesOf(s, strings.ToLower(c.Of))
+	name := strings.ToLower(c.Of)
+	inventory, err := c.List.readFor(s, name)
 	if err != nil {
 		return err
 	}
@@ -26,7 +27,11 @@ func (c initStartCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	entry, err := s.parseRegion(machines[0].Region)
+	entry, err := s.parseRegion(name)
+	if err != nil {
+		return err
+	}
+	beginFollowing, err := s.prepareFollowing(entry)
 	if err != nil {
 		return err
 	}
@@ -36,13 +41,23 @@ func (c initStartCommand) Run(s *session) error {
 	}
 	// A region gets its lineage once all five founders have met.
 	if !c.Remote.ByHand && len(byLineage(askNodes(s.ctx, region))) == 0 {
-		if err := c.launch(s, machines, file); err != nil {
+		if err := c.launch(s, inventory.Of(name), file); err != nil {
+			return err
+		}
+	}
+	if follower, listed := inventory.FollowerOf(name); listed && !c.Remote.ByHand {
+		if err := s.launchFollower(follower, file); err != nil {
 			return err
 		}
 	}
 	if err := region.Ready(s.patience()); err != nil {
 		return failf("%s has not opened: %v", entry.Name, cause(err)).
 			hinting(`"islandline status" says what its nodes wait for, and "%s doctor" on each checks its ports. Then repeat this command`, adminProgram)
+	}
+	if err := beginFollowing(); err != nil {
+		failed := failureOf(err)
+		failed.Message = fmt.Sprintf("%s runs, but as for its follower: %s", entry.Name, failed.Message)
+		return failed
 	}
 	if issue := file.IssueOf(entry.ID); issue != nil {
 		if _, err := s.deliver(region, issue, true); err != nil {
@@ -53,7 +68,7 @@ func (c initStartCommand) Run(s *session) error {
 	}
 	supply := file.SupplyOf(entry.ID)
 	return s.report(fields{"region": entry.Name, "issued": supply, "names": namesOf(entry)},
-		"%s runs, and its first issue is %s. Give the village's DNS these names, and then set up the backups:\n  %s",
+		"%s runs, and its first issue is %s. Give the village's DNS these names, and then set up the nightly backup:\n  %s",
 		entry.Name, s.money(supply), strings.Join(namesOf(entry), "\n  "))
 }
 

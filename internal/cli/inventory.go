@@ -29,7 +29,7 @@ var inventoryTable = sheet.Table{
 }
 
 type inventoryArgument struct {
-	Inventory string `arg:"" help:"A spreadsheet with a row for each machine: region, node, address, and an optional site, supply and login."`
+	Inventory string `arg:"" help:"A spreadsheet with a row for each machine: region, node (1 to 5, or follower), address, and an optional site, supply and login."`
 }
 
 func (a inventoryArgument) read(s *session) (inventory founding.Inventory, err error) {
@@ -50,16 +50,13 @@ func (a inventoryArgument) read(s *session) (inventory founding.Inventory, err e
 	return inventory, nil
 }
 
-func (a inventoryArgument) machinesOf(s *session, region string) ([]founding.Machine, error) {
+// readFor returns an inventory that has some region.
+func (a inventoryArgument) readFor(s *session, region string) (founding.Inventory, error) {
 	inventory, err := a.read(s)
-	if err != nil {
-		return nil, err
+	if err == nil && len(inventory.Of(region)) == 0 {
+		err = usagef("%s has no region %q, but %s", a.Inventory, region, strings.Join(inventory.Regions(), ", "))
 	}
-	machines := inventory.Of(region)
-	if len(machines) == 0 {
-		return nil, usagef("%s has no region %q, but %s", a.Inventory, region, strings.Join(inventory.Regions(), ", "))
-	}
-	return machines, nil
+	return inventory, err
 }
 
 // adminProgram is the package's way to run a command on a machine's node.
@@ -83,11 +80,21 @@ func (s *session) onMachine(machine founding.Machine, input []byte, words ...str
 	ssh.Stdin, ssh.Stderr = bytes.NewReader(input), &said
 	output, err := ssh.Output()
 	for line := range strings.Lines(said.String()) {
-		fmt.Fprintf(s.stderr, "node %d: %s\n", machine.Node, oneLine(strings.TrimSpace(line)))
+		fmt.Fprintf(s.stderr, "%s: %s\n", machine.Name(), oneLine(strings.TrimSpace(line)))
 	}
 	if err != nil {
 		return nil, failf("on %s, by ssh to %s, %q failed: %v", machine, machine.Login, strings.Join(words, " "), err).
 			hinting("the machine needs the package, and a login as root or with sudo. Mend that, and repeat this command, which undoes nothing")
 	}
 	return output, nil
+}
+
+// askMachine runs a step of "init" at a machine's site, and returns its last line. A login's own scripts may print first.
+func (s *session) askMachine(machine founding.Machine, words ...string) ([]byte, error) {
+	if machine.Site != "" {
+		words = append(words, "--site="+machine.Site)
+	}
+	output, err := s.onMachine(machine, nil, words...)
+	output = bytes.TrimSpace(output)
+	return output[bytes.LastIndexByte(output, '\n')+1:], err
 }

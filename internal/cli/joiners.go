@@ -27,7 +27,7 @@ func checkJoinerID(held *charter.Charter, joiner *charter.Region) error {
 }
 
 // displacing returns a region as the roll has it, in the place of the one that has its id on this branch.
-func (s *session) displacing(dir string, held heldByFlag) (charter.Region, error) {
+func (s *session) displacing(roll home.Roll, dir string, held heldByFlag) (charter.Region, error) {
 	name := home.RegionName(dir)
 	loser := s.charter.Region(s.charter.JoinerID(name))
 	if loser == nil || s.charter.RegionNamed(name) != nil {
@@ -36,7 +36,7 @@ func (s *session) displacing(dir string, held heldByFlag) (charter.Region, error
 	if !s.charter.MayBeDisplaced(loser.ID) {
 		return charter.Region{}, failf("%s was added before the switch to level 3, so it may have run, and keeps its id", loser.Name)
 	}
-	winner, err := s.roll().Region(dir, charter.Region{ID: loser.ID}, []byte(s.charter.Authority))
+	winner, err := roll.Region(dir, charter.Region{ID: loser.ID}, []byte(s.charter.Authority))
 	if err != nil {
 		return winner, err
 	}

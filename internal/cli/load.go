@@ -56,6 +56,10 @@ func (c loadCommand) Run(s *session) error {
 	if errors.Is(err, drive.ErrFull) && !s.JSON && len(loaded.Written) > 0 {
 		s.report(loaded, "%s", s.describeLoad(office.region.ID, loaded))
 	}
+	if err != nil && !errors.Is(err, drive.ErrFull) && !errors.Is(err, drive.ErrUnwritable) && s.awaitsFollower(office) {
+		return interrupted("loading", err).
+			hinting(`no cargo leaves %s until its backup follower has it. Start the follower, and run this again: "islandline status" says more`, office.region.Name)
+	}
 	if err != nil {
 		return loadFailure(err, c.Drive.Path, unmounted)
 	}

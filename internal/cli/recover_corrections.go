@@ -22,12 +22,8 @@ func (r *recovery) finish() error {
 	if err := r.checkCapsInForce(); err != nil {
 		return err
 	}
-	following := func(node nodeAnswer) bool {
-		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
-	}
-	if !slices.ContainsFunc(r.nodes, following) {
-		// A follower brings its grant back, but not one that was made while it was away.
-		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Run "islandline backup allow" again, and start the follower.`)
+	if !r.isFollowed() {
+		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Start the follower. If it is refused, run "islandline backup allow" again.`)
 	}
 	lacking, uncorrected := r.checkHistory(), r.correct(true)
 	if lacking != nil && uncorrected != nil {

@@ -61,6 +61,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 			env.Setenv("ISLANDLINE_DIR", env.WorkDir+"/office")
 			env.Setenv("ISLANDLINE_ALLOW_OWN_DISK", "true")
 			env.Setenv("ISLANDLINE_NO_PASSPHRASE", "true")
+			env.Setenv("ISLANDLINE_NO_FOLLOWER", "true")
 			env.Setenv("XDG_RUNTIME_DIR", env.WorkDir+"/run")
 			env.Values[stageKey{}] = newStage(env)
 			env.Values[testKey{}] = env.T()

@@ -149,7 +149,7 @@ func (s *stage) up(ts *testscript.TestScript, args []string) {
 		log, err := os.OpenFile(filepath.Join(dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 		ts.Check(err)
 		node := exec.Command(cmp.Or(ts.Getenv("PROGRAM"), "islandline"), "node", "--home", dir)
-		node.Stderr, node.Env = log, []string{"PATH=" + ts.Getenv("PATH"), "XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR")}
+		node.Stderr, node.Env = log, []string{"PATH=" + ts.Getenv("PATH"), "XDG_RUNTIME_DIR=" + ts.Getenv("XDG_RUNTIME_DIR"), "ISLANDLINE_NO_FOLLOWER=" + ts.Getenv("ISLANDLINE_NO_FOLLOWER")}
 		ts.Check(errors.Join(node.Start(), log.Close()))
 		s.nodes[dir] = node
 	}

@@ -79,6 +79,14 @@ func (s *session) isCopied(region *client.Client) bool {
 	return err == nil && answer.Copied
 }
 
+// awaitsFollower reports whether a region is known to be held up by its follower.
+func (s *session) awaitsFollower(by *actor) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, copiedPatience)
+	defer cancel()
+	answer, err := by.Copied(ctx)
+	return err == nil && answer.Awaited && !answer.Copied
+}
+
 // confirmCopied comes between a read, which never waits for the follower, and the word that a revocation, freeze
 // or recovery was made before. It fails where the region would withhold that order's receipt. found is what was read.
 func (s *session) confirmCopied(by *actor, found string) error {

@@ -19,6 +19,7 @@ import (
 type Machine struct {
 	Line   int
 	Region string
+	// Node is zero for the backup follower, which has no Public addresses.
 	Node   charter.NodeID
 	Public home.Addresses
 	Site   string
@@ -28,7 +29,18 @@ type Machine struct {
 	Supply string
 }
 
-func (m Machine) String() string { return fmt.Sprintf("node %d of %s", m.Node, m.Region) }
+// IsFollower tells the backup follower from a node.
+func (m Machine) IsFollower() bool { return m.Node == 0 }
+
+// Name is what the machine is called within its region.
+func (m Machine) Name() string {
+	if m.IsFollower() {
+		return "the follower"
+	}
+	return fmt.Sprint("node ", m.Node)
+}
+
+func (m Machine) String() string { return m.Name() + " of " + m.Region }
 
 // A login never begins with a hyphen, which ssh would take for an option.
 var login = regexp.MustCompile(`^(\w[\w.-]*@)?[\w:][\w.:-]*$`)
@@ -39,14 +51,19 @@ func ParseMachine(line int, region, node, address, site, supply, ssh string) (m 
 	if err := charter.CheckRegionName(m.Region); err != nil {
 		return m, fmt.Errorf("no region can be called %q: %w", region, err)
 	}
-	number, err := strconv.ParseUint(node, 10, 64)
-	if m.Node = charter.NodeID(number); err != nil || m.Node == 0 || m.Node > charter.RegionSize {
-		return m, fmt.Errorf("a founder's number is from 1 to %d, and %q is not", charter.RegionSize, node)
+	if !strings.EqualFold(node, "follower") {
+		number, err := strconv.ParseUint(node, 10, 64)
+		if m.Node = charter.NodeID(number); err != nil || m.Node == 0 || m.Node > charter.RegionSize {
+			return m, fmt.Errorf(`a machine is a founder from 1 to %d, or "follower", and %q is neither`, charter.RegionSize, node)
+		}
+		if m.Public, err = home.ParseAddresses(address); err != nil {
+			return m, err
+		}
 	}
-	if m.Public, err = home.ParseAddresses(address); err != nil {
-		return m, err
+	host, _, err := net.SplitHostPort(cmp.Or(m.Public.API, address))
+	if err != nil {
+		host = address // The follower listens on no port.
 	}
-	host, _, _ := net.SplitHostPort(m.Public.API)
 	if m.Login = cmp.Or(ssh, "root@"+host); !login.MatchString(m.Login) {
 		return m, fmt.Errorf("%q is not a login such as admin@10.1.0.11", m.Login)
 	}
@@ -75,11 +92,24 @@ func (inventory Inventory) Regions() (names []string) {
 	return slices.Compact(names)
 }
 
-// Of returns one region's machines, by number.
+// Of returns one region's nodes, by number.
 func (inventory Inventory) Of(region string) []Machine {
+	return slices.DeleteFunc(inventory.Rows(region), Machine.IsFollower)
+}
+
+// Rows returns one region's machines: any follower, and then its nodes by number.
+func (inventory Inventory) Rows(region string) []Machine {
 	machines := slices.DeleteFunc(slices.Clone(inventory), func(m Machine) bool { return m.Region != region })
 	slices.SortStableFunc(machines, func(a, b Machine) int { return cmp.Compare(a.Node, b.Node) })
 	return machines
+}
+
+// FollowerOf returns the machine of a region's backup follower.
+func (inventory Inventory) FollowerOf(region string) (_ Machine, listed bool) {
+	if machines := inventory.Rows(region); len(machines) > 0 && machines[0].IsFollower() {
+		return machines[0], true
+	}
+	return Machine{}, false
 }
 
 // Check finds what would otherwise show only once every machine had been visited.
@@ -87,7 +117,7 @@ func (inventory Inventory) Check() error {
 	var network []charter.Region
 	for i, name := range inventory.Regions() {
 		machines := inventory.Of(name)
-		if err := checkRows(machines); err != nil {
+		if err := checkRows(inventory.Rows(name), len(machines)); err != nil {
 			return err
 		}
 		region := charter.Region{ID: charter.RegionID(i + 1), Name: name}
@@ -102,7 +132,7 @@ func (inventory Inventory) Check() error {
 	return nil
 }
 
-func checkRows(machines []Machine) error {
+func checkRows(machines []Machine, nodes int) error {
 	for i, m := range machines {
 		for _, earlier := range machines[:i] {
 			switch {
@@ -113,8 +143,8 @@ func checkRows(machines []Machine) error {
 			}
 		}
 	}
-	if first := machines[0]; len(machines) != charter.RegionSize {
-		return fmt.Errorf("line %d: a region has %d machines, and %s has %d", first.Line, charter.RegionSize, first.Region, len(machines))
+	if first := machines[0]; nodes != charter.RegionSize {
+		return fmt.Errorf("line %d: a region has %d nodes, and %s has %d", first.Line, charter.RegionSize, first.Region, nodes)
 	}
 	return nil
 }

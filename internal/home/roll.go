@@ -17,13 +17,14 @@ import (
 //	*trustee*.pub
 //	REGION/*.card
 //	REGION/*registrar*.pub, *treasurer*.pub, *operator*.pub
+//	REGION/*follower*.pub
 //
 // Names may be in capitals, as on a stick. A key or card that has no place is an error.
 type Roll struct {
 	// PassOver is told of everything else that is not used, but for what computers leave on drives.
 	PassOver func(path string)
-	// Placed, if set, is told the sites of each region's nodes.
-	Placed func(region string, sites map[string][]charter.NodeID)
+	// Judge, if set, has the last word on each region, whose nodes stand at these sites.
+	Judge func(region *charter.Region, sites map[string][]charter.NodeID) error
 }
 
 var litter = []string{"thumbs.db", "desktop.ini", "system volume information", "$recycle.bin", "lost+found", "__macosx"}
@@ -113,7 +114,7 @@ func (r Roll) Regions(roll string, authority []byte) (regions []charter.Region, 
 	return regions, nil
 }
 
-// Region returns a region's entry with the name, nodes and officers that its directory gives it.
+// Region returns a region's entry with the name, nodes, follower and officers that its directory gives it.
 func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ charter.Region, err error) {
 	if region.Hostname, err = Hostname(authority, RegionName(dir)); err != nil {
 		return region, err
@@ -123,7 +124,7 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 
 // Members is Region without the hostname, for which it takes the authority.
 func (r Roll) Members(dir string, region charter.Region) (charter.Region, error) {
-	region.Name, region.Nodes = RegionName(dir), nil
+	region.Name, region.Nodes, region.Follower = RegionName(dir), nil, charter.Key{}
 	if err := charter.CheckRegionName(region.Name); err != nil {
 		return region, fmt.Errorf("%s is taken for a region's directory, but %w", dir, err)
 	}
@@ -135,6 +136,12 @@ func (r Roll) Members(dir string, region charter.Region) (charter.Region, error)
 	for _, entry := range entries {
 		switch {
 		case entry.holds("registrar"), entry.holds("treasurer"), entry.holds("operator"), filepath.Ext(entry.name) == ".crt":
+		case entry.holds("follower") && region.Follower != charter.Key{}:
+			return region, fmt.Errorf("%s is the key of a second follower, and a region has one", entry.path)
+		case entry.holds("follower"):
+			if region.Follower, err = ReadPublicKey(entry.path); err != nil {
+				return region, err
+			}
 		case filepath.Ext(entry.name) == ".card":
 			card, err := ReadCard(entry.path)
 			if err != nil {
@@ -148,20 +155,20 @@ func (r Roll) Members(dir string, region charter.Region) (charter.Region, error)
 			}
 			region.Nodes, sites[site] = append(region.Nodes, card.Node), append(sites[site], card.Node.ID)
 		default:
-			if err := r.leaveOut(entry, `here a card's name ends in .card, and a key's contains "registrar", "treasurer" or "operator" and ends in .pub`); err != nil {
+			if err := r.leaveOut(entry, `here a card's name ends in .card, and a key's contains "registrar", "treasurer", "operator" or "follower" and ends in .pub`); err != nil {
 				return region, err
 			}
 		}
 	}
 	slices.SortFunc(region.Nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
-	if r.Placed != nil {
-		r.Placed(region.Name, sites)
-	}
 	var errs [3]error
 	region.Registrars, errs[0] = rollKeys(dir, entries, "registrar")
 	region.Treasurers, errs[1] = rollKeys(dir, entries, "treasurer")
 	region.Operators, errs[2] = rollKeys(dir, entries, "operator")
-	return region, cmp.Or(errs[:]...)
+	if err = cmp.Or(errs[:]...); err == nil && r.Judge != nil {
+		err = r.Judge(&region, sites)
+	}
+	return region, err
 }
 
 // RegionDir returns the directory of a region in a roll, however its name is capitalised.

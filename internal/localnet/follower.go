@@ -14,7 +14,20 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 )
 
-func (r *Region) followerDir() string { return filepath.Join(r.network.Dir, r.Name, "follower") }
+func followerDir(dir, region string) string { return filepath.Join(dir, region, "follower") }
+
+func (r *Region) followerDir() string { return followerDir(r.network.Dir, r.Name) }
+
+const followersKeyFile = "follower.key"
+
+// makeFollowersKey keeps one that is there.
+func makeFollowersKey(dir string) (charter.Key, error) {
+	path := filepath.Join(dir, followersKeyFile)
+	if err := (home.KeyFile{Secret: charter.NewSecret()}).Create(path); err != nil && !errors.Is(err, fs.ErrExist) {
+		return charter.Key{}, err
+	}
+	return home.ReadPublicKey(home.PublicKeyFile(path))
+}
 
 // FollowerCopy is the directory in which the region's backup follower keeps its copy.
 func (r *Region) FollowerCopy() string { return filepath.Join(r.followerDir(), "copy") }
@@ -25,23 +38,20 @@ func (r *Region) StartFollower(ctx context.Context) error {
 	if r.follower.Load().running() {
 		return fmt.Errorf("the follower of %s is running already", r.Name)
 	}
-	if err := durable.MakeDir(durable.Local, r.followerDir(), 0o700); err != nil {
-		return err
-	}
 	if recipients := filepath.Join(n.Dir, backup.RecipientsFile); !durable.Exists(recipients) { // An earlier release laid out none.
 		if err := backup.CreateKey(filepath.Join(n.Dir, backup.KeyFile), recipients, nil); err != nil {
 			return err
 		}
 	}
-	key := filepath.Join(r.followerDir(), "follower.key")
-	if err := (home.KeyFile{Secret: charter.NewSecret()}).Create(key); err != nil && !errors.Is(err, fs.ErrExist) {
+	key, err := makeFollowersKey(r.followerDir())
+	if err != nil {
 		return err
 	}
-	allow := exec.CommandContext(ctx, n.Binary, "backup", "allow", home.PublicKeyFile(key), "--dir", n.Dir, "--region", r.Name, "--as", r.Name+"-operator")
+	allow := exec.CommandContext(ctx, n.Binary, "backup", "allow", key.String(), "--dir", n.Dir, "--region", r.Name, "--as", r.Name+"-operator")
 	if said, err := allow.CombinedOutput(); err != nil {
 		return fmt.Errorf("allowing a follower of %s: %w\n%s", r.Name, err, said)
 	}
-	follow := exec.Command(n.Binary, "backup", "follow", r.FollowerCopy(), "--dir", n.Dir, "--region", r.Name, "--as", key)
+	follow := exec.Command(n.Binary, "backup", "follow", r.FollowerCopy(), "--dir", n.Dir, "--region", r.Name, "--as", filepath.Join(r.followerDir(), followersKeyFile))
 	p, err := startProcess(follow, filepath.Join(r.followerDir(), "follower.log"), func(cmd *exec.Cmd) error { return spawn(cmd, nil) })
 	r.follower.Store(p)
 	return err

@@ -116,7 +116,8 @@ func (n *Node) Start() error {
 		return err
 	}
 	cmd := exec.Command(cmp.Or(n.Binary, n.Region.network.Binary), "node", "--home", n.Home)
-	cmd.Env = append(os.Environ(), n.Env...)
+	withoutFollower := n.Region.network.Charter.Region(n.Region.ID).Follower == charter.Key{}
+	cmd.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("ISLANDLINE_NO_FOLLOWER=", withoutFollower)}, n.Env)
 	p, err := startProcess(cmd, n.LogFile(), n.launch)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", n, err)

@@ -44,6 +44,9 @@ type Plan struct {
 	// StickSync, if set, gives them too, and their syncs take so much longer.
 	StickSync time.Duration
 	Rehearsal bool
+	// Followers has the charter name a backup follower for each region, which is awaited until [Region.StartFollower].
+	// The nodes of a region that was founded without one are told to raise no alarm for that.
+	Followers bool
 	// Spares gives each node a second set of ports, so that it can be replaced.
 	Spares bool
 	// Level, if set, founds the network as a program of that level would, so that one can run it.
@@ -204,6 +207,11 @@ func (l *layout) addRegion(id charter.RegionID, plan RegionPlan) error {
 	region := charter.Region{
 		ID: id, Name: plan.Name, Hostname: plan.Name + "." + Domain,
 		Registrars: keys[:2], Treasurers: keys[2:3], Operators: keys[3:],
+	}
+	if l.Followers {
+		if region.Follower, err = makeFollowersKey(followerDir(l.Dir, plan.Name)); err != nil {
+			return err
+		}
 	}
 	port, err := l.firstPort(id, plan)
 	if err != nil {

@@ -15,15 +15,13 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
 )
 
-// What a region knows of its backups is not in its ledger: it has to outlast a rollback of that, and to work
+// What a region knows of its backups, but for who follows, is not in its ledger: it has to outlast a rollback of that, and to work
 // beside nodes of an older release. Each node keeps it in its home and gossips it. Merging only ever
 // moves a note forward, so the nodes agree once they have all heard each other.
-// The ledger has only a [ledger.FollowerNote], for when the homes are older than it.
 
 const backupNotesFile = "backups.json"
 
@@ -110,13 +108,6 @@ func (c Config) readBackupNotes() (notes backupNotes, err error) {
 	return notes, nil
 }
 
-// FollowersRecipients returns those to whom a stopped node last encrypted its log, or nil.
-func (c Config) FollowersRecipients() backup.Recipients {
-	notes, _ := c.readBackupNotes()
-	recipients, _ := backup.ParseRecipients(notes.Grant.Recipients)
-	return recipients
-}
-
 func (n *Node) loadBackupNotes() {
 	notes, err := n.config.readBackupNotes()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -166,10 +157,11 @@ func (n *Node) gossipBackupNotes(ctx context.Context) {
 	}
 }
 
-// spreadBackupNotes is a task. The ledger may lack a grant that was made before level 3, or whose maker was cut short.
+// spreadBackupNotes is a task. The ledger may have yet to name the follower that is in force.
 func (n *Node) spreadBackupNotes(ctx context.Context) {
+	n.saveRecipients()
 	if n.gossipBackupNotes(ctx); n.Leads() {
-		_ = n.updateFollowerNote(ctx, 0) // It is soon due again.
+		_ = n.recordFollower(ctx) // It is soon due again.
 	}
 }
 

@@ -71,7 +71,9 @@ type Config struct {
 	Patience time.Duration
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
-	Log   *slog.Logger
+	// NoFollower is for rehearsals, whose regions are then healthy without a backup follower.
+	NoFollower bool
+	Log        *slog.Logger
 
 	files *watchfs.FS // of a running node
 	// logSuperseded is set at the start that follows ErrOpenAgain. A majority holds all that the log has committed, so no copy of it is kept.

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -16,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/broadcast"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
@@ -47,33 +46,39 @@ type followerProgress struct {
 // following is a node's side of its region's backup follower.
 type following struct {
 	advanced broadcast.Signal
-	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
-	withheld sync.Map                    // of a certificate.Stream, a *withheldCheckpoint
+	withheld sync.Map // of a certificate.Stream, a *withheldCheckpoint
 	shown    shownEntry
+	naming   sync.Mutex // keeps named from going back to an older reading
 
 	mu       sync.Mutex
 	progress followerProgress
 	heard    time.Time // of that
 	untold   bool      // this node heard it first, and the others have yet to
-	grant    heldGrant
-	granted  time.Time // when this run of the node first saw that
+	furthest uint64    // of all its claims, withdrawn or not
+	named    ledger.Follower
+	namedBy  uint64    // an entry that is no older than that
+	changed  time.Time // when this run of the node first saw its key and recipients
 	feed     *backup.Feed
-	// absence is the time since the last claim or grant in which this node was in touch with the others, and so could expect to hear.
+	// absence is the time since it was named, or last got on, in which this node was in touch with the others, and so could expect to hear.
 	absence time.Duration
 	counted time.Time // up to when
-	// pace is the absence that the last claim ended. A slow follower is allowed as much again.
+	// pace is the absence that it last ended. A slow follower is allowed as much again.
 	pace time.Duration
 	// passed is a moment of this node's history that the follower has claimed, and ahead is the next. They bound the entry of an order.
 	passed, ahead store.Tail
 }
 
-func (f *following) advance(to followerProgress) {
+// advance takes in a claim. A follower that is behind and gets no further, as with a full disk, stays absent however often it calls.
+func (f *following) advance(to followerProgress, applied uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if to.Withdrawn {
 		f.progress.Index, f.progress.Withdrawn, f.progress.Damaged = 0, true, to.Damaged
 	} else if to.ClusterID != f.progress.ClusterID || to.Index >= f.progress.Index {
-		f.progress, f.heard, f.pace, f.absence = to, time.Now(), min(f.absence, longestLag/2), 0
+		if to.ClusterID != f.progress.ClusterID || to.Index > f.furthest || to.Index >= applied {
+			f.furthest, f.pace, f.absence = to.Index, min(f.absence, longestLag/2), 0
+		}
+		f.progress, f.heard = to, time.Now()
 		f.advanced.Raise()
 	}
 }
@@ -100,24 +105,6 @@ func (f *following) isAbsent() bool {
 	return f.absence > followerAbsence+f.pace
 }
 
-// follower returns the grant of the region's follower, with its feed, or nil if it has none.
-func (n *Node) follower() (heldGrant, *backup.Feed) {
-	f := &n.following
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	grant := n.backupNotes.read().Grant
-	if grant.id() != f.grant.id() {
-		if grant.Follower != f.grant.Follower || grant.Recipients != f.grant.Recipients {
-			f.progress, f.heard = followerProgress{}, time.Time{}
-		}
-		f.grant, f.granted, f.feed, f.absence = grant, time.Now(), nil, 0
-		if recipients, err := backup.ParseRecipients(grant.Recipients); err == nil && grant.Follower != (charter.Key{}) {
-			f.feed = backup.NewFeed(recipients, n.Store)
-		}
-	}
-	return grant, f.feed
-}
-
 // feedFor returns what to answer a follower from. A node that is cut off must not tell it that there
 // is nothing new, and one that is behind must not deny what the follower has from another.
 func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed, consensus.CommittedLog, error) {
@@ -129,8 +116,8 @@ func (n *Node) feedFor(ctx context.Context, asked backup.Request) (*backup.Feed,
 		defer cancel()
 		err = n.CatchUp(waiting)
 	}
-	grant, feed := n.follower()
-	if feed == nil || grant.Follower != admitted.Follower || n.whyLapsed(grant) != "" { // It may just have heard.
+	named, feed := n.follower()
+	if feed == nil || named.Key != admitted.Key { // It may just have heard.
 		return nil, consensus.CommittedLog{}, replica.ErrBusy
 	}
 	return feed, n.runner.CommittedLog(ctx, 0), err
@@ -147,7 +134,7 @@ func (n *Node) FeedLog(ctx context.Context, to io.Writer, asked backup.Request) 
 	} else {
 		waiting, cancel := context.WithTimeout(ctx, followerHeartbeat)
 		defer cancel()
-		if n.noteWholeCopy(waiting, asked.Head.ClusterID) == nil { // Otherwise the next claim counts.
+		if n.noteWholeCopy(waiting, feed, asked.Head) == nil { // Otherwise the next claim counts.
 			n.noteCopied(followerProgress{
 				ClusterID: asked.Head.ClusterID, Index: asked.Head.Index, Head: asked.Head,
 				AsOf: min(asked.AsOf, n.Now()), Site: asked.Site, Contradicted: n.isContradicted(),
@@ -183,6 +170,7 @@ func (n *Node) noteCopied(progress followerProgress) {
 // tellOfFollower is a task of the node that the follower is asking.
 func (n *Node) tellOfFollower(ctx context.Context) {
 	f := &n.following
+	n.follower() // It keeps what FollowerIsMissed reads up to date.
 	f.countAbsence(time.Now(), !n.freshness.Stale())
 	f.mu.Lock()
 	progress, untold := f.progress, f.untold
@@ -201,19 +189,19 @@ func sinceTime(then, now charter.Time) time.Duration {
 	return time.Duration(max(0, now-then)) * time.Millisecond
 }
 
-// followerStatus returns nil if no follower is allowed.
+// followerStatus returns nil if no follower can be fed.
 func (n *Node) followerStatus() *client.FollowerStatus {
-	grant, feed := n.follower()
+	named, feed := n.follower()
 	if feed == nil {
 		return nil
 	}
 	own, now, f := n.runner.Status(), n.Now(), &n.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	status := &client.FollowerStatus{Key: grant.Follower, Index: f.progress.Index, Site: f.progress.Site}
+	status := &client.FollowerStatus{Key: named.Key, Awaited: named.Awaited, Index: f.progress.Index, Site: f.progress.Site}
 	switch silence := time.Since(f.heard); {
 	case f.heard.IsZero() || f.progress.ClusterID != own.ClusterID:
-		status.Index, status.LagMillis = 0, time.Since(f.granted).Milliseconds()
+		status.Index, status.LagMillis = 0, time.Since(f.changed).Milliseconds()
 	case f.progress.Index < own.Applied || silence > followerSilence:
 		status.LagMillis = max(silence, sinceTime(f.progress.AsOf, now)).Milliseconds()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -53,6 +54,10 @@ func newFollowedAt(t *testing.T, level charter.Level) *followed {
 func foundUnfollowed(t *testing.T, level charter.Level) *followed {
 	network := nodetest.Network(t, 2)
 	network.Charter.Level = level
+	return foundFollowed(t, network)
+}
+
+func foundFollowed(t *testing.T, network *chartertest.Network) *followed {
 	f := &followed{Region: nodetest.Found(t, network, 1), t: t, dir: backup.Dir{FS: vfs.Default, Path: t.TempDir()}}
 	f.StopAll()
 	for id, config := range f.Configs {

@@ -24,7 +24,33 @@ func TestANodeThatOftenStallsStillFindsItsFollowerAbsent(t *testing.T) {
 	if !f.isAbsent() {
 		t.Error("stalls hide the absence")
 	}
-	if f.advance(followerProgress{Index: 1}); f.isAbsent() {
+	if f.advance(followerProgress{Index: 1}, 1); f.isAbsent() {
 		t.Error("a claim does not end the absence")
+	}
+}
+
+func TestAFollowerThatIsBehindAndGetsNoFurtherIsAbsent(t *testing.T) {
+	now := time.Now()
+	f := following{counted: now}
+	call := func(claims ...followerProgress) {
+		for range 2 * followerAbsence / time.Second {
+			now = now.Add(time.Second)
+			f.countAbsence(now, true)
+			for _, claim := range claims {
+				f.advance(claim, 7)
+			}
+		}
+	}
+	if call(followerProgress{Index: 5}); !f.isAbsent() {
+		t.Error("a follower that repeats itself hides its absence")
+	}
+	if call(followerProgress{Withdrawn: true}, followerProgress{Index: 5}); !f.isAbsent() {
+		t.Error("so does one that withdraws its claim and makes it again")
+	}
+	if f.advance(followerProgress{Index: 6}, 7); f.isAbsent() {
+		t.Error("a follower that gets on is absent")
+	}
+	if call(followerProgress{Index: 7}); f.isAbsent() {
+		t.Error("a follower that has everything is absent")
 	}
 }

@@ -19,7 +19,7 @@ func (n *Node) hearProgress(progress followerProgress) {
 			f.mu.Unlock()
 		}
 	}
-	f.advance(progress)
+	f.advance(progress, n.Store.Applied().Index)
 }
 
 func (f *following) marks() (passed, ahead store.Tail) {

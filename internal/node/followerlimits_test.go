@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
 func TestADismissalOutlastsARollbackOfBothLedgerAndHomes(t *testing.T) {
@@ -12,11 +13,11 @@ func TestADismissalOutlastsARollbackOfBothLedgerAndHomes(t *testing.T) {
 		return
 	}
 	f := newFollowed(t)
-	dismissed, sealed := f.presentGrant()
+	dismissed := f.followersKey()
 	rollBack := f.snapshot()
 	f.allow(2, charter.Key{})
 	rollBack()
-	if f.show(dismissed, sealed); f.Nodes[1].IsFollower(dismissed) {
+	if nodetest.CatchUp(t, f.Nodes[1]); f.Nodes[1].IsFollower(dismissed) {
 		t.Error("the dismissed follower is back")
 	}
 }

@@ -63,16 +63,36 @@ func (s *shownEntry) forget(entry consensus.Cursor) {
 // heedProof needs no leader. It passes over a history that the region has already left.
 func (n *Node) heedProof(asked backup.Request) {
 	entry := asked.ProvedEntry()
-	wasLeft := func(c contradiction) bool {
-		return c.Entry.ClusterID == entry.ClusterID && entry.Term <= c.Entry.Term && entry.Index <= c.Entry.Index
-	}
-	if _, feed := n.follower(); n.Leader() != 0 || feed == nil || !feed.IsGenuine(asked.Proof) || slices.ContainsFunc(n.backupNotes.read().Contradictions, wasLeft) {
+	if _, feed := n.follower(); n.Leader() != 0 || feed == nil || !feed.IsGenuine(asked.Proof) || n.hasLeft(entry) {
 		return
 	}
 	n.runner.HearOfCommit(entry)
 	if err := n.following.shown.keep(entry); err != nil {
 		n.log.Warn("could not save the backup follower's last entry", "error", err)
 	}
+}
+
+// hasLeft reports whether the region knows already that it has forgotten an entry.
+func (n *Node) hasLeft(entry consensus.Cursor) bool {
+	return slices.ContainsFunc(n.backupNotes.read().Contradictions, func(c contradiction) bool {
+		return c.Entry.ClusterID == entry.ClusterID && entry.Term <= c.Entry.Term && entry.Index <= c.Entry.Index
+	})
+}
+
+// HeedStranger is for the request of a key that may not follow. A rollback may have made the region forget
+// that it ever could, so an entry that the nodes once vouched for is looked up whoever brings it.
+func (n *Node) HeedStranger(ctx context.Context, asked backup.Request) error {
+	entry, genuine := backup.VouchedEntry(n.Store, asked)
+	if !genuine || entry.ClusterID != n.runner.Status().ClusterID || n.hasLeft(entry) {
+		return nil
+	}
+	if err := n.CatchUp(ctx); err != nil {
+		return err
+	}
+	if log := n.runner.CommittedLog(ctx, 0); log.End() > 0 && errors.Is(log.Check(entry), consensus.ErrContradicted) {
+		return n.Contradict(ctx, asked.ProvedEntry())
+	}
+	return nil
 }
 
 // checkShownEntry is a task. It notes a contradiction if the elected log lacks the entry.

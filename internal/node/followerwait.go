@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/broadcast"
-	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
@@ -28,12 +26,18 @@ const (
 
 var errFollowerBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
 
-// awaitsFollower reports whether a follower has had a whole copy of this lineage, and no operator has since chosen to have none.
 func (n *Node) awaitsFollower() (bool, error) {
-	note, err := n.followerNote()
-	own, grant := n.runner.Status().ClusterID, n.backupNotes.read().Grant
-	mayBeOwn := func(lineage consensus.ClusterID) bool { return lineage != 0 && (lineage == own || own == 0) }
-	return mayBeOwn(consensus.ClusterID(note.AwaitedIn)) || grant.continues(note.Grant) && slices.ContainsFunc(grant.Copied, mayBeOwn), err
+	_, named, err := n.readFollower()
+	return named.Awaited, err
+}
+
+// FollowerIsMissed reports whether exports and the receipts of revocations are held up by a follower that is away.
+func (n *Node) FollowerIsMissed() bool {
+	f := &n.following
+	f.mu.Lock()
+	awaited := f.named.Awaited
+	f.mu.Unlock()
+	return awaited && f.isAbsent()
 }
 
 // awaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.
@@ -61,6 +65,7 @@ func (n *Node) awaitCopy(ctx context.Context, index uint64, patience time.Durati
 	defer cancel()
 	for {
 		advanced := n.following.advanced.Next()
+		n.follower() // Another follower ends the last one's claim.
 		switch progress := n.following.latest(); {
 		case n.isContradicted():
 			return ErrContradicted

@@ -157,6 +157,8 @@ func (r *Replica) read(work *preparation, now charter.Time, proposal []byte, ahe
 		next, err = prepareReopen(payload)
 	case kindFollower:
 		next, err = prepareFollowerNote(payload)
+	case kindNameFollower:
+		next, err = prepareFollower(payload)
 	case kindPause:
 		next, err = preparePause(payload)
 	case kindSeal:

@@ -11,20 +11,21 @@ import (
 // A proposal is one byte that names its kind, and then the payload. These bytes
 // are kept in the raft log, so a kind's number and meaning never change.
 const (
-	kindOrders      = 1  // signed orders, one after another, their signatures checked
-	kindSlices      = 2  // slices, each behind its length
-	kindNotice      = 3  // one amendment or statement
-	kindStatement   = 4  // make a statement, if anything has changed
-	kindRelease     = 5  // import what was waiting for room under a cap
-	kindPause       = 6  // how many changes came before, whether to pause, and the peers
-	kindFence       = 7  // the lineage, to number a restored region's fence
-	kindEntropy     = 8  // 32 random bytes, and then a proposal of another kind
-	kindExhibits    = 9  // exhibits behind their length, and then a proposal of orders, slices or a release
-	kindCloseVolume = 10 // the volume's number
-	kindSeal        = 11 // a volume's seal
-	kindReopen      = 12 // the elapsed time at which the hold that is to end began
-	kindNoteCancels = 16 // a slice of control records, some of which cannot be answered yet; from level 2
-	kindFollower    = 20 // the note of the backup follower as it was, and as it is to be; from level 3
+	kindOrders       = 1  // signed orders, one after another, their signatures checked
+	kindSlices       = 2  // slices, each behind its length
+	kindNotice       = 3  // one amendment or statement
+	kindStatement    = 4  // make a statement, if anything has changed
+	kindRelease      = 5  // import what was waiting for room under a cap
+	kindPause        = 6  // how many changes came before, whether to pause, and the peers
+	kindFence        = 7  // the lineage, to number a restored region's fence
+	kindEntropy      = 8  // 32 random bytes, and then a proposal of another kind
+	kindExhibits     = 9  // exhibits behind their length, and then a proposal of orders, slices or a release
+	kindCloseVolume  = 10 // the volume's number
+	kindSeal         = 11 // a volume's seal
+	kindReopen       = 12 // the elapsed time at which the hold that is to end began
+	kindNoteCancels  = 16 // a slice of control records, some of which cannot be answered yet; from level 2
+	kindFollower     = 20 // the note of the backup follower as it was, and as it is to be; from level 3
+	kindNameFollower = 21 // the backup follower as it was, and as it is to be, in JSON; from level 4
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

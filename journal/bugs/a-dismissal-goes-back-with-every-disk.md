@@ -10,16 +10,17 @@ A model acting as a tester found it. The ledger and the homes went back to befor
 
 ## What caused it
 
-Those are the only places where the nodes keep a dismissal. Below level 3 the ledger has none, so the homes are enough.
+The ledger and the homes are the only places where the nodes keep a dismissal. From level 4 only the ledger has it.
 
 ## What was tried
 
-[The ledger names the newest grant, and a successor brings its own back](../the-follower-keeps-its-grant.md). Neither helps if both go back and no successor calls.
+[The charter names the follower](../the-follower-in-the-charter.md). So a dismissal by the trustees comes back from any region that has their amendment, and a restore takes it from the office's charter.
+A successor that calls shows the rollback by its proof, and the region then certifies nothing. What is left is a rollback of every node, until one of those reaches it, and an operator's dismissal of a stand-in or a backup key.
 
 ## Why no fix is possible
 
-The nodes are then in a state that they were truly in, where they had to feed that follower. The rules of level 2 are frozen, so its ledger cannot be given the record.
+The nodes are then in a state that they were truly in, where they had to feed that follower.
 
 ## Known issue
 
-Run `backup allow` after each restore or rollback.
+Run `backup allow` after a rollback, or after a restore from a backup that is older than the dismissal.

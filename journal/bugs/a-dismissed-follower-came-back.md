@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestADismissalOutlastsItsOperatorAndOneNodesNotes`, `node.TestADismissalThatTheBackupHoldsOutlastsARestoreOntoOlderHomes`, `node.TestAGrantMadeAfterARollbackBeatsAForgottenOneOfAnyNumber`
+- Test: `node.TestADismissalOutlastsItsOperatorAndOneNodesNotes`, `node.TestADismissalThatTheBackupHoldsOutlastsARestoreOntoOlderHomes`
 
 ## How it showed
 

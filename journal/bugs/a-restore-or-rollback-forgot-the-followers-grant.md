@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `follower_grant.txtar`, `node.TestAFollowerBringsBackItsGrantAndNoOlderOne`
+- Test: `follower_grant.txtar`, `node.TestEachLineageAwaitsTheChartersFollowerFromItsFirstEntry`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `node.TestARollbackToBeforeTheFollowersOperatorWasAppointedStopsCertifying`
+- Test: `node.TestAFollowerThatARollbackMadeAStrangerStillShowsIt`
 
 ## How it showed
 

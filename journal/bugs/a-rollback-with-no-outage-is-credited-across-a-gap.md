@@ -23,12 +23,13 @@ Then every slice with a gap before it was made to wait, whatever its outages. Th
 later payments and freezes, and a traveller's certificate would be of no use in a split. It was taken out.
 
 **It is closed for a region that [waits for its follower](../waiting-for-the-follower.md).** Nothing leaves that the follower lacks, and the follower takes no second history without stopping the region. The last two tests show that.
+**That is the default:** a region is [founded with its follower](../the-follower-in-the-charter.md), so no snapshot is from before it was awaited.
 It also ends a race that a model acting as a tester found, in which an export left before a running follower had reported.
 
 ## Why no fix is possible
 
-What is left is a rollback that takes with it every machine that the source asks: a region with no follower, or one whose follower is put back, emptied or given up too.
-A snapshot from before the follower's first copy, or from before this release first heard of one, is of a region with no follower. A follower that loses both the end of its log and its note of that end is one that was put back.
+What is left is a rollback that takes with it every machine that the source asks: a region that was told to go without a follower, or one whose follower is put back, emptied or given up too.
+In a region that was founded without one, a snapshot from before the follower's first copy is of a region with no follower. A follower that loses both the end of its log and its note of that end is one that was put back.
 
 The source cannot help. A machine whose memory and clocks both go back is in a state that it was truly in, and must do again what it would have done then.
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: limit
-- Test: `audit.TestAKeyRevokedSinceTheBackupStaysRevoked`, `node.TestAConfirmedRevocationOutlastsARestoreFromTheFollower`, `follower.txtar`
+- Test: `audit.TestAKeyRevokedSinceTheBackupStaysRevoked`, `node.TestAConfirmedRevocationOutlastsARestoreFromTheFollower`, `follower.txtar`, `default_founding.txtar`
 
 ## How it showed
 
@@ -20,12 +20,13 @@ the fence is lifted. A disk that survives can be salvaged. Members and registrar
 The wallet that gave a revocation [gives it again by itself](wallet-let-a-removed-device-return-after-a-restore.md). That helps only if the wallet
 is opened before the thief spends, and its own key is in the backup.
 
-**No confirmed revocation, freeze or recovery is lost if the region [waits for its follower](../waiting-for-the-follower.md), and is restored from it.** The order is applied at once, and its receipt is held until the follower has it. The last two tests show that.
+**No confirmed revocation, freeze or recovery is lost if the region [waits for its follower](../waiting-for-the-follower.md), and is restored from it.** The order is applied at once, and its receipt is held until the follower has it. The last three tests show that.
+**That is the default:** a region is [founded with its follower](../the-follower-in-the-charter.md), and waits for it from each lineage's first entry.
 The argument below was once taken to cover this too, because it confused taking an order with confirming it.
 
 ## Why no fix is possible
 
-What is left is an order that the backup lacks: one that was never confirmed, or one in a region that has no follower, or whose follower's copy is lost or not used.
+What is left is an order that the backup lacks: one that was never confirmed, or one in a region that was told to go without a follower and has an alarm for it, or whose follower's copy is lost or not used.
 
 A region must take a revocation while it is cut off, since that is when a stolen phone must be stopped too. So it may answer one that is only
 on its own disks, and then lose those. Take two histories that differ only in whether Ada revoked the phone after the backup. The backup and

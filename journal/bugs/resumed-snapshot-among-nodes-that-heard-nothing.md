@@ -29,6 +29,7 @@ When the nodes that have the payment return, they raise `two_histories` and keep
 That rests on a new term or a new run, so it misses a leader that is resumed with its memory and goes on in its term.
 
 **Nothing copied is lost if the backup follower reaches one of the three before they elect.** They then [wait for a node that has what it holds](../waiting-for-the-follower.md#elections). The last two tests show that.
+A region is [founded with its follower](../the-follower-in-the-charter.md) by default, and the outside check's `snapshot` is played on such a region.
 
 ## Why no fix is possible
 

@@ -95,7 +95,7 @@ func openOrCreate(options Options) (*localnet.Network, error) {
 	}
 	return localnet.Create(localnet.Plan{
 		Dir: options.Dir, Regions: localnet.Regions(options.Regions), BasePort: options.Port,
-		Proxied: true, Rehearsal: true, InflowCap: 10_000_000_00, TreasuryLimit: 10_000_00,
+		Proxied: true, Rehearsal: true, Followers: true, InflowCap: 10_000_000_00, TreasuryLimit: 10_000_00,
 		Tune: func(_ string, _ int, config *home.Config) {
 			config.Small = true
 			config.MarkDir = "mark" // It stands for the manual's second device.

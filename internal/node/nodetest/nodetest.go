@@ -71,11 +71,13 @@ func Found(t testing.TB, network *chartertest.Network, id charter.RegionID, amen
 		ID: id, Network: network, Configs: map[charter.NodeID]node.Config{}, Nodes: map[charter.NodeID]*node.Node{},
 		t: t, logDir: t.TempDir(),
 	}
+	founded := network.Charter.Region(id) // An amendment may have added it.
 	for member, keys := range network.Regions[id].Nodes {
 		r.Configs[member] = node.Config{
 			Charter: network.Charter, Amendments: amendments, Region: id, ID: member, Keys: keys,
 			HomeDir: t.TempDir(), DataDir: t.TempDir(), RunDir: t.TempDir(), Small: true, Log: r.newLog(member),
-			Patience: time.Second, // On a busy machine the lead would otherwise move under a test.
+			NoFollower: founded == nil || founded.Follower == charter.Key{},
+			Patience:   time.Second, // On a busy machine the lead would otherwise move under a test.
 		}
 		if err := node.Found(r.Configs[member]); err != nil {
 			t.Fatal(err)

@@ -12,11 +12,13 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
 )
+
+// Below level 4 only an operator's grant names the follower. The nodes keep it in their homes, and must
+// agree on it with those of release 0.3. The activation takes it over into the ledger.
 
 // A heldGrant is an operator's grant with its ancestry. Numbers cannot put grants in order,
 // since a restore or a rollback takes them back, and nor can clocks.
@@ -81,15 +83,23 @@ func (n *Node) followerNote() (note ledger.FollowerNote, err error) {
 	return note, err
 }
 
-// whyLapsed returns "" for a grant that is in force.
-func (n *Node) whyLapsed(grant heldGrant) string {
-	if note, err := n.followerNote(); err != nil || !grant.continues(note.Grant) {
-		return "the nodes have lost its newest grant"
+// hasLapsed reports whether the nodes have lost a later grant, or this one's operator has left office.
+func (n *Node) hasLapsed(grant heldGrant, note ledger.FollowerNote) bool {
+	return !grant.continues(note.Grant) || !n.isOperator(grant.Operator)
+}
+
+// grantedFollower is awaited once it has had a whole copy of this lineage. A grant that has lapsed names no key.
+func (n *Node) grantedFollower(note ledger.FollowerNote) ledger.Follower {
+	own, grant := n.runner.Status().ClusterID, n.backupNotes.read().Grant
+	mayBeOwn := func(lineage consensus.ClusterID) bool { return lineage != 0 && (lineage == own || own == 0) }
+	granted := ledger.Follower{
+		Number:  grant.Number,
+		Awaited: mayBeOwn(consensus.ClusterID(note.AwaitedIn)) || grant.continues(note.Grant) && slices.ContainsFunc(grant.Copied, mayBeOwn),
 	}
-	if !n.isOperator(grant.Operator) {
-		return "the operator who allowed it has left office"
+	if !n.hasLapsed(grant, note) {
+		granted.Key, granted.Recipients = grant.Follower, grant.Recipients
 	}
-	return ""
+	return granted
 }
 
 func (n *Node) isOperator(key charter.Key) bool {
@@ -97,28 +107,13 @@ func (n *Node) isOperator(key charter.Key) bool {
 	return region != nil && slices.Contains(region.Operators, key)
 }
 
-// IsFollower reports whether a serving operator has allowed a key to follow the log.
-func (n *Node) IsFollower(key charter.Key) bool {
-	grant, feed := n.follower()
-	return feed != nil && key == grant.Follower && n.whyLapsed(grant) == ""
-}
-
-// AllowFollower takes an operator's grant in place of any earlier one. After ErrBusy or ErrUnknown, the same may be given again.
-func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
-	if _, err := backup.ParseRecipients(grant.Recipients); err != nil && grant.Follower != (charter.Key{}) {
-		return fmt.Errorf("the grant's recipients: %w", err)
-	}
-	if n.Charter().InOffice(grant.Follower) {
-		return errors.New("that key holds an office, and whoever takes the follower's machine would have it: make the follower a key of its own")
-	}
-	if !n.isOperator(grant.Operator) || !grant.Verify(n.Charter().Network, n.Region()) {
-		return errors.New("the grant must be signed by a serving operator")
-	}
+// keepGrant takes a verified grant in place of any earlier one.
+func (n *Node) keepGrant(ctx context.Context, grant client.FollowerGrant) error {
 	held, note, err := n.newestGrant(ctx)
 	if err != nil {
 		return err
 	}
-	inForce := n.whyLapsed(held) == ""
+	inForce := !n.hasLapsed(held, note)
 	if inForce && held.FollowerGrant != grant && grant.Number <= held.Number {
 		return fmt.Errorf("the grant must be numbered above %d", held.Number)
 	}
@@ -131,7 +126,7 @@ func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) er
 	if err := n.updateFollowerNote(ctx, 0); err != nil {
 		return replica.ErrUnknown
 	}
-	if held, _ = n.follower(); held.FollowerGrant != grant {
+	if n.backupNotes.read().Grant.FollowerGrant != grant {
 		return errors.New("another grant was made at the same time")
 	}
 	return nil
@@ -145,14 +140,13 @@ func (n *Node) newestGrant(ctx context.Context) (held heldGrant, note ledger.Fol
 	if heard := n.swapBackupNotes(ctx); heard < charter.Majority {
 		return held, note, fmt.Errorf("%w: fewer than three nodes said which follower is allowed", replica.ErrBusy)
 	}
-	held, _ = n.follower()
 	note, err = n.followerNote()
-	return held, note, err
+	return n.backupNotes.read().Grant, note, err
 }
 
-// noteWholeCopy has the region wait for its follower from now on.
-func (n *Node) noteWholeCopy(ctx context.Context, lineage consensus.ClusterID) error {
-	if grant, feed := n.follower(); feed != nil && !slices.Contains(grant.Copied, lineage) {
+// noteGrantCopied has the region wait for its follower from now on.
+func (n *Node) noteGrantCopied(ctx context.Context, lineage consensus.ClusterID) error {
+	if grant := n.backupNotes.read().Grant; grant.Follower != (charter.Key{}) && !slices.Contains(grant.Copied, lineage) {
 		if err := n.addBackupNotes(ctx, backupNotes{Grant: grant.havingCopied(lineage)}); err != nil {
 			return err
 		}
@@ -162,11 +156,11 @@ func (n *Node) noteWholeCopy(ctx context.Context, lineage consensus.ClusterID) e
 
 // updateFollowerNote returns once the ledger names the grant that is in force, and any lineage of which its follower has a whole copy.
 func (n *Node) updateFollowerNote(ctx context.Context, copied consensus.ClusterID) error {
-	for n.Level() >= charter.Level3 {
+	for n.Level() == charter.Level3 {
 		was, err := n.followerNote()
-		grant, feed := n.follower()
+		grant := n.backupNotes.read().Grant
 		next := ledger.FollowerNote{Grant: grant.id()}
-		if feed != nil {
+		if grant.Follower != (charter.Key{}) {
 			next.AwaitedIn = cmp.Or(uint64(copied), was.AwaitedIn)
 		}
 		if err != nil || next == was || !grant.continues(was.Grant) {

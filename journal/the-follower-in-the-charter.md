@@ -1,0 +1,39 @@
+# The follower in the charter
+
+## The problem
+
+`init` made no backup follower, and `status` called such a region healthy. Models acting as testers burnt one on real nodes. After the restore a key that had been reported revoked spent, and one id paid twice.
+Where there was a follower, replacing the operator who had allowed it stopped settlement. A follower with a full disk went on calling, so exports stopped with no alarm.
+
+## What was chosen
+
+The charter names each region's follower, and the region waits for it from each lineage's first entry. One row of the ledger holds what an operator must be able to say in a split:
+the backup keys, a stand-in, and that the follower is given up. A model drew up the design on paper. The options below were weighed and not built, so they have no figures.
+
+| Option | Verdict |
+|---|---|
+| The backup keys' public halves in the charter too | The first guess, and wrong. The follower holds the charter, and with them its keeper could add files to the copy. So `init start` gives them to the nodes |
+| Only the trustees can name a follower | A region whose follower dies in a split would be unprotected for weeks, with a spare at hand. And the charter can name none between the activation and the switch, which may be months |
+| A stand-in outlasts its operator | A thief of her key would read the region for ever. So it ends with her office, and the region goes on with an alarm |
+| The activation's entry carries the follower | A restore can activate a ledger with no such entry. So the grant holds until the leader has copied it to the ledger, which leaves no gap either way |
+| A follower that was given up returns at its first call | One with a full disk would stop the region again at once. It must first copy the entry that gave it up |
+| A region founded with `--no-follower` has no alarm | That choice is soon forgotten. `status --wait` passes over the alarm, since nodes must still be restarted |
+| A setting that ends the alarm | Older programs refuse new settings, and the rigs mix programs. They set `ISLANDLINE_NO_FOLLOWER`, which only a rehearsal should give a node |
+
+## What went
+
+The [sealed grant](the-follower-keeps-its-grant.md) went, with its route and its file. The ledger or the charter now outlasts a restore.
+Its other job was to show a rollback to before the follower was named. The proof that the follower already holds of its last entry does that, whoever brings it.
+That proof left out the entry's hash, and two histories often share a term. From level 4 it covers the hash too. To believe an unproved hash would let a dismissed follower stop the region.
+
+Ancestry and lapse stay below level 4, in `level3_grants.go`, since those nodes must agree with release 0.3. They go with that level.
+Without the seal, a region of level 3 that is restored onto older homes needs `backup allow` again, as its manual always said.
+
+## A follower that gets nowhere
+
+Any claim used to end an absence. Now only one does that goes further than all before it, or that covers all that the node has applied.
+
+## What it costs
+
+- A new region needs a sixth machine and a backup key before it trades with others.
+- A restored region confirms no revocation, and sends nothing, until its follower has a new base or is given up.
