@@ -21,6 +21,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |
 | [Ids across purses](ids-across-purses.md) | Why a retry pays once though its purse was replaced |
+| [Late orders](late-orders.md) | Why an old order undoes no newer one, and which need name nothing |
 | [Migration](migration.md) | Carrying the first two releases' networks over, with no old reader in the node |
 | [Cancellation](cancellation.md) | Getting back money that may be on a boat, and why no timeout may free it |
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |

@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 182 | 4 | 6 |
-| Wrong answers | 324 | 4 | 1 |
+| Money or keys lost, doubled or taken | 183 | 3 | 6 |
+| Wrong answers | 326 | 2 | 1 |
 | Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
 | Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
@@ -21,7 +21,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
-- [A refund that gives no time outlives a rollback](an-undated-refund-outlives-a-rollback.md)
 
 **Limits**
 
@@ -46,6 +45,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
+- [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
@@ -222,9 +222,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
-- [One slow clock of three hides a blackout, and a late order is taken](a-slow-clock-hides-a-blackout.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
-- [`resend` can undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 
 **Limits**
 
@@ -232,6 +230,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -245,6 +244,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
+- [One slow clock of three hid a blackout, and a late order was taken](a-slow-clock-hides-a-blackout.md)
 - [The wallet showed a purse whose homecoming a correction had booked](a-corrected-homecoming-showed-twice.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)

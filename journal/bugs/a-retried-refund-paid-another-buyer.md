@@ -14,8 +14,8 @@ A line's number names no account, and an id that no purse had decided was taken 
 
 ## How it was fixed
 
-`refund --id` refuses an undecided id that is saved for another purse, or is dated before the new purse's first line.
+An id that is neither decided nor saved on this machine needs the payment's time, as `--received`. The first fix went by the id's date, and so missed an undated id that was retried from another machine.
 
 ## What it cost
 
-One more read for a refund with `--id` in a purse that has replaced another. An undated id that is retried from another machine still cannot be told from a new refund.
+A script that chooses its own ids must give the time too.

@@ -1,8 +1,8 @@
-# One slow clock of three hides a blackout, and a late order is taken
+# One slow clock of three hid a blackout, and a late order was taken
 
 - Kind: wrong answer
-- State: open
-- Test: `clock.TestADeadlinePassesInABlackoutThoughOneOfThreeClocksIsSlow`
+- State: fixed
+- Test: `consensus.TestADeadlinePassesInABlackoutThoughOneOfThreeClocksIsSlow`, `cli.TestScripts/slow_clock`
 
 ## How it showed
 
@@ -11,14 +11,12 @@ A model acting as a tester brought three nodes back after a blackout, one with a
 ## What caused it
 
 The date jumps only when three clocks agree. Until then it goes on from where it stopped.
+Two right clocks and a slow one, after a day, read just as one right clock and two fast ones do after a second. So no rule for the date can serve both.
 
-## What was tried
+## How it was fixed
 
-Two right clocks and a slow one, after a day, read just as one right clock and two fast ones do after a second. So no rule for the date can serve both. Two others were weighed, and neither was built:
+From level 4, a leader that has not seen three clocks bear the date out since it started [begins a new era](../late-orders.md#deadlines-after-a-blackout). Orders that name an earlier one expire.
 
-- Turn an order away while two clocks call it late. Two fast clocks would then stop every wallet's payments for as long as two nodes are down.
-- Begin a new era at each start that three clocks do not bear out. That would expire the orders that name an era, and no others. It changes the log's stamps, so it needs a level.
+## What it cost
 
-## Known issue
-
-Until three clocks agree, deadlines are late by the length of the blackout. The order is still paid only once.
+An order that was not yet overdue expires too. Drafts are spared, and an order that names no era cannot be told from a new one, so those are still judged by the late date.

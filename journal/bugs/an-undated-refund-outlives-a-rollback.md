@@ -1,22 +1,21 @@
-# A refund that gives no time outlives a rollback
+# A refund that gave no time outlived a rollback
 
 - Kind: lost data
-- State: open
-- Test: `ledger.TestARefundInDoubtAcrossARollbackPaysNobodyElseAtLevel2`
+- State: fixed
+- Test: `ledger.TestAnUndatedRefundInDoubtAcrossARollbackPaysNobodyElse`, `cli.TestScripts/refund_rolled_back`
 
 ## How it showed
 
-It is what a model left of [a refund in doubt](a-refund-in-doubt-outlived-a-rollback.md). Below level 3, or from a program that leaves out `Received`, one that is sent after a rollback pays whoever now has its line's number.
+It is what a model left of [a refund in doubt](a-refund-in-doubt-outlived-a-rollback.md). From a program that left out `Received`, one that was sent after a rollback paid whoever now had its line's number.
 
 ## What caused it
 
 Such a refund names only a number.
 
-## What was tried
+## How it was fixed
 
-The ledger checks the line's time from level 3. Level 2's rules are frozen, and to refuse undated refunds at level 3 would stop every program that follows the last release's manual.
-To read the line before each attempt was weighed, and not built. An attempt waits out an outage, so it can still arrive after a rollback.
+From level 4 it is refused as `needs_time`. One that was decided earlier still gets its receipt.
 
-## Known issue
+## What it cost
 
-It is in [the limits](../../docs/limits.md#known-issues).
+A program that left the time out must give it. To have the Go client read the line for it was weighed, and not built: a retry from another process would read the new line.

@@ -1,8 +1,8 @@
-# `resend` can undo a later order that was given from another machine
+# `resend` could undo a later order that was given from another machine
 
 - Kind: wrong answer
-- State: open
-- Test: `ledger.TestAResentOrderLeavesALaterLimitFromAnotherMachine`
+- State: fixed
+- Test: `ledger.TestAResentLimitLeavesALaterOneFromAnotherMachine`, `losses.TestSearchOrdersFromSeveralDesks`, `cli.TestScripts/late_orders`
 
 ## How it showed
 
@@ -10,13 +10,12 @@ A model acting as a tester foresaw it in [the fix for one machine](resend-undid-
 
 ## What caused it
 
-The ledger applies orders as they arrive, and such an order does not say which state its signer saw.
+The ledger applied orders as they arrived, and such an order did not say which state its signer saw.
 
-## What was tried
+## How it was fixed
 
-Two mends were weighed, and neither was built. An order could state what it replaces, which is a new format for each kind and every client.
-Or `resend` could read the account first, but it signs nothing, and may have no key. To hold back all such orders would leave them in doubt.
+From level 4 [it names that state](../late-orders.md), and a revocation or a withdrawal that comes first is remembered. `resend` calls off what was saved below level 4, unless it is a freeze or a revocation.
 
-## Known issue
+## What it cost
 
-A saved order expires within two hours by default, and `resend` prints each that it applies. A revocation never expires.
+One read before each such order, so none is saved while its region is out of reach.
