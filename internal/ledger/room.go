@@ -6,7 +6,7 @@ import "kestrelsound.coop/islandline/charter"
 // the same net flow from the same amendment, but for what was at sea then. Nothing is known if either counts from another moment.
 func (v View) RoomAt(p Peer, inForce *charter.Charter) (room charter.Amount, known bool) {
 	said := v.SaidBy(p.Region)
-	if said != nil && said.Cap != 0 && (said.Cap != inForce.InflowCap || len(said.CapOrder) > 0) {
+	if said != nil && said.Cap != inForce.InflowCap { // It has a cap of its own on this region, or has yet to hear of the charter's.
 		return 0, false
 	}
 	var counted uint32 // the generation in which the count began

@@ -54,6 +54,8 @@ func (p *Payroll) RoomAbroad(here charter.RegionID, peers []client.PeerStatus) (
 			remarks = append(remarks, fmt.Sprintf("%s, and about %s is left under its cap on inflow.", remark, money(*peers[at].Room)))
 		case usual != 0 && due[there] > usual:
 			remarks = append(remarks, fmt.Sprintf("%s, and the charter's cap on inflow is %s, so some may be held there.", remark, money(usual)))
+		case usual != 0 && len(peers) > 0:
+			remarks = append(remarks, remark+". The room under its cap on inflow cannot be told from here.")
 		}
 	}
 	return remarks

@@ -50,12 +50,21 @@ func TestOnlyTheRowWhosePayeeHasClosedSaysSo(t *testing.T) {
 	}
 }
 
-func TestAPreviewShowsAFrozenPayeeAndTheRoomUnderACap(t *testing.T) {
+func TestAPreviewShowsAFrozenPayeeAndWhatACapHolds(t *testing.T) {
 	w := rough(t)
 	ann, cai := w.openAccount(t, "Ann"), w.enrol(t, w.holm, "Cai")
 	w.run(t, "account", "freeze", "--as", "skerry-registrar-1", ann.address)
 	file, treasurer := spreadsheet(t, fmt.Sprintf("%s,3,Peat\n%s,5,Kelp\n", ann.address, cai.address)), w.console(t, "skerry-treasurer")
 	treasurer.see("Treasury")
 	treasurer.previewPayroll(file, "capped "+ann.address)
-	treasurer.see("The account is frozen", "To frozen accounts, which can be paid but cannot spend: 1 payment", "5.00 KSD is due in holm, and about")
+	treasurer.see("The account is frozen", "To frozen accounts, which can be paid but cannot spend: 1 payment", "5.00 KSD is due in holm", "cap on inflow")
+
+	check(t, w.holm.Cap(t.Context(), w.skerry, 1_00))
+	defer func() { check(t, w.holm.Cap(t.Context(), w.skerry, 0)) }()
+	treasurer.press("Pay 2 payments")
+	treasurer.see("Paid 3.00")
+	treasurer.await(`if (document.body.innerText.includes("Held")) return true;
+		controlsCalled("Check the rows again")[0].click()`)
+	treasurer.see("Held 1 payment, 5.00")
+	treasurer.lacks("On its way")
 }

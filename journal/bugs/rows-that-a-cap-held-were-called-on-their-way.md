@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `payroll_previews.txtar`, `web.TestAPreviewShowsAFrozenPayeeAndTheRoomUnderACap`
+- Test: `payroll_previews.txtar`, `web.TestAPreviewShowsAFrozenPayeeAndWhatACapHolds`
 
 ## How it showed
 
@@ -18,4 +18,4 @@ Runs, proposals and the console's recent payments say that such a payment is hel
 
 ## What it cost
 
-The room is the source's own count, so it is out by what was at sea when the cap was renewed. It is not given under a pair's own cap, or after a restart of the streams.
+The room is the source's own count, so it is out by what was at sea when the cap was renewed, and by more if a pair's own cap has since been lifted. It is not given under a pair's own cap, or after a restart of the streams.
