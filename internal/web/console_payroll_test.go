@@ -60,7 +60,10 @@ func TestAPreviewShowsAFrozenPayeeAndWhatACapHolds(t *testing.T) {
 	treasurer.see("The account is frozen", "To frozen accounts, which can be paid but cannot spend: 1 payment", "5.00 KSD is due in holm", "cap on inflow")
 
 	check(t, w.holm.Cap(t.Context(), w.skerry, 1_00))
-	defer func() { check(t, w.holm.Cap(t.Context(), w.skerry, 0)) }()
+	defer func() {
+		check(t, w.holm.Cap(t.Context(), w.skerry, 0))
+		cai.see("105.00 KSD")
+	}()
 	treasurer.press("Pay 2 payments")
 	treasurer.see("Paid 3.00")
 	treasurer.await(`if (document.body.innerText.includes("Held")) return true;
