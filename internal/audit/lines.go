@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -96,21 +95,10 @@ func explainRows(lines []ledger.Posting) {
 // checkExplained holds that every line which can has kept its meaning, once one has or an order was decided at level 4.
 func (d *deep) checkExplained(p *ledger.Posting) {
 	can := ledger.Paid <= p.Kind && p.Kind <= ledger.RefundReceived || p.Kind == ledger.MovedIn
-	if d.explaining.begun && can && !p.Explained {
+	if d.explaining && can && !p.Explained {
 		d.find(UnorderedEntry, "%s has lost its meaning", describe(p))
 	}
-	d.explaining.begun = d.explaining.begun || p.Explained
-}
-
-// explaining says whether lines have begun to keep their meaning.
-type explaining struct {
-	begun  bool
-	levels ledger.Levels
-}
-
-// reach is given the hash of the orders before one whose own lines come next.
-func (e *explaining) reach(history certificate.Hash) {
-	e.begun = e.begun || e.levels.Activation4.Taken && history == e.levels.History4
+	d.explaining = d.explaining || p.Explained
 }
 
 func describe(p *ledger.Posting) string {

@@ -39,7 +39,7 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.past4 = d.past4 || d.levels.Activation4.Taken && d.history == d.levels.History4
 	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
-	d.explaining.reach(d.history)
+	d.explaining = d.explaining || d.past4 // The lines before this order's may be older.
 	d.noteHistory(signed, receipt)
 	if signed.Account == charter.Treasury {
 		d.followOffices()
