@@ -30,6 +30,9 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	if plan.Doubt != "" {
 		p.line("%s", plan.Doubt)
 	}
+	if r.cannotReadProposals() {
+		p.line("Only an officer may read proposals, so a row that shows as due may be waiting for approval.")
+	}
 	room := r.roomAbroad()
 	for _, remark := range room {
 		p.line("%s", remark)
@@ -39,8 +42,13 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	} else if plan.NeedsApproval {
 		p.line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room},
+	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room, "proposals_unread": r.cannotReadProposals()},
 		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
+}
+
+func (r *payrollRun) cannotReadProposals() bool {
+	region, key := r.payer.region, r.payer.key.Public()
+	return r.payer.account == charter.Treasury && !slices.Contains(region.Treasurers, key) && !slices.Contains(region.Registrars, key)
 }
 
 // roomAbroad does without the region's figures if it cannot have them, since they stop no payment.

@@ -18,4 +18,4 @@ It always asks the region.
 
 ## What it cost
 
-One more read for a treasury at level 1. A key that is no officer's cannot read proposals, so its preview still shows a waiting row as due.
+One more read for a treasury at level 1. A key that is no officer's cannot read proposals, so its preview says that a row which shows as due may be waiting. `approvals.txtar` plays that.
