@@ -54,7 +54,7 @@ const (
 	CodeDiskFull    Code = "disk_full"   // the region takes no new orders until an operator makes room
 	CodeOverBudget  Code = "over_budget" // the signing key has written too much lately, and must wait
 	CodeUnknown     Code = "unknown"
-	CodeNotCopied   Code = "not_copied" // a revocation, freeze or recovery is in force, but a restore would undo it
+	CodeNotCopied   Code = "not_copied" // an order that takes a right away is in force, but a restore would undo it
 )
 
 type meaning struct {

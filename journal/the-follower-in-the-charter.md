@@ -37,3 +37,12 @@ Any claim used to end an absence. Now only one does that goes further than all b
 
 - A new region needs a sixth machine and a backup key before it trades with others.
 - A restored region confirms no revocation, and sends nothing, until its follower has a new base or is given up.
+
+## What the follower's word now covers
+
+| Hole | What was done | What was not |
+|---|---|---|
+| A lowered limit, an ended allowance or a withdrawn invitation was confirmed, and a restore took it back | Their receipts wait for the follower. An order does not show whether it lowers, so every limit and allowance waits | The command line does not sign a forgotten limit afresh: it may be a raise, and would undo a lowering since the restore. A confinement does not wait, or plain phones would stop with the follower |
+| `recover` took last night's backup though the follower's copy existed | It needs `--follower-lost` if the charter or the backup names a follower | To ask it of every region would have broken scripts for no gain |
+| A virtual machine booted from a snapshot believed its mark | With no `generation_file`, the mark is bound to the kernel's id of the boot. It still covers a crash | Dropping the mark would have left the old one to be erased before any `vouch`. A snapshot that is resumed with its memory is still believed |
+| `cp -al` of the copy rotted, since `reached.json` is written in place | A note with a second name is replaced, and not written over | Replacing it always would add a sync of the directory to every poll |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -152,8 +153,8 @@ func (d Dir) open(number int) (_ *Backup, err error) {
 	var summary Summary
 	if d.readNote(summaryName(number), &summary) == nil {
 		b.endNoted = summary.Checksum != nil
-	} else {
-		b.endNoted = d.isHistory() // Every follower writes the summary before the state, so it has been lost.
+	} else { // Only that tells a nightly backup from what is left of a follower's copy. The release of level 1 wrote none.
+		b.endNoted = b.Level > charter.Level1 || d.exists(d.path(logDir))
 	}
 	for _, label := range b.Volumes {
 		if d.exists(d.lackPath(label)) && !d.holds(d.volumePath(label)) {

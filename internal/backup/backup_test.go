@@ -358,21 +358,12 @@ func TestABackupsStickMayBePulledAtAnyStep(t *testing.T) {
 	}
 }
 
-// The first nightly backups had no summary.
-func TestOnlyAHistoryBesideAFollowersLockIsTakenForTheFollowers(t *testing.T) {
-	for name, followed := range map[string]bool{"nightly": false, "history-0001": true} {
-		d := newDir(vfs.NewMem())
-		d.Path = "/drive/" + name
-		must(0, d.FS.MkdirAll("/drive", 0o700))
-		must(d.Add(newRegion(t).passDays(1).source, always))
-		for _, file := range must(d.FS.List(d.Path)) {
-			if strings.HasPrefix(file, "summary-") {
-				must(0, d.FS.Remove(d.FS.PathJoin(d.Path, file)))
-			}
-		}
-		write(d.FS, "/drive/follower.lock", "")
-		if got := must(d.Newest()).HasLog(); got != followed {
-			t.Errorf("%s is taken for a follower's: %v", name, got)
-		}
+func TestOnlyAStateWithItsSummaryIsTakenForAWholeNightlyBackup(t *testing.T) {
+	d := newDir(vfs.NewMem())
+	must(d.Add(newRegion(t).passDays(1).source, always))
+	must(must(d.Newest()).End())
+	must(0, d.FS.Remove("/nightly/summary-00000001.json"))
+	if _, err := must(d.Newest()).End(); !errors.As(err, new(backup.Gap)) {
+		t.Errorf("with no summary it gives %v", err)
 	}
 }

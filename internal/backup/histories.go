@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/store"
@@ -47,16 +45,6 @@ type History struct {
 func (d Dir) IsFollowers() bool {
 	numbers, _ := numbered[int](d, historyForm)
 	return len(numbers) > 0 || d.exists(d.path(followerLockName))
-}
-
-// isHistory reports whether anything that only a follower writes is left in the directory, or beside it.
-func (d Dir) isHistory() bool {
-	signs := []string{d.path(logDir), d.path(reachedName), d.path(checksumsName)}
-	// A nightly backup may lie beside a follower's lock too, under a name of its own.
-	if path, err := filepath.Abs(d.Path); err != nil || strings.HasPrefix(filepath.Base(path), HistoryPrefix) {
-		signs = append(signs, d.path("..", followerLockName))
-	}
-	return slices.ContainsFunc(signs, d.exists)
 }
 
 // Histories returns those in a follower's directory, oldest first.

@@ -81,7 +81,7 @@ type Gap struct {
 
 func (g Gap) Error() string {
 	if g.Reached == 0 {
-		return fmt.Sprintf("the log in %s may be incomplete after entry %d, since the note of its end is damaged or missing", g.Dir, g.After)
+		return fmt.Sprintf("the log in %s may be incomplete after entry %d, since the state's summary or the note of the log's end is damaged or missing", g.Dir, g.After)
 	}
 	return fmt.Sprintf("the log in %s is damaged or incomplete after entry %d, and once reached entry %d", g.Dir, g.After, g.Reached)
 }

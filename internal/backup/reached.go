@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -45,10 +46,11 @@ func (d Dir) writeReached(reached reachedNote) (kept keptFile, err error) {
 	text.Write(bytes.Repeat([]byte{' '}, reachedBytes-text.Len()))
 	path := d.path(reachedName)
 	found, err := d.FS.Stat(path)
-	isNew := err != nil || found.Size() != reachedBytes
+	// A snapshot that was made of hard links shares the file, and must keep the end that it had.
+	isNew := err != nil || found.Size() != reachedBytes || osfile.IsLinked(found)
 	var file vfs.File
 	if isNew {
-		file, err = d.FS.Create(path, vfs.WriteCategoryUnspecified)
+		file, err = d.FS.Create(d.path(partialNote), vfs.WriteCategoryUnspecified)
 	} else {
 		file, err = d.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
@@ -58,7 +60,7 @@ func (d Dir) writeReached(reached reachedNote) (kept keptFile, err error) {
 	sum := crc32.Checksum(text.Bytes(), castagnoli)
 	_, err = file.WriteAt(text.Bytes(), 0)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil && isNew {
-		err = durable.Sync(d.FS, path)
+		err = durable.Rename(d.FS, d.path(partialNote), path)
 	}
 	if err != nil {
 		return kept, err

@@ -112,7 +112,7 @@ func storageOf(h *home.Home) doctor.Storage {
 	room := config.FreeSpace()
 	return doctor.Storage{
 		Dir: dir, FreeBytes: room.Free, FloorBytes: room.Floor, InMemory: lostAtReboot(dir), Encrypted: device.IsEncrypted(dir),
-		MarkDir: config.WitnessDir, MarkErr: config.WitnessErr,
+		MarkDir: config.WitnessDir, MarkErr: config.WitnessErr, MarkEndsAtBoot: config.GenerationFile == home.BootID,
 	}
 }
 

@@ -141,7 +141,7 @@ func takesPlaceOf(later, earlier *order.Signed) bool {
 			return false
 		}
 	}
-	repeats := order.Protects(earlier.Body) && bytes.Equal(intention(later.Order), intention(earlier.Order))
+	repeats := order.OnlyProtects(earlier.Body) && bytes.Equal(intention(later.Order), intention(earlier.Order))
 	return repeats || overwrites(later, earlier)
 }
 

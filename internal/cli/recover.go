@@ -23,6 +23,9 @@ type recoverRegionCommand struct {
 	// SetAside has no gain to measure. It is off since that ledger may hold payments which the backup lacks.
 	// Use it once the disk has been salvaged. See journal/one-command-recovery.md.
 	SetAside bool `group:"On each machine" help:"Move the ledger that this machine still holds to data/foreign-*."`
+	// FollowerLost has no gain to measure. It is off since only the follower's copy is sure to have every confirmed revocation
+	// and export. Use it once that copy is known to be lost or behind. See journal/the-follower-in-the-charter.md.
+	FollowerLost bool `group:"On each machine" help:"The follower's copy is lost, or holds less than this nightly backup or salvage."`
 	// UntilDamage is as for backup restore.
 	UntilDamage bool `group:"On each machine" help:"If a follower's log is damaged, restore all that comes before the damage."`
 

@@ -165,7 +165,12 @@ func (c recoverRegionCommand) restoreInto(s *session, config node.Config, note *
 		return err
 	}
 	defer base.Close()
-	if _, note.From, err = node.RestoreFollowed(config, bufio.NewReaderSize(base, 1<<20), base.log(s, c.UntilDamage), c.Without...); err != nil {
+	config.FollowerRemains = !c.FollowerLost
+	_, note.From, err = node.RestoreFollowed(config, bufio.NewReaderSize(base, 1<<20), base.log(s, c.UntilDamage), c.Without...)
+	if errors.Is(err, node.ErrFollowed) {
+		return needf("follower", "nothing was restored: %v. A restore from %s may bring back a revoked key, and forget payments.\n"+
+			"Recover from the follower's copy. If that is lost, or holds less, add --follower-lost.", err, c.Backup)
+	} else if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	pin, err := config.Pin()

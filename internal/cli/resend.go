@@ -82,7 +82,7 @@ func (s *session) resend(signed *order.Signed) error {
 	default:
 		receipt, err = s.deliver(region, signed, true)
 	}
-	if err != nil && failureOf(err).Code == client.CodeBeforeRestore && order.Protects(signed.Body) {
+	if err != nil && failureOf(err).Code == client.CodeBeforeRestore && order.OnlyProtects(signed.Body) {
 		return s.repeatUnanswered(region, signed)
 	} else if err != nil && failureOf(err).unexplained {
 		return mayBeItsOwnRetry(signed)

@@ -236,7 +236,7 @@ func (s *session) deliverUnless(region *client.Client, signed *order.Signed, not
 		return receipt, nil
 	}
 	problem, _ := errors.AsType[*client.Problem](err)
-	if problem.Code == client.CodeNotCopied {
+	if problem.Code == client.CodeNotCopied && order.OnlyProtects(signed.Body) {
 		return receipt, s.keepUnconfirmed(region, saved, problem)
 	}
 	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.
@@ -291,6 +291,9 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	case problem.Code == client.CodeBeforeRestore:
 		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
 		f.hinting(`if it is a new order, run "islandline charter --update --region %s", and give it again`, region)
+	case problem.Code == client.CodeNotCopied:
+		f.Message = detail
+		f.hinting(`tell the operator of %s, and run "islandline resend" once the follower is back`, region)
 	case inDoubt && client.Declined(problem):
 		f.Message = fmt.Sprintf("%s turned this attempt away: %s An earlier one got no answer. %s", region, detail, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown

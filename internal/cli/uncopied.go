@@ -46,7 +46,7 @@ func (kept uncopiedOrder) write() error {
 // keepUntilCopied is for an order that has just been applied.
 func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
 	latest := s.uncopied(signed, receipt.Time)
-	if order.Protects(signed.Body) && !s.isCopied(region) {
+	if order.OnlyProtects(signed.Body) && !s.isCopied(region) {
 		if err := latest.write(); err != nil {
 			fmt.Fprintf(s.stderr, "islandline: the order was applied, but could not be kept. If the region is restored from a backup, give it again: %v\n", err)
 			return

@@ -19,6 +19,8 @@ type Storage struct {
 	// MarkDir is empty if there is no second device, and MarkErr is why the one that is named cannot be used.
 	MarkDir string
 	MarkErr error
+	// MarkEndsAtBoot is set on a virtual machine that cannot tell a snapshot from a power cut.
+	MarkEndsAtBoot bool
 }
 
 const (
@@ -65,6 +67,9 @@ func Devices(s Storage) []Finding {
 		return []Finding{devices.is(Fault, "%v", s.MarkErr).then(nextStep("mark_unusable"))}
 	case s.MarkDir == "":
 		return []Finding{devices.is(Warning, "there is no second device, so after a blackout the region waits for all five nodes, or an operator").then(nextStep("no_mark_device"))}
+	case s.MarkEndsAtBoot:
+		return []Finding{syncs(devices, s.MarkDir), devices.is(Warning, "this is a virtual machine with no generation id, so after a blackout the region waits for all five nodes, or an operator").
+			then(`See "Spares and snapshots" in docs/operate.md.`)}
 	}
 	return []Finding{devices.is(OK, "%s is a second device", s.MarkDir), syncs(devices, s.MarkDir)}
 }

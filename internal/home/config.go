@@ -44,10 +44,9 @@ type Config struct {
 	// payment. See journal/bugs/three-nodes-paid-nothing-after-a-blackout.md.
 	MarkDir string `json:"mark_dir,omitempty"`
 	// GenerationFile holds a virtual machine's generation id. A mark proves nothing once that has changed.
-	// It keeps a machine that was put back to a snapshot from being believed. That gain was not measured, and was
-	// tested only with a file in the hypervisor's place. It is off since some hypervisors draw a new id at every
-	// start, and a power cut would then need all five nodes. Set it where the id changes only with a snapshot. See
-	// journal/bugs/a-machine-booted-from-a-snapshot-was-believed.md.
+	// Without it a virtual machine's mark proves nothing after a boot, so a blackout needs all five nodes. It is off since
+	// no file can be guessed. Set it wherever the hypervisor shows one. It was tested only with a file in the hypervisor's
+	// place. See journal/bugs/a-machine-booted-from-a-snapshot-was-believed.md.
 	GenerationFile string `json:"generation_file,omitempty"`
 
 	// LinkBitsPerSecond caps the region's terminal, each way. Zero is no cap.
@@ -148,9 +147,16 @@ func (h *Home) MarkDir() string {
 // CourierDir holds cargo kept for other regions, all of which can be sent again.
 func (h *Home) CourierDir() string { return h.path("courier") }
 
-func (h *Home) generationFile() string {
-	if h.Config.GenerationFile == "" {
-		return ""
+// BootID changes each time that Linux starts.
+const BootID = "/proc/sys/kernel/random/boot_id"
+
+// generationFile holds an id that changes whenever the machine may have been put back. Where no hypervisor tells, that is at every boot.
+func (h *Home) generationFile(isVirtual bool) string {
+	switch {
+	case h.Config.GenerationFile != "":
+		return h.path(h.Config.GenerationFile)
+	case isVirtual && h.Config.MarkDir != "":
+		return BootID
 	}
-	return h.path(h.Config.GenerationFile)
+	return ""
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
 )
@@ -39,7 +40,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		Departed: departed,
 		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), WitnessDir: h.MarkDir(),
-		GenerationFile: h.generationFile(),
+		GenerationFile: h.generationFile(device.IsVirtual()),
 		Listen:         h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
 		FloorBytes:  h.Config.DiskFloorMiB << 20,
 		BudgetBytes: h.Config.BudgetMiB << 20,

@@ -178,6 +178,11 @@ func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []ch
 		if books, err = log.replayLifted(books); err != nil {
 			return err
 		}
+		if log == nil && config.FollowerRemains {
+			if err := config.checkUnfollowed(books); err != nil {
+				return err
+			}
+		}
 		from, err = consensus.PlaceOf(books.Applied().Consensus)
 		if err != nil {
 			return err
@@ -190,6 +195,22 @@ func restoreRegion(config Config, backup io.Reader, log FollowedLog, absent []ch
 		return nil, from, err
 	}
 	return founding.Founders, from, consensus.FoundAgain(config.disk(), founding, appliedState)
+}
+
+// ErrFollowed refuses a backup that may lack what its region confirmed, since the follower had that.
+var ErrFollowed = errors.New("the region had a backup follower, and this is not its copy")
+
+func (c Config) checkUnfollowed(books *store.Store) error {
+	newest, err := c.amended()
+	if err != nil {
+		return err
+	}
+	return books.View(func(view *store.View) error {
+		if region := newest.Region(c.Region); region != nil && region.Follower != (charter.Key{}) || view.Follower().Awaited || view.FollowerNote().AwaitedIn != 0 {
+			return ErrFollowed
+		}
+		return nil
+	})
 }
 
 // Fence makes restored books the start of a new log. What was spent after the

@@ -71,6 +71,8 @@ type Config struct {
 	Patience time.Duration
 	// Small shrinks the caches, for many nodes on one machine.
 	Small bool
+	// FollowerRemains keeps a region that had a backup follower from being restored from anything but its copy.
+	FollowerRemains bool
 	// NoFollower is for rehearsals, whose regions are then healthy without a backup follower.
 	NoFollower bool
 	Log        *slog.Logger

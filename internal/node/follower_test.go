@@ -17,7 +17,6 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
@@ -347,9 +346,6 @@ func TestAFollowersCopyWithNoSummaryDoesNotPassAsWhole(t *testing.T) {
 }
 
 func TestAFollowersBareStateDoesNotPassAsANightlyBackup(t *testing.T) {
-	if knownbug.StillFails(t, "a-followers-bare-state-passes-as-a-nightly", `passes as whole`) {
-		return
-	}
 	f := newFollowed(t)
 	f.open()
 	f.catchUp()

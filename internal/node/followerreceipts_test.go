@@ -52,3 +52,25 @@ func TestAConfirmedRevocationOutlastsARestoreFromTheFollower(t *testing.T) {
 	f.StartAll()
 	wantRevoked("after the restore")
 }
+
+func TestNoOrderThatMayTakeARightAwayIsConfirmedBeforeItIsCopied(t *testing.T) {
+	f, invitation := newWitnessed(t), charter.NewSecret().Key()
+	registrars := f.Network.Regions[1].Registrars
+	f.Do(charter.Treasury, order.Invite{Invitation: invitation, Name: "Ann"}, registrars[0])
+	for _, signed := range []*order.Signed{
+		f.Sign(1, order.SetLimit{Daily: 20}, f.Member(1)),
+		f.Sign(charter.Treasury, order.GrantLimit{Account: 1, Daily: 10}, registrars[0]),
+		f.Sign(1, order.Standing{Region: 2, Cap: 10, Low: 1, High: 5}, f.Member(1)),
+		f.Sign(1, order.EndStanding{Region: 2}, f.Member(1)),
+		f.Sign(charter.Treasury, order.Withdraw{Invitation: invitation}, registrars[0]),
+	} {
+		nodetest.Eventually(t, "an answer to "+signed.Body.Kind().String(), func(ctx context.Context) bool {
+			answer := f.Nodes[2].Submit(ctx, signed, pay(f.Region, 2, 3, 1))[0]
+			if answer.Err == nil {
+				t.Fatalf("while the follower was away, %s got %+v", signed.Body.Kind(), answer.Receipt)
+			}
+			return answer.Receipt.Time != 0
+		})
+		f.whileFollowing(func() { f.ok(f.Submit(signed).Err) })
+	}
+}

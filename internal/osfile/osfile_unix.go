@@ -41,6 +41,12 @@ func TryLock(file *os.File, kind LockKind) error {
 // Owner returns a file's user.
 func Owner(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Uid }
 
+// IsLinked reports whether a file has a second name.
+func IsLinked(file fs.FileInfo) bool {
+	status, known := file.Sys().(*syscall.Stat_t)
+	return known && status.Nlink > 1
+}
+
 // Device returns the number of the file system that holds a path.
 func Device(path string) (uint64, error) {
 	file, err := os.Stat(path)

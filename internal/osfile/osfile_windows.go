@@ -18,6 +18,9 @@ const NoFollow = 0
 
 const shareAll = windows.FILE_SHARE_READ | windows.FILE_SHARE_WRITE | windows.FILE_SHARE_DELETE
 
+// IsLinked cannot tell here, so it takes every file for one with a second name.
+func IsLinked(fs.FileInfo) bool { return true }
+
 // OpenFile is os.OpenFile, for the flags O_RDONLY, O_RDWR, O_CREATE and O_EXCL. Rights come from the directory.
 func OpenFile(path string, flag int, _ fs.FileMode) (*os.File, error) {
 	access, disposition := uint32(windows.GENERIC_READ), uint32(windows.OPEN_EXISTING)

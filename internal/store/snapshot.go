@@ -172,6 +172,8 @@ type SnapshotInfo struct {
 	Lacks []uint64
 	// Ending is given only by VerifyRows.
 	Ending Ending
+	// Level is the one that its region had activated.
+	Level charter.Level `json:"-"`
 }
 
 // VerifySnapshot reads a snapshot to its last frame and checks every byte.
@@ -191,7 +193,7 @@ func VerifySnapshot(from io.Reader) (SnapshotInfo, error) {
 
 func (r *snapshotReader) info() SnapshotInfo {
 	return SnapshotInfo{
-		Network: r.head.network, Region: r.head.region, Position: r.head.position, Digest: r.head.digest(),
+		Network: r.head.network, Region: r.head.region, Level: r.head.level, Position: r.head.position, Digest: r.head.digest(),
 		Bytes: r.read, IDFiles: r.files, Volumes: r.labels, Lacks: r.lacks,
 	}
 }

@@ -1,7 +1,7 @@
 # A follower's bare state passes as a nightly backup
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `node.TestAFollowersBareStateDoesNotPassAsANightlyBackup`
 
 ## How it showed
@@ -12,10 +12,10 @@ It is what is left of [a bug that a model acting as a tester found](a-half-copie
 
 A follower's state has the form of a nightly one, and the first nightly backups had no summary.
 
-## What was tried
+## How it was fixed
 
-Every other file that only a follower writes now counts as a sign. Refusing each state that has no summary would refuse sound nightly backups. A mark inside the state would end it, but is a change of format, and was not tried.
+A state with no summary is now a copy that may have lost its log, and restores only with `--until-damage`. Every other file that only a follower writes had counted as a sign, and those guesses are gone.
 
-## Known issue
+## What it cost
 
-Copy the follower's whole directory.
+A nightly backup that has lost its summary needs that flag too. Those of the first release never had one, so a state of level 1 with no log beside it still passes.
