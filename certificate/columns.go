@@ -1,18 +1,38 @@
 package certificate
 
-import "kestrelsound.coop/islandline/internal/wire"
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
 
 // A slice carries exports as
 //
-//	start payers payees amounts times { gap details }
+//	start payers payees amounts times [id_hashes] { gap details }
 //
-// The four columns are packed. Start is the second in which the first export
+// The columns are packed. Start is the second in which the first export
 // was made, and each time is a zig-zag difference from the one before. Then
 // come the details of each export that has any, after the number of plain
 // payments since the last.
 type columns [columnCount][]uint64
 
-var columnWidths = [columnCount]int{payerColumn: 32, payeeColumn: 32, amountColumn: 63, madeColumn: 63}
+var columnWidths = [columnCount]int{payerColumn: 32, payeeColumn: 32, amountColumn: 63, madeColumn: 63, idHashColumn: 32}
+
+// version returns that of a slice with these exports.
+func (c *columns) version() byte {
+	if slices.ContainsFunc(c[idHashColumn], func(hash uint64) bool { return hash != 0 }) {
+		return idHashesVersion
+	}
+	return version
+}
+
+// columnsIn counts those of a slice of some version.
+func columnsIn(format byte) int {
+	if format == idHashesVersion {
+		return columnCount
+	}
+	return idHashColumn
+}
 
 // An exportWriter splits leaves into columns.
 type exportWriter struct {
@@ -29,7 +49,7 @@ func (w *exportWriter) add(leaf []byte) error {
 		w.start, w.made = made, made
 	}
 	step := int64(made - w.made)
-	for i, number := range [columnCount]uint64{payer, payee, amount, uint64(step<<1 ^ step>>63)} {
+	for i, number := range [columnCount]uint64{payer, payee, amount, uint64(step<<1 ^ step>>63), uint64(readIDHash(r, leaf))} {
 		w.columns[i] = append(w.columns[i], number)
 	}
 	w.made = made
@@ -43,7 +63,7 @@ func (w *exportWriter) add(leaf []byte) error {
 
 func (w *exportWriter) append(b []byte) []byte {
 	b = appendNumbers(b, w.start)
-	for _, column := range w.columns {
+	for _, column := range w.columns[:columnsIn(w.columns.version())] {
 		b = appendColumn(b, column)
 	}
 	return append(b, w.details...)

@@ -48,13 +48,17 @@
 //
 // # Exports
 //
-//	leaf    = payer:n payee:n amount:n made:n [details]
+//	leaf    = payer:n payee:n amount:n made:n [0x07 id_hash:u32] [details]
 //	details = purpose:n deliver_by:n ref:n keys_as_of:n list(key:[32]) memo:bytes [sale:n] [ref_mark:u64 ref_amount:n] [list(key_hash:[8])] [anchor:[16] [trip:n deed limit]] [home_region:n home_account:n]
 //
 // Accounts fit 32 bits. The amount is from 1 to 2⁶³−1. `made` is in seconds, and fits 63 bits as
 // milliseconds. There are at most 16 keys and 256 bytes of memo. The keys were true when the
 // source's control stream had the size `keys_as_of`. Details that would be all zeros must be left
 // out.
+//
+// From the switch to level 4, an export that a member's or a treasurer's order makes has `id_hash`,
+// which is not zero. It is the first four bytes of the SHA-256 of `"islandline id\n" id:[16]`, or 1
+// if they are zero. No details begin with 0x07.
 //
 // Flags that are added to the purpose say which optional fields are present:
 //
@@ -187,12 +191,12 @@
 //
 // # Slices
 //
-//	slice = "S" 0x05 checkpoint first:n count:n salt:[16] proof records
+//	slice = "S" version:u8 checkpoint first:n count:n salt:[16] proof records
 //
 // A slice holds the 1 to 4,096 records from `first` on, all below the checkpoint's size. It is at
 // most 512 KiB, and its leaves together at most 256 KiB. A certificate is a slice of one export. A
-// signed refusal is a slice of one outcome. A higher second byte is a newer format and a lower one
-// an older, to be refused as such.
+// signed refusal is a slice of one outcome. The version is 6 if any export has an `id_hash`, and
+// otherwise 5. A higher one is a newer format and a lower one an older, to be refused as such.
 //
 // If `count` is 1, `salt` is that record's salt. Otherwise it is the stream's secret, from which
 // the reader works out each salt. So a slice of several records is for the destination alone, and a
@@ -214,7 +218,7 @@
 //
 // Control `records` are `count` × `leaf:bytes`. Export `records` are in columns:
 //
-//	records = start:n payers payees amounts steps { gap:n details }
+//	records = start:n payers payees amounts steps [id_hashes] { gap:n details }
 //
 // They are packed as follows:
 //
@@ -223,6 +227,7 @@
 //     significant bit first, padded with zeros to a whole byte.
 //   - `start` is the first export's `made`. Each step is the difference from the `made` before,
 //     mapped as a `z` is. The first step is 0.
+//   - Only version 6 has `id_hashes`, with 0 for an export that has none.
 //   - Details run to the end of the slice, in order. `gap` counts the exports without details since
 //     the last with them.
 //
@@ -373,6 +378,9 @@
 // `case`. The two lists are on inward pages, by the accounts' numbers at the peer. `collected` is
 // what adjustments have paid of the purse's debts. Two regions that were never restarted confirm
 // only these, up to 2³⁶.
+//
+// Version `0x09` goes on with `id_hash:u32 made:n` for each export, and is used only if some of those
+// is not zero. `made` is in milliseconds, and is given only for an export that a correction of level 4 booked.
 //
 // # Volumes
 //

@@ -11,13 +11,17 @@ import (
 
 // Whatever travels begins with a letter for what it is, and its format's version.
 const (
-	version          = 5
+	version = 5
+	// A slice has this one if any of its exports has an id's hash.
+	idHashesVersion  = 6
 	statementVersion = 5
 	// A region at level 2 writes this one, and cuts lines from it. Both are read.
 	divisibleVersion    = 6
 	confirmationVersion = 7
 	// A region at level 2 writes this one. Both are read.
 	switchedConfirmationVersion = 8
+	// A page has this one if any of its entries has a field of level 4.
+	idHashesConfirmationVersion = 9
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -30,6 +34,10 @@ const (
 func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	current := byte(version)
 	switch tag {
+	case sliceTag:
+		if len(raw) > 1 && raw[1] == idHashesVersion {
+			current = raw[1]
+		}
 	case statementTag:
 		current = statementVersion
 		if len(raw) > 1 && raw[1] == divisibleVersion {
@@ -39,7 +47,7 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 		current = divisibleVersion
 	case confirmationTag:
 		current = confirmationVersion
-		if len(raw) > 1 && raw[1] == switchedConfirmationVersion {
+		if len(raw) > 1 && (raw[1] == switchedConfirmationVersion || raw[1] == idHashesConfirmationVersion) {
 			current = raw[1]
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 func FuzzSlice(f *testing.F) {
 	f.Add(exportSource().Slice(1, 7))
+	f.Add(switchedSource().Slice(8, 15))
 	f.Add(controlSource().Slice(0, 7))
 	f.Add(payments(200).Slice(60, 130))
 	f.Fuzz(func(t *testing.T, raw []byte) {

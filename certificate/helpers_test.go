@@ -18,6 +18,16 @@ func span(first, end uint64) certificate.Interval {
 
 // payments returns a stream of plain payments at a three-week backlog's trickle.
 func payments(count int) *certificatetest.Source {
+	return paymentsWith(count, func() uint32 { return 0 })
+}
+
+// orderedPayments are as a region makes them from level 4.
+func orderedPayments(count int) *certificatetest.Source {
+	random := rand.New(rand.NewPCG(3, 4))
+	return paymentsWith(count, func() uint32 { return max(random.Uint32(), 1) })
+}
+
+func paymentsWith(count int, idHash func() uint32) *certificatetest.Source {
 	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
 	random := rand.New(rand.NewPCG(1, 2))
 	made := charter.Time(1_800_000_000_000)
@@ -28,6 +38,7 @@ func payments(count int) *certificatetest.Source {
 			Payee:  charter.AccountID(random.IntN(300_000)),
 			Amount: 1 + charter.Amount(2500*random.ExpFloat64()),
 			Made:   made,
+			IDHash: idHash(),
 		})
 	}
 	return source
@@ -72,6 +83,16 @@ var everyControl = []certificate.Control{
 func exportSource() *certificatetest.Source {
 	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
 	source.Export(everyExport...)
+	return source
+}
+
+// switchedSource has every kind of export, and then each again with an id's hash.
+func switchedSource() *certificatetest.Source {
+	source := exportSource()
+	for i, export := range everyExport {
+		export.IDHash = 0xfedcba98 >> (3 * i)
+		source.Export(export)
+	}
 	return source
 }
 

@@ -5,6 +5,9 @@ import "kestrelsound.coop/islandline/charter"
 // Level returns the lowest level whose programs can read all the slice's records. A control
 // record that level 1 may be unable to read says so by a method of the same name.
 func (s *Slice) Level() charter.Level {
+	if s.exports.columns.version() == idHashesVersion {
+		return charter.GateExportsCarryIDs
+	}
 	level := charter.Level1
 	for i := range s.exports.detailed {
 		level = max(level, s.exports.detailed[i].Level())
@@ -19,6 +22,9 @@ func (s *Slice) Level() charter.Level {
 
 // Level returns the lowest level whose programs can read the export.
 func (e *Export) Level() charter.Level {
+	if e.IDHash != 0 {
+		return charter.GateExportsCarryIDs
+	}
 	return levelOf(e.Purpose == Adjustment || e.Purse != nil)
 }
 

@@ -8,10 +8,10 @@ func Reroot(raw []byte) []byte {
 		return raw
 	}
 	body := raw[len(raw)-r.Len():]
-	var slice Slice
-	if slice.empty(); slice.prove(header, r) == ErrBadProof {
+	slice := Slice{raw: raw}
+	if slice.prove(header, r) == ErrBadProof {
 		header.Checkpoint.Root = slice.hashes.hash(Subtree{Level: height(header.Checkpoint.Size)})
 	}
-	front := header.Checkpoint.append([]byte{sliceTag, version})
+	front := header.Checkpoint.append([]byte{sliceTag, raw[1]})
 	return append(appendNumbers(front, header.Records.First, header.Records.Len()), body...)
 }

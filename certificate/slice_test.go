@@ -37,6 +37,7 @@ func TestNumbersOfAnyWidthSurviveTheColumns(t *testing.T) {
 			Payee:  charter.AccountID(rapid.Uint32().Draw(t, "payee")),
 			Amount: charter.Amount(rapid.Int64Min(1).Draw(t, "amount")),
 			Made:   1000 * charter.Time(rapid.Int64Range(0, 1<<53).Draw(t, "made")),
+			IDHash: rapid.OneOf(rapid.Just(uint32(0)), rapid.Uint32()).Draw(t, "id hash"),
 			Memo:   rapid.SampledFrom([]string{"", "", "", "rent"}).Draw(t, "memo"),
 		}
 	})
@@ -54,7 +55,7 @@ func TestNumbersOfAnyWidthSurviveTheColumns(t *testing.T) {
 func TestNoDamagedSliceVerifies(t *testing.T) {
 	var verifier certificate.Verifier
 	var slice certificate.Slice
-	for _, raw := range [][]byte{exportSource().Slice(1, 6), controlSource().Slice(0, 7), payments(300).Slice(101, 171), payments(1).Slice(0, 1)} {
+	for _, raw := range [][]byte{exportSource().Slice(1, 6), switchedSource().Slice(9, 14), controlSource().Slice(0, 7), payments(300).Slice(101, 171), payments(1).Slice(0, 1)} {
 		if err := verifier.Slice(network.Charter, raw, &slice); err != nil {
 			t.Fatal(err)
 		}
@@ -70,7 +71,7 @@ func TestNoDamagedSliceVerifies(t *testing.T) {
 }
 
 func TestCuttingASliceGivesWhatTheSourceWouldHaveCut(t *testing.T) {
-	for _, source := range []*certificatetest.Source{payments(75), exportSource(), controlSource()} {
+	for _, source := range []*certificatetest.Source{payments(75), switchedSource(), controlSource()} {
 		checkpoint, last := source.Checkpoint(source.Size()), source.Size()-1
 		whole := verified(t, source.SliceUnder(checkpoint, 1, last))
 		for first := uint64(1); first < last; first++ {
@@ -128,8 +129,23 @@ func TestEvenASignedSliceMustHoldSoundRecords(t *testing.T) {
 	}
 }
 
+func TestOnlyASliceWithAnIDsHashNeedsLevel4(t *testing.T) {
+	source, old := switchedSource(), uint64(len(everyExport))
+	if raw := source.Slice(0, old); raw[1] != 5 || verified(t, raw).Level() != charter.Level1 {
+		t.Errorf("exports from before the switch have version %d", raw[1])
+	}
+	if raw := source.Slice(0, old+1); raw[1] != 6 || verified(t, raw).Level() != charter.Level4 {
+		t.Errorf("exports from across the switch have version %d", raw[1])
+	}
+	for _, export := range verified(t, source.Slice(old, source.Size())).Exports() {
+		if parsed, err := certificate.ParseExport(export.AppendLeaf(nil)); err != nil || parsed.IDHash == 0 || !reflect.DeepEqual(parsed, export) {
+			t.Errorf("%+v became %+v (%v)", export, parsed, err)
+		}
+	}
+}
+
 func TestANewerFormatIsNamedAsSuch(t *testing.T) {
-	raw := payments(1).Slice(0, 1)
+	raw := orderedPayments(1).Slice(0, 1)
 	raw[1]++
 	if _, err := certificate.Verify(network.Charter, raw); !errors.Is(err, certificate.ErrNewerFormat) {
 		t.Error(err)
@@ -150,7 +166,7 @@ func TestReopeningSkipsTheSignaturesButNotTheProof(t *testing.T) {
 }
 
 func TestVerifyingAllocatesNothingForARecord(t *testing.T) {
-	source := payments(certificate.MaxRecords)
+	source := orderedPayments(certificate.MaxRecords)
 	for range 100 {
 		source.Export(everyExport[1])
 	}
@@ -163,7 +179,7 @@ func TestVerifyingAllocatesNothingForARecord(t *testing.T) {
 }
 
 func BenchmarkSlice(b *testing.B) {
-	source := payments(1 << 20)
+	source := orderedPayments(1 << 20)
 	checkpoint := source.Checkpoint(source.Size())
 	for name, count := range map[string]uint64{"full": certificate.MaxRecords, "lone": 1} {
 		raw := source.SliceUnder(checkpoint, 300_001, 300_001+count)

@@ -32,15 +32,18 @@ func (t *exportTable) len() int { return len(t.memos) }
 func (t *exportTable) empty() {
 	t.memos, t.text, t.detailed, t.detailedAt = t.memos[:0], "", t.detailed[:0], t.detailedAt[:0]
 	t.expand, t.all = sync.Once{}, t.all[:0]
+	t.columns[idHashColumn] = t.columns[idHashColumn][:0]
 }
 
 // read fills an empty table from the rest of r. It allocates nothing for a payment.
-func (t *exportTable) read(r *wire.Reader, count int) {
+func (t *exportTable) read(r *wire.Reader, count int, format byte) {
 	start := readAtMost(r, maxSeconds, "a time")
 	rest, ok := r.Rest(), false
 	for i := range t.columns {
 		t.columns[i] = slices.Grow(t.columns[i][:0], count)[:count]
-		if rest, ok = readColumn(rest, t.columns[i], columnWidths[i]); !ok {
+		if i >= columnsIn(format) {
+			clear(t.columns[i])
+		} else if rest, ok = readColumn(rest, t.columns[i], columnWidths[i]); !ok {
 			r.Fail("a column is badly packed")
 			return
 		}
@@ -112,6 +115,7 @@ func loneMemo(details []byte) int {
 func (t *exportTable) fill(e *Export, row int) {
 	e.Payer, e.Payee = charter.AccountID(t.columns[payerColumn][row]), charter.AccountID(t.columns[payeeColumn][row])
 	e.Amount, e.Made = charter.Amount(t.columns[amountColumn][row]), charter.Time(1000*t.columns[madeColumn][row])
+	e.IDHash = uint32(t.columns[idHashColumn][row])
 	details := t.memos[row]
 	e.Memo = t.text[min(details.first+memoHeadBytes, details.end):details.end]
 }
@@ -144,6 +148,7 @@ const shortDetails = 64
 func (t *exportTable) appendPayment(leaf []byte, row int) []byte {
 	c := &t.columns
 	leaf = wire.AppendUvarints(leaf, c[payerColumn][row], c[payeeColumn][row], c[amountColumn][row], c[madeColumn][row])
+	leaf = appendIDHash(leaf, uint32(c[idHashColumn][row]))
 	if details := t.memos[row]; details != (span{}) {
 		leaf = append(leaf, t.text[details.first:details.end]...)
 	}

@@ -56,6 +56,8 @@ func vectors() []vector {
 	resized.Size--
 	redirected.Stream.Destination = 3
 	invalid := func(name string, raw []byte) vector { return vector{Name: name, Bytes: hex.EncodeToString(raw)} }
+	needless := append(source.Slice(0, 1), 0) // A column of no width.
+	needless[1] = 6
 	noticeVector := func(name string, n *certificate.Statement) vector {
 		return vector{Name: name, Valid: true, Bytes: hex.EncodeToString(sealed(n)), Signed: string(n.Text())}
 	}
@@ -71,6 +73,9 @@ func vectors() []vector {
 		invalid("a destination that was not signed", source.SliceUnder(redirected, 0, 1)),
 		invalid("other records under a good checkpoint", exports.SliceUnder(source.Checkpoint(7), 0, 1)),
 		invalid("a byte after the end", append(source.Slice(0, 1), 0)),
+		sliceVector("a certificate with its id's hash", orderedPayments(7), 2, 3),
+		sliceVector("exports from both sides of the switch to level 4", switchedSource(), 9, uint64(2*len(everyExport))),
+		invalid("version 6 with no id's hash", needless),
 	}
 }
 
@@ -110,14 +115,17 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 // So -update does not rewrite these. A digest may be changed in place only for a new example of an old record,
 // or for a version that has not yet reached main, since no program in use reads that.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
-	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07"}
-	var leaves []string
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07", 6: "0e82ff81a0409bcf"}
+	leaves := map[byte][]string{}
 	for _, v := range vectors() {
-		leaves = append(leaves, v.Leaves...)
+		if raw, _ := hex.DecodeString(v.Bytes); len(v.Leaves) > 0 {
+			leaves[raw[1]] = append(leaves[raw[1]], v.Leaves...)
+		}
 	}
-	digest := sha256.Sum256([]byte(strings.Join(leaves, " ")))
-	version := payments(1).Slice(0, 1)[1]
-	if got := hex.EncodeToString(digest[:8]); got != digests[version] {
-		t.Errorf("the records' digest is %s, and version %d had %q: raise the version", got, version, digests[version])
+	for version, its := range leaves {
+		digest := sha256.Sum256([]byte(strings.Join(its, " ")))
+		if got := hex.EncodeToString(digest[:8]); got != digests[version] {
+			t.Errorf("the records' digest is %s, and version %d had %q: raise the version", got, version, digests[version])
+		}
 	}
 }

@@ -136,14 +136,14 @@
 // Kind 67 has the body of kind 66, then one `extra` for each correction, and then `tail`. After the
 // switch, remedies 6 to 9 and a `spent` are refused.
 //
-//	extra      = flags:u8 [anchor:[16]] [payee_anchor:[16]] [trip:u64] [case]
+//	extra      = flags:u8 [anchor:[16]] [payee_anchor:[16]] [trip:u64] [case] [id_hash:u32] [made:u64]
 //	tail       = booked:u64 list(adjustment) list(peer:u16 generation:u32) states_caps:flag list(source:u16 cap:u64)
 //	adjustment = kind:u8 account:u32 other:address case amount:u64 advance:u64 refunded:u64
 //	case       = payment duplicate_of          each is source:u16 number:u64 mark:u64
 //
-// Flag 1 waives the charge. Flags 2, 4, 8 and 16 say which of the four fields follow. `booked` is
-// how many corrections and adjustments the region has made at level 2. The list of peers gives the
-// pairs to mark as reconciled.
+// Flag 1 waives the charge. Flags 2 to 64 say which of the six fields follow. The last two are the
+// export's, and need level 4. `booked` is how many corrections and adjustments the region has made
+// at level 2. The list of peers gives the pairs to mark as reconciled.
 //
 // An order may have up to 512 adjustments (see package audit), and then has no correction or sum.
 // The amount is what `account` pays, in two's complement. These are the kinds of adjustment:

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"math"
@@ -45,6 +46,15 @@ func (id ID) Date() uint32 {
 		return 0
 	}
 	return uint32(seconds)
+}
+
+// Hash returns what an export carries of its order's id. It is never zero.
+func (id ID) Hash() uint32 {
+	const purpose = "islandline id\n"
+	var text [len(purpose) + len(id)]byte
+	copy(text[copy(text[:], purpose):], id[:])
+	sum := sha256.Sum256(text[:])
+	return max(binary.BigEndian.Uint32(sum[:]), 1)
 }
 
 // All of a region's officers share the treasury's ids, and a draft shows its id to many

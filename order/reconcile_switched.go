@@ -79,17 +79,19 @@ func (c Reconcile) Switched() bool {
 		slices.ContainsFunc(c.Exports, func(e ExportCorrection) bool { return e.extras() != 0 })
 }
 
-// These say which fields of level 2 a correction has.
+// These say which fields of levels 2 and 4 a correction has.
 const (
 	isWaived = 1 << iota
 	anchorFollows
 	payeeAnchorFollows
 	tripFollows
 	caseFollows
+	idHashFollows
+	madeFollows
 )
 
 func (c ExportCorrection) extras() (flags byte) {
-	for i, has := range []bool{c.Waived, c.Anchor != charter.Anchor{}, c.PayeeAnchor != charter.Anchor{}, c.Trip != 0, c.Purpose == adjustmentPurpose} {
+	for i, has := range []bool{c.Waived, c.Anchor != charter.Anchor{}, c.PayeeAnchor != charter.Anchor{}, c.Trip != 0, c.Purpose == adjustmentPurpose, c.IDHash != 0, c.Made != 0} {
 		if has {
 			flags |= 1 << i
 		}
@@ -147,6 +149,12 @@ func (c ExportCorrection) appendExtras(to []byte) []byte {
 	if flags&caseFollows != 0 {
 		to = appendCase(to, c.Case)
 	}
+	if flags&idHashFollows != 0 {
+		to = binary.BigEndian.AppendUint32(to, c.IDHash)
+	}
+	if flags&madeFollows != 0 {
+		to = appendNumber(to, c.Made)
+	}
 	return to
 }
 
@@ -165,7 +173,13 @@ func (c *ExportCorrection) readExtras(r *wire.Reader) {
 	if flags&caseFollows != 0 {
 		c.Case = readCase(r)
 	}
-	if flags != c.extras() || c.Waived && c.Remedy == CreditPayee {
+	if flags&idHashFollows != 0 {
+		c.IDHash = r.Uint32()
+	}
+	if flags&madeFollows != 0 {
+		c.Made = charter.Time(r.Uint64()) // A forged export may bear any date.
+	}
+	if flags != c.extras() || c.Made < 0 || c.Waived && c.Remedy == CreditPayee {
 		r.Fail("a correction has an empty or unknown field, or waives a credit")
 	}
 }
@@ -205,6 +219,9 @@ func readAdjustment(r *wire.Reader) Adjustment {
 
 // Level implements [Order.Level].
 func (c Reconcile) Level() charter.Level {
+	if slices.ContainsFunc(c.Exports, func(e ExportCorrection) bool { return e.extras()&(idHashFollows|madeFollows) != 0 }) {
+		return charter.GateExportsCarryIDs
+	}
 	if c.Switched() {
 		return charter.Level2
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"os"
+	"reflect"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -60,6 +61,15 @@ func TestOnlyAPaymentThatExpiresCanBeRelayed(t *testing.T) {
 	}
 }
 
+var correctionOfLevel4 = order.Reconcile{Exports: []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, IDHash: order.ID{3}.Hash(), Made: 1_800_000_000_000}}}
+
+func TestACorrectionWithAnIDsHashNeedsLevel4(t *testing.T) {
+	parsed, err := order.Parse(sign(t, correctionOfLevel4, alice).Bytes())
+	if err != nil || parsed.Level() != charter.Level4 || !reflect.DeepEqual(parsed.Body, correctionOfLevel4) {
+		t.Errorf("it is read as %+v (%v)", parsed, err)
+	}
+}
+
 // A vector is a signed order, and whether any implementation must take it.
 type vector struct {
 	Name  string `json:"name"`
@@ -86,6 +96,7 @@ func vectors(t *testing.T) (all []vector) {
 		vector{Name: "a relayed payment with its mark taken off", Bytes: hex.EncodeToString(unmarked.Bytes())},
 		vector{Name: "a relayed payment with no deadline", Bytes: hex.EncodeToString(endless)},
 		vector{Name: "a dated refund", Valid: true, Bytes: hex.EncodeToString(sign(t, order.Refund{Posting: 1, Amount: 2, Memo: "stale", Received: 3}, alice).Bytes())},
+		vector{Name: "a correction of level 4", Valid: true, Bytes: hex.EncodeToString(sign(t, correctionOfLevel4, alice).Bytes())},
 	)
 }
 

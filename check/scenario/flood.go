@@ -29,6 +29,7 @@ func (b *backlog) export(index uint64) (e certificate.Export, payee int) {
 	return certificate.Export{
 		Payer: charter.AccountID(1 + mixed>>20%45_000), Payee: b.payees[payee].Address.Account,
 		Amount: charter.Amount(1 + mixed>>8%5000), Made: b.made + charter.Time(index/17*1000),
+		IDHash: max(uint32(mixed>>32), 1),
 	}, payee
 }
 

@@ -50,7 +50,7 @@ func backlog(n *ledgertest.Network, accounts int) (next func() *certificate.Slic
 	source, random := certificatetest.NewSource(n.Network, 1, 2, exports), rand.New(rand.NewPCG(1, 2))
 	return func() *certificate.Slice {
 		for range certificate.MaxRecords {
-			source.Export(certificate.Export{Payee: charter.AccountID(random.IntN(accounts)), Amount: 1_000_000})
+			source.Export(certificate.Export{Payee: charter.AccountID(random.IntN(accounts)), Amount: 1_000_000, IDHash: random.Uint32()})
 		}
 		slice, _ := certificate.Verify(n.Charter, source.Slice(source.Size()-certificate.MaxRecords, source.Size()))
 		return slice

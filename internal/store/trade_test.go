@@ -157,7 +157,7 @@ func (t *trade) opening(funds charter.Amount) []entry {
 // slice adds exports to the stream from abroad, and cuts it from an index on.
 func (t *trade) slice(from uint64, exports int, memo string) []byte {
 	for range exports {
-		t.source.Export(certificate.Export{Payer: t.member(), Payee: t.payee(), Amount: charter.Amount(1 + t.IntN(5000)), Made: t.now, Memo: memo})
+		t.source.Export(certificate.Export{Payer: t.member(), Payee: t.payee(), Amount: charter.Amount(1 + t.IntN(5000)), Made: t.now, Memo: memo, IDHash: uint32(t.source.Size())*0x9e3779b9 | 1})
 	}
 	return t.source.Slice(from, t.source.Size())
 }
