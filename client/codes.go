@@ -38,6 +38,7 @@ const (
 	CodeUnknownAccount   Code = "unknown_account"
 	CodeNotEntitled      Code = "not_entitled"
 	CodeFenced           Code = "fenced"
+	CodeUnreconciled     Code = "unreconciled"
 	CodeBeforeRestore    Code = "before_restore"
 	CodeFutureGeneration Code = "future_generation"
 	CodeEraNeeded        Code = "era_needed"
@@ -84,6 +85,7 @@ var meanings = map[Code]meaning{
 	CodeUnknownAccount:   {NotNow, http.StatusUnprocessableEntity}, // The account is opened.
 	CodeNotEntitled:      {NotNow, http.StatusForbidden},           // The key is added, or its holder appointed.
 	CodeFenced:           {NotNow, http.StatusConflict},            // The trustees lift the fence, or an operator reopens the region.
+	CodeUnreconciled:     {NotNow, http.StatusConflict},            // The trustees reconcile the trade with that region.
 	CodeBeforeRestore:    {NotNow, http.StatusConflict},            // A better backup shows that it was applied.
 	CodeEraNeeded:        {NotNow, http.StatusConflict},            // It is signed again with the era, and is the same order.
 	CodeFutureGeneration: {NotNow, http.StatusConflict},            // The amendment that restarts the region arrives.

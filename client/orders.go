@@ -82,7 +82,7 @@ func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.I
 	if receipt.ID == id {
 		c.named.forget(&o)
 	}
-	if problem, ok := errors.AsType[*Problem](err); ok && problem.Code == CodeBeforeRestore {
+	if problem, ok := errors.AsType[*Problem](err); ok && problem.Code == CodeBeforeRestore && !problem.Corrected {
 		problem.Hint = "If this id was ever sent before, ask the payee whether it came. If not, use the newest charter, and a new id or InGeneration."
 	}
 	return receipt, err

@@ -55,6 +55,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Accounting for the old machines](accounting-for-old-machines.md) | Why no wait reopens a restored region, and the trustees' word does |
 | [Recovery by hand](recovery.md) | Corrections that nobody has to add up, salvage, cursors, and orders that arrive out of turn |
 | [Recovery by cases](recovery-by-cases.md) | Why corrections are plain, and what is still owed is worked out apart |
+| [What a forgotten export tells its source](forgotten-exports.md) | Ids, room under the cap and recalls after a restore, and what four bytes cost a flood |
 | [A recall is a register](recall-register.md) | Why home may repeat a recall for ever, and what that costs |
 | [A purse is named by its founding keys](purse-anchors.md) | Why a thief of a region's keys cannot spend a true purse |
 | [Freezes across purses](freezes-across-purses.md) | How one freeze follows a visitor whose purse is replaced, and why a deed has no serial |

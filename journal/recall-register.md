@@ -36,6 +36,6 @@ Records may then come in any order, any number of times.
 None of these loses money. It is at home, or asking again brings it there.
 
 - After a loss, a recall waits for the corrections. The owner can still send the purse home from where it is.
-- If the purse's region forgets that it obeyed, the repeat also takes what others have paid to the purse since.
+- If the purse's region forgets that it obeyed, the repeat also takes what others have paid to the purse since. [Level 4 ends that](forgotten-exports.md#a-purse-that-was-sent-home).
 - The sweep waits for home's corrections, and not for a third region's. It may then send what the purse had spent there, and home pays that debt in the next round.
   To wait for every peer would let one silent region hold up all recalls.

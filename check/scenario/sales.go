@@ -139,6 +139,7 @@ func forgottenSales(t *trial) {
 		t.refundSale(part, 10)
 		t.refundSale(refunded, price)
 	}, func() {
+		t.reconcileOnTrust(lost, home)
 		t.refundSale(refunded, price)
 		for _, s := range []*sale{whole, part, known} {
 			t.paySale(s, s.purse)
@@ -166,34 +167,49 @@ func forgottenSales(t *trial) {
 // salesPaidAgain is forgottenSales, but home pays again, or a whole refund follows a forgotten part.
 // The trustees have renewed the cap, so home's second payment comes in before the corrections.
 func salesPaidAgain(t *trial) {
-	t.payForgottenSalesAgain(t.correctSettled, func(restored *rig.Region) { t.Amend(restored, "--inflow-cap", rig.InflowCap) })
-}
-
-// salesHeld is salesPaidAgain with no renewal, so that payment waits for the corrections.
-func salesHeld(t *trial) { t.payForgottenSalesAgain(t.correctAfterReopening, func(*rig.Region) {}) }
-
-func (t *trial) correctSettled(restored *rig.Region) {
-	t.correctToTheEnd(promise.Corrections, restored)
-}
-
-func (t *trial) payForgottenSalesAgain(correct, onceReopened func(*rig.Region)) {
 	home, lost := t.Regions()[0], t.Regions()[1]
 	again := t.newSale("a forgotten sale that home pays again", home, lost, lost)
 	part := t.newSale("a sale refunded whole after a forgotten part, and paid again", home, lost, lost)
 	t.paySale(part, part.home)
-	t.forgetSales(lost, correct, func() {
+	t.forgetSales(lost, t.correctSettled, func() {
 		t.paySale(again, again.home)
 		t.refundSale(part, 5)
 	}, func() {
-		onceReopened(t.Region(lost.ID))
+		t.Amend(t.Region(lost.ID), "--inflow-cap", rig.InflowCap)
+		t.reconcileOnTrust(lost, home)
 		t.paySale(again, again.home)
 		t.split(lost, func() {
 			t.refundSale(part, price)
 			t.paySale(part, part.purse)
 		})
 	})
+	t.arePaidOnce(again, part)
+}
+
+// salesHeld is salesPaidAgain with no word from the trustees, so that home's second payment waits for the corrections.
+func salesHeld(t *trial) {
+	home, lost := t.Regions()[0], t.Regions()[1]
+	again := t.newSale("a forgotten sale that home pays again", home, lost, lost)
+	pay := func() { t.paySale(again, again.home) }
+	t.forgetSales(lost, t.correctAfterReopening, pay, pay)
+	t.arePaidOnce(again)
+}
+
+// reconcileOnTrust lets a restored region pay another before its corrections.
+func (t *trial) reconcileOnTrust(restored, peer *rig.Region) {
+	file := t.NewFile("reconciled")
+	t.Do("reconcile", restored.Name, "--reconciled", peer.Name, "--reason", "a trial", "-o", file)
+	t.Sign(file)
+	t.Do("submit", file)
+}
+
+func (t *trial) correctSettled(restored *rig.Region) {
+	t.correctToTheEnd(promise.Corrections, restored)
+}
+
+func (t *trial) arePaidOnce(sales ...*sale) {
 	t.isWholeAgain(promise.Corrections)
-	for _, s := range []*sale{again, part} {
+	for _, s := range sales {
 		t.stallKeeps(promise.Once, s, price, "after the corrections")
 		t.stallKeeps(promise.Adjustments, s, price, "after the corrections")
 	}

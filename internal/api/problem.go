@@ -74,6 +74,7 @@ var rejections = []struct {
 	{ledger.ErrUnknownAccount, client.CodeUnknownAccount},
 	{ledger.ErrNotEntitled, client.CodeNotEntitled},
 	{ledger.ErrFenced, client.CodeFenced},
+	{ledger.ErrUnreconciled, client.CodeUnreconciled},
 	{ledger.ErrBeforeRestore, client.CodeBeforeRestore},
 	{ledger.ErrEraNeeded, client.CodeEraNeeded},
 	{ledger.ErrUnaffordable, client.CodeCannot},
@@ -121,7 +122,9 @@ func (s *Server) problemOf(err error) *problem {
 		return errUnavailable
 	}
 	if code, rejected := CodeOf(err); rejected {
-		return newProblem(code, err.Error())
+		rejection := newProblem(code, err.Error())
+		rejection.Corrected = errors.Is(err, ledger.ErrIDForgotten)
+		return rejection
 	}
 	s.log.Error("a request failed", "error", err)
 	return errFailed

@@ -31,7 +31,7 @@ func secretsIn(from, to *region) (secrets [][]byte) {
 			continue
 		}
 		raw := must(piece.Parcel.Open(to.officers.Nodes[1].CargoSecrets()))(from.t)
-		front, _ := must(certificate.Peek(raw))(from.t).Checkpoint.AppendBinary([]byte{'S', 5})
+		front, _ := must(certificate.Peek(raw))(from.t).Checkpoint.AppendBinary([]byte{'S', raw[1]})
 		const firstAndCount = 2 // bytes, in so short a stream
 		secrets = append(secrets, raw[len(front)+firstAndCount:][:len(certificate.Secret{})])
 	}

@@ -149,6 +149,9 @@ func (d *deep) book(p *ledger.Posting) {
 		return
 	}
 	a.lines++
+	if a.purse != nil {
+		d.notePaid(a.purse, p)
+	}
 	if due := a.balance + p.Amount; p.Balance != due || due < 0 || due > charter.MaxAmount || p.Seq != a.lines {
 		d.find(Unbalanced, "line %d of account %d says %d, and the %d lines so far come to %d", p.Seq, p.Account, p.Balance, a.lines, due)
 	}

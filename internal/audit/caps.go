@@ -16,8 +16,14 @@ type inflowCap struct {
 }
 
 func (c *inflowCap) makeRoom(e *ledger.Export) {
-	if c.limit != 0 && e.State == ledger.Delivered {
-		c.inflow = max(c.inflow-e.Record.Amount, -2*charter.MaxAmount) // The ledger's floor, less all that can be pending.
+	if e.State == ledger.Delivered {
+		c.deliver(e.Record.Amount)
+	}
+}
+
+func (c *inflowCap) deliver(amount charter.Amount) {
+	if c.limit != 0 {
+		c.inflow = max(c.inflow-amount, -2*charter.MaxAmount) // The ledger's floor, less all that can be pending.
 	}
 }
 

@@ -79,6 +79,7 @@ func TestWhatWasSentToADisplacedRegionGoesBackToItsPayers(t *testing.T) {
 			found(r.holm)
 		}
 		r.ours.Settle()
+		nia.Region.MarkReconciled()
 		cai.Pay(nia, 32)
 		nia.Pay(cai, 64)
 		r.ours.Settle()

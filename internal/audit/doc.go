@@ -72,7 +72,7 @@
 //
 //   - It counts other refusals as not judged, and likewise an order that may have expired with its
 //     era. It does not judge why an export was refused.
-//   - It takes the books' word for which cargo came before a cap.
+//   - It takes the books' word for which cargo, and which forgotten deliveries, came before a cap.
 //   - It counts the orders after the statement, since a lying node could have left others out among
 //     them. Local orders alone make no statement due, but `--deep` asks for one that covers them.
 //   - The history does not say when a slice or an amendment arrived. So a purse's key counts as
@@ -124,7 +124,8 @@
 // worked out for another generation of the pair. Afterwards the correction counts as the export or
 // credit itself, in confirmations and in answers about stranded exports. So the same rules correct
 // a later restore at either end. A payment that a correction credits can be refunded, and pays its
-// sale.
+// sale. From level 4 a correction also has its export's date and its id's hash, so a charge makes room
+// under the cap, and uses up the payer's id again.
 //
 // If the payee is a purse, the outcome says whose it is, and a correction credits that purse under
 // its current number. Any refusals then go in a separate outcome record, since their payers may

@@ -141,6 +141,7 @@ func TestAnAccountThatRegistrarsThawedAfterALossIsNotFrozenAgain(t *testing.T) {
 				d.holm.Unload(d.skerry.Notices())
 
 				d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+				d.skerry.MarkReconciled()
 				d.ada.Order(order.LoadPurse{Region: 2, Amount: 1})
 				overtake(d)
 				d.Settle()

@@ -20,6 +20,7 @@ type proof struct {
 	void     bool                    // the keys that signed it are
 	payee    certificate.PurseNumber // zero unless its outcome says that the payee was a purse
 	downtime uint64                  // of the history that wrote it, at that time
+	made     charter.Time            // of the export, once a correction can say that
 }
 
 // proofOf looks for the proof of an entry, in the state that the page gives it.
@@ -29,8 +30,11 @@ func (p *page) proofOf(known *charter.Charter, entry certificate.Entry) (proof, 
 	}
 	entry.PayeeHome, entry.PayeeAnchor = charter.Address{}, charter.Anchor{}
 	entry.Refunded = 0
-	entry.Date = 0
+	entry.Date, entry.Made = 0, 0
 	found, proved := p.proofs[entry]
+	if known.Level < charter.GateExportsCarryIDs {
+		found.made = 0
+	}
 	return found, proved
 }
 
@@ -53,6 +57,7 @@ func (p *page) readProofs(known *charter.Charter) {
 			for i := range own.Exports() {
 				entry := entryAt(&own, i)
 				signer.downtime = own.Checkpoint().Outages.DowntimeAt(entry.Index)
+				signer.made = own.Exports()[i].Made
 				p.proofs[entry] = signer
 			}
 		case len(own.Controls()) == 1 && certificate.Reopen(raw, &judged) == nil:
@@ -79,7 +84,7 @@ func (p *page) readOutcome(record certificate.Control, judged *certificate.Slice
 			entry.State = certificate.Returned
 		}
 		if decided {
-			signer.payee = purses[entry.Payee]
+			signer.payee, signer.made = purses[entry.Payee], judged.Exports()[i].Made
 			p.proofs[entry] = signer
 		}
 	}

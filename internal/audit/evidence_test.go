@@ -324,6 +324,7 @@ func TestAForgeryRefundedInPartBeforeARestoreAndInPartAfterIsNotTakenAgain(t *te
 	d.announce(d.Cure(1))
 	d.announce(d.restore(d.holm, backup)[0])
 	d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
+	d.holm.MarkReconciled()
 	d.cai.Order(order.Refund{Posting: 2, Amount: 30})
 	d.correct(d.holm)
 	d.ends(100, 100, 100)

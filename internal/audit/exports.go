@@ -60,7 +60,7 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		due = payer.homecoming()
 		due.Amount = -p.Amount
 		due.Ref = e.Record.Ref
-		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount)
+		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount, d.pursesForward())
 	default:
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
 		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, d.dayOfTopUp(p.Time))

@@ -84,7 +84,7 @@ func (d *disaster) refunds(line uint64, amount charter.Amount, want ledger.Refus
 }
 
 func TestAForgottenPurseThatHasOnlyGoneHomeIsStillCreditedWhatItWasPaid(t *testing.T) {
-	d := beforeDisaster(t)
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel3(2)) // A later one forwards it.
 	d.holm.AsTrustees(order.Issue{Number: 99, Amount: 500})
 	backup := d.holm.Books.Clone()
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 40})

@@ -90,6 +90,7 @@ func (d *disaster) wantNoGuess(region *ledgertest.Region) {
 		corrections := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
 		for i := range corrections { // Only a proof gives these.
 			corrections[i].OpenedBefore = 0
+			corrections[i].Made = 0
 			corrections[i].PayeeHome = charter.Address{}
 			corrections[i].PayeeAnchor = charter.Anchor{}
 		}

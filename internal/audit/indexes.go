@@ -25,6 +25,7 @@ func (d *deep) checkIndexes() {
 	demand(maps.Equal(held.Debts, d.debts()), "debts to the treasury")
 	demand(maps.Equal(held.CameHome, d.cameHome), "what purses have sent home")
 	demand(maps.Equal(held.Corrected, d.corrected), "corrected exports")
+	demand(d.forgottenIDsStand(), "the ids of forgotten exports")
 	demand(maps.Equal(held.Forgeries, d.forgeries) && maps.Equal(held.Amends, d.amends), "what was booked for thefts")
 	demand(d.keyHistoriesStand(held.KeyHistories), "the keys that purses' homes have known")
 	homes := d.homelands()

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -125,9 +124,6 @@ func TestARenewedCapNeedNotWaitForTheCorrections(t *testing.T) {
 }
 
 func TestBalancedTradeThatWasForgottenLeavesRoomUnderTheCap(t *testing.T) {
-	if knownbug.StillFails(t, "corrections-filled-a-cap-with-balanced-trade", `Holm has taken 0, want 30`) {
-		return
-	}
 	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
 	backup := d.holm.Books.Clone()
 	d.cai.Pay(d.ben, 25)
@@ -137,4 +133,46 @@ func TestBalancedTradeThatWasForgottenLeavesRoomUnderTheCap(t *testing.T) {
 	d.correct(d.holm)
 	d.finish()
 	d.crosses(30, 30)
+}
+
+func TestAForgottenDeliveryMakesRoomOnlyInTheCountOfItsTime(t *testing.T) {
+	for name, story := range map[string]func(d *disaster, backup *ledgertest.Books){
+		"the renewal is forgotten too": func(d *disaster, backup *ledgertest.Books) {
+			d.announce(d.SetInflowCap(30))
+			d.crosses(0, 25)
+			d.announce(d.restore(d.holm, backup)[0])
+		},
+		"it is renewed between two losses": func(d *disaster, backup *ledgertest.Books) {
+			d.announce(d.restore(d.holm, backup)[0])
+			d.reopen(d.holm)
+			d.announce(d.SetInflowCap(30))
+			backup = d.holm.Books.Clone()
+			d.ada.Pay(d.cai, 25)
+			d.Settle()
+			d.announce(d.restore(d.holm, backup)[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+			backup := d.holm.Books.Clone()
+			d.cai.Pay(d.ben, 25)
+			d.Settle()
+			d.Now += 1000
+			story(d, backup)
+			d.holm.Restart(d.holm.Books)
+			d.correct(d.holm)
+			d.crosses(5, 6, 5)
+		})
+	}
+}
+
+func TestAForgottenDeliveryAloneMakesRoomUnderARenewedCap(t *testing.T) {
+	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+	d.announce(d.SetInflowCap(30))
+	d.Now += 1000
+	backup := d.holm.Books.Clone()
+	d.cai.Pay(d.ben, 25)
+	d.Settle()
+	d.recover(d.holm, backup)
+	d.crosses(30, 55, 1)
 }

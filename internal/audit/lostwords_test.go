@@ -452,6 +452,7 @@ func TestABackupThatDropsWhatOnlyAPurseRemembersDoesNotVerify(t *testing.T) {
 		}
 		d.Settle()
 		d.rollBack(d.skerry, snapshot)
+		d.skerry.MarkReconciled()
 		d.ada.Order(load)
 		d.Settle()
 		if found := d.deep(d.holm); len(found) > 0 {

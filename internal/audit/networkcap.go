@@ -28,12 +28,23 @@ func (d *deep) capHistoryOf(source charter.RegionID) *capHistory {
 // reachCapStarts begins any count under the charter's cap that came before a credit which has just been tallied.
 func (d *deep) reachCapStarts(credit *ledger.Posting) {
 	source, generation := credit.Counterparty.Region, generationOf(credit.Index)
+	d.beginCapStarts(source, func(start ledger.CapStart) bool {
+		return start.Generation < generation || start.Generation == generation && start.Imported < d.tradeWith(source).in(generation).imported.Count
+	})
+}
+
+// countForgottenDelivery takes the books' word that a dated export was made within the present count.
+func (d *deep) countForgottenDelivery(c order.ExportCorrection) {
+	if c.Remedy == order.ChargePayer && c.Made != 0 {
+		d.beginCapStarts(c.Peer, func(start ledger.CapStart) bool { return start.Amendment <= d.inForce.Number })
+		d.tradeWith(c.Peer).cap.deliver(c.Amount)
+	}
+}
+
+func (d *deep) beginCapStarts(source charter.RegionID, reached func(ledger.CapStart) bool) {
 	t, h := d.tradeWith(source), d.capHistoryOf(source)
-	for len(h.starts) > 0 {
+	for len(h.starts) > 0 && reached(h.starts[0]) {
 		start := h.starts[0]
-		if start.Generation > generation || start.Generation == generation && start.Imported >= t.in(generation).imported.Count {
-			return
-		}
 		h.starts = h.starts[1:]
 		if limit := d.newest().At(start.Amendment).InflowCap; d.mayStartCap(source, start) && d.caps[source] == 0 {
 			d.reportExcess()

@@ -130,6 +130,7 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 	d.forbid(r, d.hasExpired(r), "its time had passed")
 	d.forbid(r, r.Generation < d.restoredInto, "it was signed before the region was restored")
 	d.forbid(r, d.past3 && d.needsRun(r), "it is a payroll with no run, or proposes several orders")
+	d.forbid(r, d.wasForgotten(r.Order), "a correction had shown that its id was used")
 	known := d.newest() // Only the treasury's orders have a place among the amendments.
 	if r.Account == charter.Treasury {
 		known = d.inForce

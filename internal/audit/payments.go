@@ -90,6 +90,7 @@ func (d *deep) sendHome(r *ruling, send order.SendHome) {
 	}
 	d.forbid(r, send.Region != d.report.Region, "the purse is not in that region")
 	d.forbid(r, r.by.frozen, "the account was frozen")
+	r.by.purse.emptied = true
 	d.export(r, r.by.row.Home.Region, r.by.homecoming())
 }
 
@@ -122,5 +123,6 @@ func (d *deep) export(r *ruling, to charter.RegionID, record certificate.Export)
 		record.Home = r.by.row.Home
 	}
 	r.number = r.receipt.Number
+	record.IDHash = d.idHashDue(r.ID, to, r.number)
 	r.lines = append(r.lines, d.exported(to, r.number, record, r.ID, r.receipt.Time))
 }

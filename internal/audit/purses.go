@@ -36,6 +36,8 @@ type purse struct {
 	loaded       bool
 	admitted     map[charter.Key]bool // by the whole archive
 	recalls      []recall             // in the archive, after the last that has sent it home
+	obeyed       recall               // that last one
+	emptied      bool                 // by an order, since its last load
 	highestStamp uint64
 	// owed is the most that may go home with no new recall: what has come back stranded, by a correction, or for a debt.
 	owed charter.Amount

@@ -48,6 +48,7 @@ func TestARecalledPurseComesHomeThoughItsExportIsStranded(t *testing.T) {
 			d.skerry.Unload(restart)
 			d.holm.Unload(restart)
 			if reloaded {
+				d.skerry.MarkReconciled()
 				d.ada.Order(order.LoadPurse{Region: 2, Amount: 7})
 				d.holm.Unload(d.skerry.Load(d.holm, certificate.Exports))
 			}
@@ -95,6 +96,7 @@ func TestAStrandedRecallThatMetAFreezeIsSentAgainAtTheThaw(t *testing.T) {
 	d.skerry.Unload(restart)
 	d.holm.Unload(restart)
 	d.Settle()
+	d.skerry.MarkReconciled()
 	d.ada.Order(order.LoadPurse{Region: 2, Amount: 7})
 	d.Settle()
 	d.ends(53, 100, 100)

@@ -178,7 +178,7 @@ func TestAForgottenHomecomingDoesNotAnswerALaterRecall(t *testing.T) {
 func TestARecallThatACorrectionAnsweredTakesNoLaterPayment(t *testing.T) {
 	for _, next := range []string{"home is cured", "the purse's region is restored"} {
 		t.Run(next, func(t *testing.T) {
-			tr := setOut(t)
+			tr := setOutAtLevel3(t)
 			eve := tr.fara.Member("eve", 20)
 			unasked := tr.holm.Books.Clone()
 			tr.asks()

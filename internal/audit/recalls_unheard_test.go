@@ -33,7 +33,8 @@ func (tr trip) restoreHome(backup *ledgertest.Books) {
 func TestAnOvertakenRecallTakesNoLaterPaymentThoughTheClockWentBack(t *testing.T) {
 	for _, loaded := range []bool{false, true} {
 		t.Run(fmt.Sprint("a load between: ", loaded), func(t *testing.T) {
-			tr := setOutWithSeven(t)
+			tr := setOutAtLevel3(t)
+			tr.ben.Pay(tr.ada, 7)
 			eve := tr.holm.Member("eve", 20)
 			tr.asks()
 			if loaded {
@@ -92,6 +93,7 @@ func TestARecallThatAForgottenLoadOvertookOutlastsARestartOfHome(t *testing.T) {
 	tr := setOutWithSeven(t)
 	tr.asks()
 	tr.announce(tr.NewGeneration(tr.skerry.ID))
+	tr.skerry.MarkReconciled()
 	backup := tr.skerry.Books.Clone()
 	tr.loads()
 	tr.restoreHome(backup)
@@ -179,6 +181,7 @@ func TestARecallThatARestartDroppedTakesNoLaterTripsLoadAfterARestore(t *testing
 	backup := tr.skerry.Books.Clone()
 	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 7})
 	tr.announce(tr.NewGeneration(tr.skerry.ID))
+	tr.skerry.MarkReconciled()
 	tr.Settle()
 	tr.ada.Order(order.LoadPurse{Region: tr.holm.ID, Amount: 30})
 	tr.Settle()

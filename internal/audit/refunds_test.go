@@ -24,6 +24,7 @@ func (d *disaster) forgetARefund() {
 func TestAPaymentIsNotRefundedTwiceThoughTheCorrectionsComeAfterTheFence(t *testing.T) {
 	d := beforeDisaster(t)
 	d.forgetARefund()
+	d.skerry.MarkReconciled()
 	d.refunds(2, 21, ledger.Accepted) // Only Holm knows better.
 	d.Settle()
 	if got := d.cai.Balance(); got != 80 {
@@ -47,6 +48,7 @@ func TestARefundThatACorrectionCreditedCountsAgainstALaterOne(t *testing.T) {
 
 	d.holm.Unload(d.restore(d.skerry, skerry))
 	d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+	d.skerry.MarkReconciled()
 	d.refunds(2, 30, ledger.Accepted)
 	d.Settle()
 	d.correct(d.skerry)
@@ -142,6 +144,7 @@ func TestARefundOfAPaymentThatHasGoneBackIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := beforeDisaster(t)
 			d.creditWhatWasRefused()
+			d.holm.MarkReconciled()
 			holm, skerry := d.holm.Books.Clone(), d.skerry.Books.Clone()
 			d.refundLastLine(5)
 			follow(d, holm, skerry)
@@ -238,6 +241,7 @@ func TestNothingIsHeldTwiceWhileAPayeeAwaitsHerRefundOfAPaymentThatHadGoneBack(t
 func TestAPayeeGainsNothingIfHerRefundOfAPaymentThatHadGoneBackReturns(t *testing.T) {
 	d := beforeDisaster(t)
 	d.creditWhatWasRefused()
+	d.holm.MarkReconciled()
 	refund := d.cai.Order(order.Refund{Posting: d.holm.Books.Posted(d.cai.Account), Amount: 5})
 	d.cai.Order(order.Cancel{Destination: d.skerry.ID, Index: refund.Number})
 	d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections}, ledger.Accepted)
@@ -326,6 +330,7 @@ func (d *disaster) refundAgainWhatBothForgot() *ledgertest.Books {
 	for _, region := range d.Ledgers {
 		d.order(region, order.Reconcile{Fence: region.Fence().Number}, ledger.Accepted)
 	}
+	d.holm.MarkReconciled()
 	d.refundLastLine(10)
 	d.Settle()
 	d.order(d.skerry, stale, ledger.CorrectionOutdated)

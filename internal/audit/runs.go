@@ -93,6 +93,7 @@ func (d *deep) payRow(r *ruling, row order.RunRow) (number uint64) {
 	}
 	index := lineAt(len(r.lines)).Index
 	record := certificate.Export{Payer: r.Account, Payee: row.To.Account, Amount: row.Amount, Memo: row.Memo, Home: r.by.row.Home}
+	record.IDHash = d.idHashDue(r.ID, row.To.Region, index)
 	r.lines = append(r.lines, d.exported(row.To.Region, index, record, r.ID, r.receipt.Time))
 	return index
 }

@@ -67,6 +67,7 @@ func (d *disaster) forgetTheRefundOfAForgery(inTheNameOf charter.AccountID) {
 	d.announce(d.NewGeneration(d.holm.ID))
 	d.announce(d.Cure(d.skerry.ID))
 
+	d.holm.MarkReconciled()
 	snapshot = d.holm.Books.Clone()
 	d.refundLastLine(5)
 	d.Settle()

@@ -63,6 +63,7 @@ func carryOver(t *testing.T, story []string) {
 		case "restart":
 			d.announce(switchOver[0])
 			d.announce(d.NewGeneration(charter.RegionID(1 + step%2)))
+			d.skerry.MarkReconciled() // Or she could load nothing more.
 		}
 		from.Restart(from.Books)
 	}

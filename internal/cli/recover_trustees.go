@@ -52,7 +52,7 @@ func (r *recovery) liftFence(fence client.Fence) error {
 	if err := r.submitDraft(path, signed.order); err != nil {
 		return err
 	}
-	return r.announce("reopened", "The fence is lifted, and members of %s can pay.", r.by.region.Name)
+	return r.announce("reopened", "The fence is lifted, and members of %s can pay. Payments to and from each other region wait for its corrections.", r.by.region.Name)
 }
 
 const askRegistrars = `have each registrar run "islandline resend", and ask members to open their wallets. The backup may have forgotten a revocation, freeze or recovery, and until that is given again a stolen key works.`

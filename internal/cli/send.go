@@ -284,6 +284,10 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	f.ID = signed.ID.String()
 	detail := sentence(strings.TrimSuffix(strings.TrimSuffix(problem.Detail, nothing), " "))
 	switch {
+	case problem.Corrected:
+		f.Message = fmt.Sprintf("%s This attempt changed nothing.", detail)
+		f.Answer, f.exit = client.Unknown, exitUnknown
+		f.hinting("ask the payee before you pay that under another id")
 	case inDoubt && problem.Code == client.CodeBeforeRestore:
 		f.Message = fmt.Sprintf("%s has been restored from a backup, and will never carry this out now. An earlier attempt got no answer. %s", region, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown

@@ -65,6 +65,8 @@
 // refuses the order if the destination is not in the charter, or if a halt would keep the export
 // from being settled. It does not know whether the payee exists.
 //
+// From the switch to level 4, an export that an order makes carries a hash of that order's id.
+//
 // A node signs a checkpoint only of records that it has itself applied from the committed log.
 //
 // # Taking in a slice
@@ -246,6 +248,11 @@
 // From level 3 a fenced region also takes a daily limit that is no higher than the one in force. And a
 // correction that charges a payer for a payment, a refund or a load counts against her limit, as made then.
 //
+// From the switch to level 4, a region that has lost history rejects any order that would pay or load
+// money to a peer, until the trustees mark that pair as reconciled. The id stays free. A correction that
+// charges a payer marks her export's id as used, and an order of hers that moves money under an id with
+// that hash is then rejected for ever, as one from before the restore.
+//
 // Old machines may apply an amendment for their own region that names a fence which is not theirs.
 // They then know that a restore has left them behind, and fence themselves. So only one history
 // spends in the generation that a restore begins.
@@ -349,7 +356,8 @@
 // cap is set again, delivering a stranded export makes no room, since the lost history may have
 // counted it. Other deliveries do. A count under the charter's cap stays as the books have it.
 // From level 3 that cap has no room until the pair is reconciled or the cap renewed, and what corrections
-// credit meanwhile counts against it. A pair that a lift returns to the charter's cap counts as full.
+// credit meanwhile counts against it. From the switch to level 4, what they charge for an export that was
+// made since the count began is taken off it. A pair that a lift returns to the charter's cap counts as full.
 //
 // The source learns which are held from the destination's statement. Once it has every control
 // record that the statement counts, an export which that statement acknowledges, and which is still
@@ -441,10 +449,15 @@
 // repeat its last recall in every generation. A purse keeps eight open trips, and merges the oldest
 // into the next.
 //
+// From the switch to level 4, a purse that has been recalled or emptied forwards all that it holds or
+// receives, until it is loaded again. It stops if home refuses the money, or if its holder cancels the
+// order that emptied it. A sweep also leaves what the purse was paid after a load of a later trip. If
+// there is such a load, it leaves all that was paid while sweeps had to wait, since corrections come in any order.
+//
 // A sweep waits while the holding region's registrars have the purse frozen, or while the way home
 // is halted. After that region loses history, or home is cured, it waits until the trustees mark
 // the pair as reconciled. A homecoming that comes back stranded is owed to the last recall and goes
-// again, unless its holder had cancelled it. The same holds for a load of an ended trip that a
+// again, unless its holder had cancelled it and the purse does not forward. The same holds for a load of an ended trip that a
 // correction credits, and for what home pays for a debt that the purse no longer has.
 //
 // A recall ends a standing allowance. An order at the purse only stops the purse from asking: an

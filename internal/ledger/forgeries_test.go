@@ -116,6 +116,7 @@ func TestAfterTheCureEachForgeryIsListedAndBookedAndTheAuditIsExact(t *testing.T
 	f.skerry.Unload(restart)
 	f.holm.Unload(restart)
 	f.book()
+	f.skerry.MarkReconciled()
 	f.tradesAsBefore()
 }
 

@@ -22,6 +22,7 @@ func TestANewcomerGetsNothingOfAMemberWhomARestoreForgot(t *testing.T) {
 	s.Settle()
 	s.restore(s.skerry, backup)
 	s.reopen(s.skerry, order.Reconcile{})
+	s.skerry.MarkReconciled()
 	newcomer := s.skerry.Member("newcomer", 1)
 	s.skerry.Restart(s.skerry.Books)
 

@@ -106,6 +106,8 @@ func (l *Ledger) enter(p *Posting) {
 	}
 	if l.retired.Has(slot) && p.Amount > 0 {
 		l.queueSweep(p.Account)
+	} else if l.visitors.Has(slot) && p.Amount > 0 {
+		l.followCredit(l.accounts.get(p.Account), p)
 	}
 }
 

@@ -36,6 +36,8 @@ func (l *Ledger) correctPurse(with *peer, party charter.AccountID, c order.Expor
 		l.queueSweep(party)
 	case purpose == certificate.Homecoming:
 		l.editRegister(account, func(r *recallRegister) { r.owe(change) })
+	case !c.Remedy.Outward() && l.hasLevel4Register(account):
+		l.countPayment(account, change)
 	}
 }
 

@@ -22,6 +22,7 @@ func (s *story) outgrowPurse(meanwhile func(first ledgertest.Member)) (first, se
 	return first, s.ada.In(s.holm), func() {
 		s.skerry.Restart(backup)
 		s.skerry.Unload([][]byte{s.NewGeneration(1)})
+		s.skerry.MarkReconciled()
 		s.Settle()
 	}
 }

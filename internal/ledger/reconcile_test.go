@@ -89,6 +89,7 @@ func TestAnOrderThatARestoreForgotIsNeverCarriedOutAgain(t *testing.T) {
 	s.Settle()
 	s.restore(s.skerry, backup)
 	s.reopen(s.skerry, order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: -10}}})
+	s.skerry.MarkReconciled()
 	s.skerry.Restart(s.skerry.Books)
 
 	s.rejected(s.skerry, forgotten, ledger.ErrBeforeRestore)
@@ -142,6 +143,7 @@ func TestStrandedExportsSettleByWhatTheirDestinationDid(t *testing.T) {
 
 	s.restore(s.skerry, backup)
 	s.reopen(s.skerry, order.Reconcile{Corrections: []order.Correction{{Account: s.ada.Account, Amount: -40}}})
+	s.skerry.MarkReconciled()
 	index := s.accepted(s.ada.Pay(s.cai, 8))
 	s.takes(s.holm, s.skerry.Slice(s.holm, exports, index, index+1), ledger.ErrEarly)
 	s.Settle()
@@ -166,6 +168,7 @@ func TestANewGenerationReopensAForkedStream(t *testing.T) {
 	s.takes(s.holm, s.NewGeneration(1), nil)
 	s.Settle()
 	s.exportIs(0, ledger.Refunded, certificate.Stranded)
+	s.skerry.MarkReconciled()
 	s.accepted(s.ben.Pay(s.cai, 5))
 	s.Settle()
 	s.has(s.cai, 15)
@@ -288,6 +291,7 @@ func TestBooksLeftBehindWriteNothingInTheRestoredRegionsGeneration(t *testing.T)
 			t.Errorf("region %d has halted the stream %s: %s", region.ID, halt.Stream, halt.Why)
 		}
 	}
+	skerry.MarkReconciled()
 	if there, back := ada.Pay(cai, 1), cai.Pay(ada, 1); there.Refusal != ledger.Accepted || back.Refusal != ledger.Accepted {
 		t.Errorf("payments between the restored region and its peer get %s and %s", there.Refusal.Code(), back.Refusal.Code())
 	}

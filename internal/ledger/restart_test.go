@@ -34,9 +34,11 @@ func TestARecallThatWasHonouredIsNotHonouredAgain(t *testing.T) {
 	s.Settle()
 	s.accepted(s.ada.Order(order.SendHome{Region: 2}))
 	s.Settle()
+	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 1}))
+	s.Settle()
 	s.accepted(s.cai.Pay(s.ada.In(s.holm), 7))
 	s.restartStreams()
-	s.has(s.ada.In(s.holm), 7)
+	s.has(s.ada.In(s.holm), 8)
 }
 
 func TestAPurseThatItsHolderSentHomeIsNotFilledAgainByANewGeneration(t *testing.T) {

@@ -146,6 +146,7 @@ func TestALostPastThatComesToLightAfterTheCureHaltsNothing(t *testing.T) {
 	for _, region := range s.Ledgers {
 		region.Unload(slices.Concat([][]byte{cure}, slowBoat, slowerBoat))
 	}
+	s.skerry.MarkReconciled()
 	s.adaExports(20)
 	s.Settle()
 	s.has(s.cai, 20)

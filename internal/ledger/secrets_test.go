@@ -19,7 +19,7 @@ func saltField(t *testing.T, raw []byte) certificate.Salt {
 	if err != nil {
 		t.Fatal(err)
 	}
-	front, _ := header.Checkpoint.AppendBinary([]byte{'S', 5})
+	front, _ := header.Checkpoint.AppendBinary([]byte{'S', raw[1]})
 	rest := raw[len(front):]
 	for range 2 { // The first index and the count.
 		rest = rest[1+slices.IndexFunc(rest, func(b byte) bool { return b < 0x80 }):]
@@ -146,6 +146,7 @@ func TestEachStreamAndGenerationHasItsOwnSecret(t *testing.T) {
 			seen[secret] = true
 		}
 		s.takes(home, s.NewGeneration(home.ID), nil)
+		home.MarkReconciled()
 	}
 }
 

@@ -35,6 +35,7 @@ func TestSettledRecordsLeaveTheTablesAndCanStillBeReadAndProved(t *testing.T) {
 		s.skerry.Unload([][]byte{s.NewGeneration(s.skerry.ID)})
 		s.Settle()
 	}
+	s.skerry.MarkReconciled()
 	made = append(made, s.exportMany(70)...)
 	s.Settle()
 	s.skerry.Restart(s.skerry.Books)

@@ -22,7 +22,7 @@ const sweepsPerEntry = workPerBite / workPerRecord
 func (l *Ledger) maySweep(home *peer) bool {
 	_, refusal := l.reach(home.Region)
 	restated := home.Generation == 0 || home.hasRestatedAll()
-	return refusal == Accepted && restated && !home.unreconciled && !l.summary.Fence.Up
+	return refusal == Accepted && restated && home.unreconciled == noDoubt && !l.summary.Fence.Up
 }
 
 // sweepPurse leaves a frozen purse to its thaw.
@@ -37,7 +37,11 @@ func (l *Ledger) sweepPurse(purse *Account) {
 	}
 	due := l.Balance(purse.ID)
 	if !purse.Retired {
-		l.editRegister(purse, func(r *recallRegister) { due = r.take(due) })
+		l.editRegister(purse, func(r *recallRegister) {
+			if asked := r.take(due); !l.forwards(r) {
+				due = asked
+			}
+		})
 	}
 	if due > 0 {
 		l.lock(home, homecoming(purse, due, order.ID{}))
@@ -91,6 +95,12 @@ func (l *Ledger) sweepAfterThaw(account charter.AccountID) {
 func (l *Ledger) takeHomecomingBack(e *Export, wanted bool) {
 	purse := l.accounts.edit(e.Record.Payer)
 	stranded := e.Reason == certificate.Stranded
+	if l.hasLevel4Register(purse) {
+		l.editRegister(purse, func(r *recallRegister) {
+			r.emptied = r.emptied && wanted
+			r.refused = r.refused || wanted && !stranded
+		})
+	}
 	switch {
 	case purse.Retired && wanted && !stranded:
 		// To send it again at once would keep both regions busy for ever.

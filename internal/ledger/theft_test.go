@@ -270,6 +270,7 @@ func TestAnOutcomeDecidesNothingOfAnotherGenerationThanItsRoots(t *testing.T) {
 	f.Settle()
 	stranded := f.accepted(f.cai.Pay(f.ada, 1))
 	f.takes(f.holm, f.NewGeneration(f.holm.ID), nil)
+	f.holm.MarkReconciled()
 	index := f.accepted(f.cai.Pay(f.ada, 1))
 	outcome := certificate.Outcome{Judged: f.holm.Checkpoint(f.holm.Stream(f.skerry.ID, exports), index+1).Head}
 	outcome.Add(stranded, certificate.Imported)

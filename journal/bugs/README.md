@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 183 | 3 | 6 |
-| Wrong answers | 326 | 2 | 1 |
-| Crashes, hangs, and what stays stuck | 157 | 9 | 0 |
+| Money or keys lost, doubled or taken | 184 | 2 | 6 |
+| Wrong answers | 327 | 1 | 1 |
+| Crashes, hangs, and what stays stuck | 158 | 8 | 0 |
 | Security | 94 | 6 | 1 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -19,7 +19,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
-- [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 
 **Limits**
@@ -45,6 +44,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
+- [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
@@ -221,7 +221,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 
 **Limits**
@@ -230,6 +229,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
@@ -565,7 +565,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
-- [Corrections fill a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [A credit in a lost volume stays pending at a source that was restarted too](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
@@ -655,6 +654,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Cargo never crossed two relays if every region was off between its windows](cargo-never-crossed-two-relays-that-were-off-between-windows.md)
 - [Cargo went on resting after a fence was lifted](cargo-went-on-resting-after-a-fence-was-lifted.md)
 - [A drafted correction stopped every node](correction-stopped-every-node.md)
+- [Corrections fill a cap though the forgotten trade was balanced](corrections-filled-a-cap-with-balanced-trade.md)
 - [`corrections` held all of a region's trade in memory](corrections-held-all-trade-in-memory.md)
 - [A dead second device kept its node down](dead-mark-device-kept-a-node-down.md)
 - [Unsettled exports in a lost volume never settled](exports-in-a-lost-volume-never-settle.md)

@@ -1,8 +1,8 @@
 # A forgotten payment abroad is paid again if it is signed afresh under its old id
 
 - Kind: lost data
-- State: open
-- Test: `audit.TestAForgottenExportIsNotPaidAgainUnderItsOldID`
+- State: fixed
+- Test: `audit.TestAForgottenExportIsNotPaidAgainUnderItsOldID`, `losses.TestSearchOrdersSignedAfresh`
 
 ## How it showed
 
@@ -29,6 +29,12 @@ It also failed one test of the ledger's outcomes, and three of the deep audit ac
 What is left to try is a name of another kind, which the destination only archives and confirms, and which the source notes when a correction charges it. That changes three formats, and the source must also hold exports until its corrections are booked.
 To refuse any payment like a corrected one would refuse next week's rent too.
 
-## Known issue
+## How it was fixed
 
-A program must keep the generation with each id, and never sign that id for a later one.
+From the switch to level 4 [an export carries four bytes of its id's hash](../forgotten-exports.md), and the correction that charges its payer uses that id up again.
+Until a pair is reconciled, the region that lost history takes no order to send money there.
+
+## What it cost
+
+Four bytes for each certificate. After a restore or a fork, payments to a region wait for its corrections, as payments from it already did.
+An export from before the switch has no hash.

@@ -1,8 +1,8 @@
 # A recall that is obeyed again after a restore takes a later gift home
 
 - Kind: wrong answer
-- State: open
-- Test: `audit.TestARecallThatIsObeyedAgainLeavesALaterGift`
+- State: fixed
+- Test: `audit.TestARecallThatIsObeyedAgainLeavesALaterGift`, `audit.TestAPurseThatWasSentHomeForwardsWhatReachesItUntilItIsLoaded`, `losses.TestSearchRecalledPurses`, `losses.TestSearchPursesLoadedSinceARecall`
 
 ## How it showed
 
@@ -18,6 +18,11 @@ Only on paper. A homecoming could carry its recall's stamp, so that its correcti
 
 Also on paper: a correction could count a gift as a load, of a trip that its export's date names. But a purse keeps eight trips, so eight gifts would merge the recalled load into a later one, and leave it abroad.
 
-## Known issue
+## How it was fixed
 
-No money is lost. The member has it at home, and can load the purse again.
+From the switch to level 4 [a purse that was sent home forwards all that reaches it](../forgotten-exports.md#a-purse-that-was-sent-home), until its next load. So the gift goes home with or without a restore.
+What it is paid after that load stays, however often the recall is obeyed. Money that is returned to such a purse no longer stays abroad while the wallet shows 0.00.
+
+## What it cost
+
+To be paid abroad and spend it there, a member who has sent her purse home must load it first.

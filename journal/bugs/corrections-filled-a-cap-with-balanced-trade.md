@@ -1,8 +1,8 @@
 # Corrections fill a cap though the forgotten trade was balanced
 
 - Kind: crash or hang
-- State: open
-- Test: `audit.TestBalancedTradeThatWasForgottenLeavesRoomUnderTheCap`
+- State: fixed
+- Test: `audit.TestBalancedTradeThatWasForgottenLeavesRoomUnderTheCap`, `audit.TestAForgottenDeliveryMakesRoomOnlyInTheCountOfItsTime`, `losses.TestSearchRoomUnderTheCap`
 
 ## How it showed
 
@@ -21,6 +21,10 @@ In 02e17bd4 a charge for a forgotten delivery offset forgotten credits, unless t
 
 A correction has no date, so the books cannot tell to which count it belongs. A cap that is passed is worse than one that is full, so the change was undone.
 
-## Known issue
+## How it was fixed
 
-After a restore, imports can wait under a cap that seems full. `cap_reached` says so. Renew the cap.
+From level 4 [a correction has its export's date](../forgotten-exports.md#room-under-the-cap), and the books keep when each count began. A charge makes room if its export was made since.
+
+## What it cost
+
+If the restore also forgot a renewal, no forgotten delivery makes room, since nothing says which count had it.

@@ -111,6 +111,7 @@ func (b *burning) expect(topic record.Topic, what string, saw, want any) {
 }
 
 func (b *burning) takeStock(ctx context.Context) {
+	b.expect(record.Backups, "a payment abroad after the corrections", b.traders.pay(ctx, b.traders.clients[0], 0, 0, 1), nil)
 	_, err := b.islandline(ctx, "audit", "--settled", "--wait", "--timeout", patience.String())
 	b.Figure("audit_exact", err == nil)
 	b.expect(record.Audits, "the audit after the corrections", err, nil)

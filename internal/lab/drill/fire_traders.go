@@ -67,10 +67,12 @@ func (t *traders) hearOf(amended *charter.Charter) (err error) {
 	return err
 }
 
-// payOnceOpen tries for as long as the region is fenced.
+// payOnceOpen tries for as long as the region is fenced. The payment is local, since one abroad waits for the corrections.
 func (t *traders) payOnceOpen(ctx context.Context) error {
 	for {
-		if err := t.pay(ctx, t.clients[0], 0, 0, 1); !errors.Is(err, client.ErrNotNow) || !Sleep(ctx, 20*time.Millisecond) {
+		own := t.address(0, 0)
+		_, err := t.clients[0].As(t.secrets[0]).Send(ctx, own.Account, order.NewID(), order.Pay{To: own, Amount: 1})
+		if !errors.Is(err, client.ErrNotNow) || !Sleep(ctx, 20*time.Millisecond) {
 			return err
 		}
 	}

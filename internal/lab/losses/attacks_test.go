@@ -161,6 +161,7 @@ func TestFriendsWhoPayTwiceOnPurposeDrawNothingFromTheTreasury(t *testing.T) {
 		}
 		passRound()
 		a.play("reopened:2")
+		a.holm.MarkReconciled() // Or he could not send the money back.
 		passRound()
 
 		if final, _ := a.rounds(approving); final {

@@ -245,6 +245,17 @@ func familyNamed(name string) *family {
 	return families[at]
 }
 
+// tradingEarly names the families in which it matters that a region pays abroad between its loss and its corrections.
+// At level 4 it may not, so they are played at level 3 too.
+var tradingEarly = strings.Fields("recall sale2 sale3 refund forged twice debt spent spared again revived barred newcomer caps late lies")
+
+func init() {
+	for _, name := range tradingEarly {
+		f := familyNamed(name)
+		families = append(families, &family{name: name + "@3", found: ledgertest.NewAtLevel3, regions: f.regions, opening: f.opening, few: f.few, more: f.more})
+	}
+}
+
 // begin returns a world in which the opening has been played.
 func (f *family) begin() *world {
 	f.once.Do(func() {

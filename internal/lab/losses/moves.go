@@ -19,7 +19,6 @@ var moves = map[string]func(*world) bool{
 	"purse":    func(w *world) bool { return w.paySale(w.purse()) },
 	"withdraw": func(w *world) bool { return w.cancel(w.atHome()) },
 	"retract":  (*world).retract,
-	"forward":  func(w *world) bool { w.forwarding = true; return true },
 	"allow":    (*world).allow,
 	"disallow": (*world).disallow,
 	// Cai's.

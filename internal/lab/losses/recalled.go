@@ -1,6 +1,10 @@
 package losses
 
-import "slices"
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+)
 
 // judgeRecalled demands that a purse holds nothing from its recall until its next load, whatever is paid or returned to it.
 // So too if she sent it home from there.
@@ -18,7 +22,7 @@ func (w *world) judgeRecalled() {
 }
 
 // forwards reports whether recalled purses are held to that rule.
-func (w *world) forwards() bool { return w.forwarding }
+func (w *world) forwards() bool { return w.Founding.Level >= charter.GateRecalledPursesForward }
 
 // lastLoadSeen returns the step of the last load that her wallet shows as arrived, or zero.
 func (w *world) lastLoadSeen() int {

@@ -31,6 +31,9 @@ func search(t *testing.T, name string) {
 	for _, paragraph := range y.report() {
 		t.Error(paragraph)
 	}
+	if familyNamed(name+"@3") != nil {
+		search(t, name+"@3")
+	}
 }
 
 func TestSearchRecalls(t *testing.T)                     { search(t, "recall") }
@@ -72,6 +75,9 @@ func TestStoriesThatOnceWentWrongEndWell(t *testing.T) {
 	for line := range strings.Lines(string(must(os.ReadFile("testdata/stories.txt")))) {
 		if line = strings.TrimSpace(line); line != "" && line[0] != '#' {
 			endsWell(t, line, nil)
+			if name, moves, _ := strings.Cut(line, " "); familyNamed(name+"@3") != nil {
+				endsWell(t, name+"@3 "+moves, nil)
+			}
 		}
 	}
 }

@@ -53,7 +53,6 @@ type world struct {
 	spares            bool // Cai, if he disowns a refund that nothing proves
 	thief             thief
 	liars             bool // Each draft is also made from false confirmations.
-	forwarding        bool // A recalled purse must send home all that reaches it.
 	restartedAtLevel1 bool
 	mostRounds        int // that the runbook has taken
 }

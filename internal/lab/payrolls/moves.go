@@ -219,6 +219,7 @@ func (w *world) restore() {
 	w.restarts = append(w.restarts, w.NewGeneration(w.here.ID))
 	w.here.Unload(w.restarts)
 	w.here.AsTrustees(order.Reconcile{Fence: w.here.Fence().Number})
+	w.here.MarkReconciled()
 	w.restoredAt = w.Now
 	w.follow()
 }

@@ -92,6 +92,7 @@ func (r *region) correct() audit.Plan {
 			r.note("corrected a " + certificate.Purpose(c.Purpose).String())
 		}
 	}
+	r.markReconciled(plan.Unreconciled)
 	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
 	return plan
 }

@@ -110,7 +110,8 @@ func (r *region) restartBehindFence() (fence charter.Time) {
 // liftFence has an order that was turned away sent again, just as the fence comes down.
 func (r *region) liftFence(early *errand) {
 	lift := order.Reconcile{Fence: r.restartBehindFence()}
-	late := r.give(charter.Treasury, early.signed.Body, r.network.Regions[r.id].Treasurer)
+	local := order.Pay{To: charter.Address{Region: r.id}, Amount: 1} // One abroad would wait for more than the fence.
+	late := r.give(charter.Treasury, local, r.network.Regions[r.id].Treasurer)
 	r.await(late)
 	r.after(r.between(0, r.settings.Latency), early.send)
 	r.after(r.between(0, r.settings.Latency), late.send)

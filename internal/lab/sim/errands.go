@@ -108,7 +108,11 @@ func (e *errand) rule(answer replica.Answer, fence ledger.Fence) {
 		e.fail("P2: order %v of generation %d got %+v after %+v", e.signed.ID, e.signed.Generation, answer, fence)
 	case decided && e.signed.Generation > e.witness.Charter().Region(e.id).Generation:
 		e.fail("P2: order %v is decided before its generation %d has begun", e.signed.ID, e.signed.Generation)
+	case errors.Is(answer.Err, ledger.ErrUnreconciled) && fence.Generation == 0:
+		e.fail("P6: order %v got %+v, and the region has lost no history", e.signed.ID, answer)
 	case len(e.rulings) == 0, e.lastRuling().Err == ledger.ErrFutureGeneration:
+	case errors.Is(e.lastRuling().Err, ledger.ErrUnreconciled) && !answer.Replayed: // That leaves the id free.
+	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && errors.Is(answer.Err, ledger.ErrUnreconciled):
 	case errors.Is(e.lastRuling().Err, ledger.ErrEraNeeded): // judgeDeadline sees that it is never applied.
 	case errors.Is(e.lastRuling().Err, ledger.ErrFenced) && errors.Is(answer.Err, ledger.ErrEraNeeded):
 	case e.lastRuling().Err == ledger.ErrInDoubt:

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -42,6 +44,7 @@ func (r *region) bookLoss() {
 	r.books.issued = issued
 	clear(r.books.stricken)
 	r.checkConservation()
+	r.markReconciled(r.unreconciled())
 
 	peer := r.anyOther()
 	r.trade(route{r, peer}, route{peer, r})
@@ -76,6 +79,23 @@ func (r *region) reconcile(findings order.Reconcile) {
 	}
 }
 
+func (r *region) unreconciled() (pairs []order.Pair) {
+	r.witness.look(func(view *store.View) {
+		for _, peer := range view.Peers() {
+			if view.Unreconciled(peer.Region) {
+				pairs = append(pairs, order.Pair{Peer: peer.Region, Generation: peer.Generation})
+			}
+		}
+	})
+	return pairs
+}
+
+func (r *region) markReconciled(pairs []order.Pair) {
+	if len(pairs) > 0 {
+		r.reconcile(order.Reconcile{Reconciled: pairs})
+	}
+}
+
 type route struct{ from, to *region }
 
 // trade pays along each route while members do as they wish, and settles it all.
@@ -94,14 +114,16 @@ func (r *region) overdraft() (owed charter.Amount) {
 }
 
 // payAlong has treasuries pay each other, or themselves, what has just been
-// issued to them. Nothing excuses a refusal.
+// issued to them. Nothing excuses a refusal but that the pair is not yet reconciled.
 func (w *world) payAlong(routes ...route) {
 	for _, route := range routes {
 		from, amount := route.from, charter.Amount(w.between(1, 100))
 		w.await(from.issue(opening + from.overdraft()))
 		pay := order.Pay{To: charter.Address{Region: route.to.id}, Amount: amount}
 		e := from.give(charter.Treasury, pay, w.network.Regions[from.id].Treasurer)
-		if answer := w.await(e); !e.accepted() {
+		answer := w.await(e)
+		waits := errors.Is(answer.Err, ledger.ErrUnreconciled) && slices.ContainsFunc(from.unreconciled(), func(pair order.Pair) bool { return pair.Peer == route.to.id })
+		if !e.accepted() && !waits {
 			w.fail("P6: r%d answers %+v with %+v", from.id, pay, answer)
 		}
 	}

@@ -33,7 +33,7 @@ const (
 func anyoneCouldSend(answer *replica.Answer) bool {
 	forged := errors.Is(answer.Err, order.ErrSignature) || errors.Is(answer.Err, ledger.ErrNotEntitled)
 	void := errors.Is(answer.Err, ledger.ErrIDReused) || errors.Is(answer.Err, ledger.ErrBeforeRestore) || errors.Is(answer.Err, ledger.ErrEraNeeded)
-	early := errors.Is(answer.Err, ledger.ErrFutureGeneration) || errors.Is(answer.Err, ledger.ErrFenced)
+	early := errors.Is(answer.Err, ledger.ErrFutureGeneration) || errors.Is(answer.Err, ledger.ErrFenced) || errors.Is(answer.Err, ledger.ErrUnreconciled)
 	_, longAgo := answer.Err.(ledger.AnsweredLongAgo)
 	return answer.Replayed || longAgo || forged || void || early
 }
