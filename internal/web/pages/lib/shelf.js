@@ -1,5 +1,7 @@
 // What a device keeps, in IndexedDB: the one store that holds a key without revealing it, and that syncs to disk.
 
+const identityName = "identity";
+
 const finished = (request) =>
   new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
@@ -9,18 +11,34 @@ const finished = (request) =>
 export class Shelf {
   #name;
   #database;
+  /** A random name, by which this store is told from one that was made after the site's data was cleared. */
+  #identity;
 
   static async open(name) {
     const shelf = new Shelf();
     shelf.#name = name;
-    await shelf.#connect();
+    shelf.#database = await shelf.#connect();
+    // A device that is too full to save it can still open.
+    const named = () => shelf.update(identityName, (kept = crypto.randomUUID()) => kept).catch(console.debug);
+    shelf.#identity = (await shelf.get(identityName)) ?? (await named());
     return shelf;
   }
 
-  async #connect() {
+  #connect() {
     const request = indexedDB.open(this.#name);
     request.onupgradeneeded = () => request.result.createObjectStore("shelf");
-    this.#database = await finished(request);
+    return finished(request);
+  }
+
+  /**
+   * Clearing the site's data closes the connection too. The page then still has its key, but no PIN and none of its
+   * saved orders. So it starts again, and whatever asked for the shelf goes no further.
+   */
+  async #reconnect() {
+    const database = await this.#connect();
+    const identity = await finished(database.transaction("shelf").objectStore("shelf").get(identityName));
+    if (!identity || identity !== this.#identity) await new Promise(() => location.reload());
+    this.#database = database;
   }
 
   /**
@@ -35,7 +53,7 @@ export class Shelf {
     try {
       store = begin();
     } catch {
-      await this.#connect();
+      await this.#reconnect();
       store = begin();
     }
     return use(store);
