@@ -89,8 +89,10 @@ type returnRequest struct {
 	Payment client.Line    `json:"payment"`
 	Asked   charter.Time   `json:"asked"`
 	Left    charter.Amount `json:"left"`
-	party   string
-	named   client.About
+	// PaidSince may have repaid it by hand.
+	PaidSince charter.Amount `json:"paid_since"`
+	party     string
+	named     client.About
 }
 
 // openRequests returns those that have not been met, newest first.
@@ -100,7 +102,7 @@ func (s *session) openRequests(payee *actor) ([]returnRequest, error) {
 	for _, payment := range slices.Backward(payments) {
 		at := slices.IndexFunc(payment.Asked, func(asked charter.Time) bool { return asked-payment.Time <= claimLife && now-asked < claimLife })
 		if at >= 0 && payment.Amount > 0 && payment.Left > 0 {
-			requests = append(requests, returnRequest{*payment.Line, payment.Asked[at], payment.Left, payment.Party, payment.Named})
+			requests = append(requests, returnRequest{*payment.Line, payment.Asked[at], payment.Left, payment.PaidSince(payments), payment.Party, payment.Named})
 		}
 	}
 	return requests, err
@@ -117,10 +119,11 @@ func (listRequestsCommand) Run(s *session, payee *actor) error {
 		return s.report([]returnRequest{}, "Nobody has asked for a payment back.")
 	}
 	var p page
-	p.line("line\tpaid\tby\t\t%15s\tasked\tmemo", "to return")
+	p.line("line\tpaid\tby\t\t%15s\t%15s\tasked\tmemo", "to return", "paid them since")
 	for _, request := range open {
 		paid := request.Payment
-		p.line("%s\t%s\t%s\t%s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), request.party, oneLine(paid.Name), s.charter.Currency.Number(request.Left), when(request.Asked), oneLine(paid.Memo))
+		p.line("%s\t%s\t%s\t%s\t%15s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), request.party, oneLine(paid.Name),
+			s.charter.Currency.Number(request.Left), s.charter.Currency.Number(request.PaidSince), when(request.Asked), oneLine(paid.Memo))
 	}
 	return s.report(open, "%s", &p)
 }
@@ -141,10 +144,14 @@ func (c giveBackCommand) Run(s *session, payee *actor) error {
 		return usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).hinting(`"islandline refund" returns any payment`)
 	}
 	payment, left := open[at].Payment, open[at].Left
+	if since := open[at].PaidSince; since > 0 {
+		return usagef("you have paid %s %s since that payment. If that was this money, returning it pays them twice. Nothing was sent.", open[at].party, s.money(since)).
+			hinting(`if it was for something else, run "islandline refund %s %s"`, c.Line, s.charter.Currency.Number(left))
+	}
 	if err := c.Named.check(s, payee, c.Spend.Order.ID, payment); err != nil {
 		return err
 	}
-	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.Memo(s.charter.Currency, open[at].named)}
+	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.MemoOfPart(s.charter.Currency, open[at].named, left)}
 	if refund.Received, err = s.dateForRefund(payee, &payment); err != nil {
 		return err
 	}

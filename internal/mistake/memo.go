@@ -25,14 +25,23 @@ const (
 	Return  Words = "Returned as asked: "
 )
 
-// Memo returns the memo about a payment.
+// Memo returns the memo about a whole payment.
 func (w Words) Memo(currency charter.Currency, about client.About) string {
-	return fmt.Sprintf("%s%s. Ref %s", w, currency.Format(about.Amount), about.Payment)
+	return w.MemoOfPart(currency, about, about.Amount)
 }
 
-var naming = regexp.MustCompile(`^([\d.]+) \S+\. Ref ([\da-f-]+(?:/\d+)?)$`)
+// MemoOfPart returns the memo about some or all of a payment.
+func (w Words) MemoOfPart(currency charter.Currency, about client.About, part charter.Amount) string {
+	sum := currency.Format(about.Amount)
+	if part < about.Amount {
+		sum = currency.Number(part) + " of " + sum
+	}
+	return fmt.Sprintf("%s%s. Ref %s", w, sum, about.Payment)
+}
 
-// Read returns the payment that a memo names, if it is just what Memo writes. Anyone can write one.
+var naming = regexp.MustCompile(`^(?:([\d.]+) of )?([\d.]+) \S+\. Ref ([\da-f-]+(?:/\d+)?)$`)
+
+// Read returns the payment that a memo names, if it is just what is written here. Anyone can write one.
 func (w Words) Read(currency charter.Currency, memo string) (client.About, bool) {
 	rest, begins := strings.CutPrefix(memo, string(w))
 	if !begins {
@@ -42,9 +51,13 @@ func (w Words) Read(currency charter.Currency, memo string) (client.About, bool)
 	if parts == nil {
 		return client.About{}, false
 	}
-	amount, err := currency.Parse(parts[1])
-	about := client.About{Payment: parts[2], Amount: amount}
-	return about, err == nil && w.Memo(currency, about) == memo
+	amount, err := currency.Parse(parts[2])
+	part := amount
+	if err == nil && parts[1] != "" && w == Return { // A request is for all that is left.
+		part, err = currency.Parse(parts[1])
+	}
+	about := client.About{Payment: parts[3], Amount: amount}
+	return about, err == nil && w.MemoOfPart(currency, about, part) == memo
 }
 
 // Name returns what both sides call a payment. Later is how many later rows of its order paid the same payee the same sum.

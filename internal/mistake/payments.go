@@ -18,6 +18,16 @@ type Payment struct {
 	Left  charter.Amount // what has not gone back
 }
 
+// PaidSince returns what stands of the later payments that went the other way, which may have repaid this one by hand.
+func (p *Payment) PaidSince(payments []*Payment) (total charter.Amount) {
+	for _, other := range payments {
+		if other.Party == p.Party && other.Seq > p.Seq && other.Amount > 0 != (p.Amount > 0) {
+			total += max(other.Left, 0)
+		}
+	}
+	return total
+}
+
 type claim struct {
 	party string
 	client.About

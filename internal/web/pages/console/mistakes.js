@@ -6,13 +6,13 @@ import { newPart, openTreasury, Signer } from "/console/spending.js";
 import { largestPage } from "/lib/account.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
-import { canBeAskedBack, claimOn, leastAmount, linesSince, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimOn, leastAmount, linesSince, readReturn, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
-import { lineAt, matches, refundOf } from "/lib/period.js";
+import { matches, readLines, refundOf } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { count, moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
@@ -24,17 +24,19 @@ const mostShown = 20;
 export async function mistakes(account, signal) {
   /** @type {{ lines: Line[] }} */
   const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}`);
-  return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(account, lines) };
+  return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(account, lines, signal) };
 }
+
+const hasPaidSince = (/** @type {number} */ amount) => `The treasury has paid them ${money.format(amount)} since. `;
 
 /** @param {any} account @param {Line[]} requests newest first @param {AbortSignal} signal */
 async function requestNotes(account, requests, signal) {
   const lines = requests.length ? await linesSince(account, requests[requests.length - 1].time, signal) : [];
   const each = new Map(requests.map((request) => [`${request.counterparty} ${request.memo}`, request]));
   return [...each.values()].map((request) => {
-    const left = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee")?.left;
+    const { left, paidSince } = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee") ?? {};
     const href = link("give-back", { seq: request.seq, history: request.history });
-    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, h("a", { href }, "See the request"));
+    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, paidSince && hasPaidSince(paidSince), h("a", { href }, "See the request"));
   });
 }
 
@@ -55,25 +57,54 @@ function onItsWayBadge(account, line, ask) {
   return element;
 }
 
-/** @param {any} account @param {Line[]} lines newest first */
-function paymentList(account, lines) {
-  const payments = lines.filter(canBeAskedBack);
+/** Lists the newest payments that the treasury made. A search reads further back, and finds those that it received too. @param {any} account @param {Line[]} newest newest first @param {AbortSignal} signal */
+function paymentList(account, newest, signal) {
+  const [list, status] = [h("div.stack"), h("p.aside", { role: "status" })];
+  const search = /** @type {HTMLInputElement} */ (h("input", { type: "search", oninput: () => find(search.value.trim()) }));
+  /** @type {ReturnType<typeof readLines> | undefined} */
+  let reading;
+  /** @param {Line[]} found @param {Line[]} lines @param {...unknown} words */
+  function draw(found, lines, ...words) {
+    list.replaceChildren(found.length ? h("ul.card.rows", paymentRows(account, found.slice(0, mostShown), lines)) : "");
+    show(status, words);
+  }
+  /** @param {string} words */
+  async function find(words) {
+    if (!words) return drawNewest();
+    draw([], [], "Reading the history…");
+    const read = await (reading ??= readLines(account, {}, signal)).catch((/** @type {Error} */ problem) => problem);
+    if (read instanceof Error) reading = undefined;
+    if (words !== search.value.trim()) return undefined;
+    if (read instanceof Error) return draw([], [], `Nothing was searched. ${read.message}`);
+    const { lines, whole } = read;
+    const found = lines.filter((line) => (canBeAskedBack(line) || canBeGivenBack(line)) && matches(line, words)).reverse();
+    const searched = whole ? "the whole history" : `the newest ${count(lines.length)} lines, back to ${moment(lines[0].time)}. For older ones use “islandline statement”`;
+    return draw(found, lines, `${plural(found.length, "payment")} found in ${searched}.`, found.length > mostShown && ` These are the newest ${mostShown}.`);
+  }
+  function drawNewest() {
+    const made = newest.filter(canBeAskedBack);
+    draw(made, newest, !made.length && `The treasury paid nobody in its newest ${plural(newest.length, "line")}.`);
+  }
+  drawNewest();
+  return newest.length > 0 && [h("h2", "Recent payments"), h("label.field", h("span", "Find by address, memo or amount"), search), status, list];
+}
+
+/** @param {any} account @param {Line[]} payments @param {Line[]} lines all that were read with them */
+function paymentRows(account, payments, lines) {
   const cameBack = new Set(lines.filter(({ kind }) => kind === "returned").map((line) => line.export));
-  /** @param {Line} line */
-  const row = (line) => {
-    const ask = h("a", { href: link("ask-back", claimOn(line, payments)) }, "Ask back");
-    const fate = line.export && (cameBack.has(line.export) ? badge("bad", "Sent back") : onItsWayBadge(account, line, ask));
-    return h(
+  /** @param {Line} line @param {unknown} fate @param {string} sum @param {unknown} action */
+  const row = (line, fate, sum, action) =>
+    h(
       "li.row",
       h("span.what", h("b", memoText(line.memo ?? "Payment"), " ", fate), h("small", `${moment(line.time)} · ${line.counterparty}`)),
-      h("span.end", h("b.sum", money.digits(-line.amount)), " ", !cameBack.has(line.export) && ask),
+      h("span.end", h("b.sum", sum), " ", action),
     );
-  };
-  const list = h("ul.card.rows");
-  const draw = (words = "") => list.replaceChildren(...payments.filter((line) => matches(line, words)).slice(0, mostShown).map(row));
-  const search = h("input", { type: "search", oninput: (/** @type {any} */ { target }) => draw(target.value) });
-  draw();
-  return payments.length > 0 && [h("h2", "Recent payments"), h("label.field", h("span", "Find by address, memo or amount"), search), list];
+  return payments.map((line) => {
+    if (line.amount > 0) return row(line, badge("good", "Received"), money.signed(line.amount), h("a", { href: link("give-back", { seq: line.seq, history: line.history }) }, "Give back"));
+    const ask = h("a", { href: link("ask-back", claimOn(line, lines)) }, "Ask back");
+    const fate = line.export && (cameBack.has(line.export) ? badge("bad", "Sent back") : onItsWayBadge(account, line, ask));
+    return row(line, fate, money.digits(-line.amount), !cameBack.has(line.export) && ask);
+  });
 }
 
 /**
@@ -111,7 +142,7 @@ export async function askBack(app, { party, amount, reference }, signal) {
   const standing = standingIn(await linesSince(account, await here.time(), signal), claim, "payer");
   const title = heading("Ask for it back", "#treasury");
   if (!standing) return [title, note("plain", "Only a payment of the last 90 days can be asked back here.")];
-  const { payment, isAsked, left } = standing;
+  const { payment, isAsked, left, paidSince } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
   const order = { account, generation: here.generation, signal };
@@ -125,6 +156,7 @@ export async function askBack(app, { party, amount, reference }, signal) {
   return [
     title,
     isAsked && note("wait", "It has been asked for already."),
+    paidSince > 0 && note("wait", `They have paid the treasury ${money.format(paidSince)} since, which may have been this money.`),
     await orderCard(
       app,
       { ...order, compose, amount: leastAmount, label: "Send the request", done: "Asked. The payee's wallet shows the request." },
@@ -137,16 +169,13 @@ export async function askBack(app, { party, amount, reference }, signal) {
 /** @param {Console} app @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function giveBack(app, query, signal) {
   const account = await openTreasury(app.network, app.keys.treasurer);
-  const [{ claim, standing }, { generation }] = await app.network.here.pin(async () => {
-    const request = await lineAt(account, query);
-    const claim = requestIn(request);
-    return { claim, standing: claim && standingIn(await linesSince(account, request.time, signal), claim, "payee") };
-  });
-  const title = heading("A request to return", "#treasury");
+  const [{ request, standing, memoFor }, { generation }] = await app.network.here.pin(() => readReturn(account, query, signal));
+  const title = heading(request ? "A request to return" : "Give it back", "#treasury");
   if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
-  const { payment, left } = standing;
+  const { payment, left, paidSince } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
-  const compose = () => refundOf(account, payment, { generation }, left, returnMemo(claim));
+  const compose = () => refundOf(account, payment, { generation }, left, memoFor(left));
   const order = { account, generation, signal, compose, amount: left, label: "Return it", done: "Returned." };
-  return [title, await orderCard(app, order, h("div.centred", figure(left)), detailsOf(payment))];
+  const warning = paidSince > 0 && note("bad", hasPaidSince(paidSince), "If that was this money, returning it pays them twice.");
+  return [title, await orderCard(app, order, warning, h("div.centred", figure(left)), detailsOf(payment))];
 }

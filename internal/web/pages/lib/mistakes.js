@@ -3,11 +3,11 @@
 // travels as any payment does, and needs no rule in the ledger. Package mistake writes the same memos, and only the API reads them.
 
 import * as money from "/lib/money.js";
-import { givesBack, readLines, sum } from "/lib/period.js";
+import { givesBack, lineAt, readLines, sum } from "/lib/period.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
-/** @typedef {{ payment: Line, isAsked: boolean, left: number }} Standing */
+/** @typedef {{ payment: Line, isAsked: boolean, left: number, paidSince: number }} Standing The last is what plain payments have sent the other way since, which may have repaid it. */
 
 export const leastAmount = 1;
 /** How long before a request its payment may be, and how long the request is then shown. */
@@ -17,8 +17,14 @@ export const claimLife = 90 * 24 * 60 * 60 * 1000;
 const named = ({ amount, reference }) => `${money.plain(amount)} ${money.code()}. Ref ${reference}`;
 /** @param {Claim} claim */
 export const requestMemo = (claim) => `Paid by mistake. Please return ${named(claim)}`;
-/** @param {Claim} claim */
-export const returnMemo = (claim) => `Returned as asked: ${named(claim)}`;
+/** @param {Claim} claim @param {number} [part] that is returned */
+export const returnMemo = (claim, part = claim.amount) => `Returned as asked: ${part < claim.amount ? `${money.plain(part)} of ` : ""}${named(claim)}`;
+
+/** A line that brings an export back has that export's memo, which would read as the other party's words. @param {Line} line */
+export function memoOn({ kind, purpose, memo = "" }) {
+  const isAboutMistake = purpose === "return" || purpose === "request";
+  return kind === "returned" && isAboutMistake ? `The ${purpose} did not arrive, and came back` : memo;
+}
 
 /** @param {Line} line */
 export const partyTo = (line) => line.corrects?.counterparty ?? line.counterparty ?? "";
@@ -27,6 +33,9 @@ const cameIn = (/** @type {Line} */ { kind, amount }) => amount > 0 && kind !== 
 
 /** Whether a line is a payment that its payer can ask back. @param {Line} line */
 export const canBeAskedBack = ({ kind, purpose }) => purpose === "payment" && (kind === "paid" || kind === "exported");
+
+/** Whether a line is a payment that its payee can give back. @param {Line} line */
+export const canBeGivenBack = (line) => line.purpose === "payment" && cameIn(line);
 
 /** One order can pay a payee the same sum twice, so its other rows must be among the lines. @param {Line} line @param {Line[]} lines @returns {Claim} */
 export function claimOn(line, lines = []) {
@@ -51,15 +60,41 @@ export function requestIn(line) {
  */
 export function standingIn(lines, { party, amount, reference, asked = 0 }, side) {
   const theirs = lines.filter((line) => partyTo(line) === party);
-  const isOfSide = (/** @type {Line} */ line) => (side === "payer" ? canBeAskedBack(line) : line.purpose === "payment" && cameIn(line));
+  const [isOfSide, goesOtherWay] = side === "payer" ? [canBeAskedBack, canBeGivenBack] : [canBeGivenBack, canBeAskedBack];
   const rows = theirs.filter((line) => isOfSide(line) && Math.abs(line.amount) === amount && reference.startsWith(referenceOf(line)));
   const payment = rows.find((line) => claimOn(line, rows).reference === reference);
   if (!payment || asked - payment.time > claimLife) return undefined;
-  const isAbout = (/** @type {Line} */ { about }) => about?.payment === reference && (about.amount ?? amount) === amount;
-  const refunds = theirs.filter((line) => givesBack(line) && (line.refunds === payment.seq || isAbout(line)));
-  const reversals = theirs.filter((line) => line !== payment && (line.kind === "returned" || line.corrects) && referenceOf(line) === reference);
-  const isAsked = theirs.some((line) => line.purpose === "request" && isAbout(line) && Math.sign(line.amount) === Math.sign(payment.amount));
-  return { payment, isAsked, left: Math.max(Math.sign(payment.amount) * sum([payment, ...refunds, ...reversals]), 0) };
+  const isAsked = theirs.some((line) => line.purpose === "request" && isAbout(line, { amount, reference }) && Math.sign(line.amount) === Math.sign(payment.amount));
+  const undoing = theirs.filter((line) => givesBack(line) || line.kind === "returned" || line.corrects);
+  const others = theirs.filter((line) => line.seq > payment.seq && goesOtherWay(line)).map((line) => leftOf(line, { amount: Math.abs(line.amount), reference: referenceOf(line) }, undoing));
+  return { payment, isAsked, left: leftOf(payment, { amount, reference }, undoing), paidSince: others.reduce((total, left) => total + left, 0) };
+}
+
+/** @param {Line} line @param {Omit<Claim, "party">} claim */
+const isAbout = ({ about }, { amount, reference }) => about?.payment === reference && (about.amount ?? amount) === amount;
+
+/** What of a payment has been neither refunded nor reversed. @param {Line} payment @param {Omit<Claim, "party">} claim @param {Line[]} lines its party's */
+function leftOf(payment, claim, lines) {
+  const refunds = lines.filter((line) => givesBack(line) && (line.refunds === payment.seq || isAbout(line, claim)));
+  const reversals = lines.filter((line) => line !== payment && (line.kind === "returned" || line.corrects) && referenceOf(line) === claim.reference);
+  return Math.max(Math.sign(payment.amount) * sum([payment, ...refunds, ...reversals]), 0);
+}
+
+/**
+ * Reads what a payee may give back, from the line of a request or of the payment itself.
+ *
+ * @param {any} account
+ * @param {{ seq?: string, history?: string }} query
+ * @param {AbortSignal} signal
+ * @returns {Promise<{ request?: Line, standing?: Standing, memoFor: (part: number) => string | undefined }>}
+ */
+export async function readReturn(account, query, signal) {
+  const line = await lineAt(account, query);
+  const asked = requestIn(line);
+  const lines = await linesSince(account, line.time, signal);
+  const claim = asked ?? claimOn(line, lines);
+  const standing = asked || canBeGivenBack(line) ? standingIn(lines, claim, "payee") : undefined;
+  return { request: asked && line, standing, memoFor: (part) => (standing?.isAsked ? returnMemo(claim, part) : line.memo) };
 }
 
 /** Reads the lines in which a payment that was asked back at some time may be. @param {any} account @param {number} time @param {AbortSignal} [signal] */

@@ -1,6 +1,7 @@
 import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { isKey } from "/lib/keys.js";
+import { memoOn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { badge, form, memoText } from "/lib/parts.js";
 import { link } from "/lib/router.js";
@@ -96,7 +97,12 @@ export const titleOf = ({ kind, refunds = 0 }) => kinds[kind === "exported" && r
 /** The other party's name, if this device knows one. */
 export const nameOn = ({ names }, line) => names.contact(line.counterparty) ?? line.name ?? names.learnt(line.counterparty);
 
-export function describeMemo({ names }, { kind, amount, memo = "" }) {
+/** What the other party is to a line. An export that came back was sent by nobody else. */
+export const relationOf = ({ kind, amount }) => (kind === "returned" ? "not delivered to" : amount < 0 ? "to" : "from");
+
+export function describeMemo({ names }, line) {
+  const { kind, amount } = line;
+  const memo = memoOn(line);
   if (kind === "limit_set") return memo.replace(/\S+Z$/, (time) => moment(Date.parse(time)));
   return !amount && isKey(memo) ? names.describeDevice(memo) : memo;
 }
@@ -105,6 +111,7 @@ function lineRow(wallet, account, line, badgeOfExport) {
   const { address } = account;
   const memo = describeMemo(wallet, line);
   const name = line.amount !== 0 && !line.counterparty?.includes("-0-") && nameOn(wallet, line);
+  const party = line.kind === "returned" && !name ? `${relationOf(line)} ${counterparty(line)}` : counterparty(line);
   const sent = ["exported", "returned"].includes(line.kind);
   const href = sent ? link("export", { address, id: line.export }) : link("line", { address, seq: line.seq, history: line.history });
   return h(
@@ -117,8 +124,8 @@ function lineRow(wallet, account, line, badgeOfExport) {
         "span.what",
         h("b", titleOf(line), " ", line.kind === "exported" && badgeOfExport?.(line)),
         memo && memoText(memo),
-        name && h("span", line.amount < 0 ? "to " : "from ", h("b", h("bdi", name))),
-        h("small", [clock(line.time), line.amount && counterparty(line)].filter(Boolean).join(" · ")),
+        name && h("span", `${relationOf(line)} `, h("b", h("bdi", name))),
+        h("small", [clock(line.time), line.amount && party].filter(Boolean).join(" · ")),
       ),
       line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),
     ),

@@ -4,7 +4,7 @@
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
 import { identityOf } from "/lib/lines.js";
-import { canBeAskedBack, claimLife, claimOn, leastAmount, linesSince, partyTo, requestIn, requestMemo, returnMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimLife, claimOn, leastAmount, linesSince, partyTo, readReturn, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
@@ -16,8 +16,8 @@ import { nameOn } from "/wallet/history.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
-/** @typedef {Line & { left?: number }} Request With what is left to return. One that an earlier release saved has neither that nor a purpose. */
-/** @typedef {{ history?: string, seen: number, identity?: string, open: Request[] }} Requests The newest line that was looked at, and the requests that are true and unanswered. */
+/** @typedef {Line & { left?: number, paidSince?: number }} Request With its standing. One that an earlier release saved has neither that nor a purpose. */
+/** @typedef {{ history?: string, seen: number, identity?: string, open: Request[] }} Requests The newest line that was looked at, and the requests that are true and not dismissed. One that was met stays, since its return may come back. */
 
 const shelfName = (/** @type {any} */ { address }) => `requests/${address}`;
 const claimIn = (/** @type {Line} */ request) => /** @type {Claim} */ (requestIn(request));
@@ -26,7 +26,9 @@ const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty 
 /** The link from a payment's details. @param {any} account @param {Line} line */
 export function mistakeLink(account, line) {
   const { address, spends } = account;
-  if (spends && requestIn(line)) return h("a.button", { href: link("give-back", { address, seq: line.seq, history: line.history }) }, "See the request");
+  const href = link("give-back", { address, seq: line.seq, history: line.history });
+  if (spends && requestIn(line)) return h("a.button", { href }, "See the request");
+  if (spends && canBeGivenBack(line)) return h("a.button.quiet", { href }, "Give it back");
   return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, seq: line.seq, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
 }
 
@@ -40,6 +42,7 @@ export function requestNotes(wallet, signal) {
       "wait",
       h("bdi", nameOn(wallet, request) ?? request.counterparty),
       ` asks you to return ${request.left ? money.format(request.left) : "money"}, paid by mistake. `,
+      request.paidSince && `You have paid them ${money.format(request.paidSince)} since. `,
       h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, "See the request"),
     );
   let isLooking = false;
@@ -67,7 +70,7 @@ export function requestNotes(wallet, signal) {
         known = { history, seen: seq, identity: identityOf(newest), open: await stillOpen(home, open, fresh, signal) };
         await network.shelf.put(shelfName(home), known);
       }
-      show(element, home.spends && !home.removed && known.open.map(noteOf));
+      show(element, home.spends && !home.removed && known.open.filter(({ left }) => left !== 0).map(noteOf));
     } finally {
       isLooking = false;
     }
@@ -97,10 +100,13 @@ async function stillOpen(account, open, fresh, signal) {
   const now = account.region.clock.now();
   /** @type {Request[]} */
   const requests = [...open, ...fresh.filter(requestIn)].filter((request, i, all) => now - request.time < claimLife && all.findIndex((other) => isSame(other, request)) === i);
-  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some((request) => partyTo(line) === request.counterparty);
-  if (!requests.length || (requests.every(({ left }) => left) && !fresh.some(mayAnswer))) return requests;
+  const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some(({ counterparty, left }) => partyTo(line) === counterparty && (left || line.purpose !== "payment"));
+  if (!requests.length || (requests.every(({ paidSince }) => paidSince !== undefined) && !fresh.some(mayAnswer))) return requests;
   const lines = await linesSince(account, requests[0].time, signal);
-  return requests.map((request) => ({ ...request, left: standingIn(lines, claimIn(request), "payee")?.left })).filter(({ left }) => left);
+  return requests.flatMap((request) => {
+    const standing = standingIn(lines, claimIn(request), "payee");
+    return standing ? [{ ...request, left: standing.left, paidSince: standing.paidSince }] : [];
+  });
 }
 
 /** The most that can leave an account now, and what to do for more. @param {any} account */
@@ -120,19 +126,20 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
   const standing = standingIn(lines, claim, "payer");
   const title = heading("Ask for it back");
   if (!standing) return [title, note("plain", "Only a payment that you made in the last 90 days can be asked back here.")];
-  const { payment, isAsked, left } = standing;
+  const { payment, isAsked, left, paidSince } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
   if (sent?.state === "pending") return [title, note("wait", "That payment is still on its way. ", h("a", { href: link("cancel", { address, id: sent.id }) }, "Ask to cancel it"))];
   const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)], ["Refunded so far", left < claim.amount && money.format(claim.amount - left)]];
   const { room, advice } = await roomIn(account);
   if (room < leastAmount)
-    return [title, note("wait", `A request costs ${money.format(leastAmount)}. ${advice} Or ask the payee yourself: they can pay it back with no request.`), h("section.card", facts(...details))];
+    return [title, note("wait", `A request costs ${money.format(leastAmount)}. ${advice} Or ask the payee yourself: they can open the payment, and choose “Give it back”.`), h("section.card", facts(...details))];
   const about = { title: "Request to return", done: `Asked for ${money.format(left)} back`, cost: leastAmount, facts: [...details, ["The request costs", money.format(leastAmount)]] };
   const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
   return [
     title,
-    isAsked && note("wait", `You have asked already, and ${money.format(left)} has not come back.`),
+    isAsked && note("wait", `You have asked already, and ${money.format(left)} has not been refunded.`),
+    paidSince > 0 && note("wait", `They have paid you ${money.format(paidSince)} since, which may have been this money.`),
     h(
       "section.card",
       orderForm(
@@ -150,19 +157,16 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
 /** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function giveBack(wallet, query, signal) {
   const account = await (wallet.owns(query.address) ? wallet.account(query.address) : wallet.home);
-  const [{ request, standing }, pin] = await account.region.pin(async () => {
-    const request = await lineAt(account, query);
-    return { request, standing: requestIn(request) && standingIn(await linesSince(account, request.time, signal), claimIn(request), "payee") };
-  });
-  const title = heading("A request to return");
+  const [{ request, standing, memoFor }, pin] = await account.region.pin(() => readReturn(account, query, signal));
+  const title = heading(request ? "A request to return" : "Give it back");
   if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
-  const { payment, left } = standing;
+  const { payment, left, paidSince } = standing;
   if (!left) return [title, note("good", "You have returned that payment.")];
   const details = [["From", nameOn(wallet, payment)], ["Address", partyTo(payment)], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
   const { room, advice } = await roomIn(account);
   const amount = Math.min(left, room);
   async function compose() {
-    const body = await refundOf(account, payment, pin, amount, returnMemo(claimIn(request)));
+    const body = await refundOf(account, payment, pin, amount, memoFor(amount));
     return [account, body, { title: "Return", done: "Returned", amount, facts: details, pin }];
   }
   async function keep() {
@@ -171,18 +175,19 @@ export async function giveBack(wallet, query, signal) {
   }
   return [
     title,
+    paidSince > 0 && note("bad", `You have paid them ${money.format(paidSince)} since. If that was this money, returning it pays them twice.`),
     amount < left && note("wait", `You can return ${amount ? money.format(amount) : "none"} of the ${money.format(left)} now. ${advice}`),
     amount > 0 && h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I mean to give this money back", signal },
+        { compose, consent: paidSince ? "What was paid to them since was for something else" : "I mean to give this money back", signal },
         h("div.centred", figure(amount)),
         facts(...details),
-        h("p", "They say that they paid this by mistake. It can go back only to the account that it came from. If it was due to you, keep it."),
+        h("p", request && "They say that they paid this by mistake. If it was due to you, keep it. ", "It can go back only to the account that it came from."),
         h("button", amount < left ? "Return that part" : "Return it"),
       ),
     ),
-    form(keep, h("button.quiet", "Keep it")),
+    request && form(keep, h("button.quiet", paidSince ? "Send nothing more" : "Keep it")),
   ];
 }

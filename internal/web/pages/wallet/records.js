@@ -8,8 +8,8 @@ import { badge, facts, figure, heading, note } from "/lib/parts.js";
 import { balances, boundsOf, dateOf, lineAt, matches, mostLines, mostShown, readLines, searchForm, sum } from "/lib/period.js";
 import { inconclusive } from "/lib/problem.js";
 import { link, replace } from "/lib/router.js";
-import { count, moment, plural } from "/lib/words.js";
-import { byDay, describeMemo, nameOn, titleOf } from "/wallet/history.js";
+import { capital, count, moment, plural } from "/lib/words.js";
+import { byDay, describeMemo, nameOn, relationOf, titleOf } from "/wallet/history.js";
 import { mistakeLink } from "/wallet/mistakes.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
@@ -42,7 +42,7 @@ export async function details(wallet, query) {
       "section.card.stack",
       line.amount !== 0 && h("div.centred", figure(line.amount)),
       facts(
-        [line.amount < 0 ? "To" : "From", isPerson && names.learnt(counterparty)],
+        [capital(relationOf(line)), isPerson && names.learnt(counterparty)],
         ["Your contact", names.contact(counterparty)],
         ["Address", line.amount !== 0 && counterparty],
         ["Memo", describeMemo(wallet, line)],
