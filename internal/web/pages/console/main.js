@@ -1,6 +1,6 @@
 import { demoPanel } from "/console/demo.js";
 import { chart } from "/console/map.js";
-import { invitations, leaveIfSignedOut, officerKeys, signIn, signOut } from "/console/officers.js";
+import { invitations, leaveIfSignedOut, officerKeys, signIn, signOut, whoIsSignedIn } from "/console/officers.js";
 import { alarms, audit, flood, nodes, peers, stuck, summary } from "/console/panels.js";
 import { plot } from "/console/plot.js";
 import { regions } from "/console/regions.js";
@@ -66,6 +66,7 @@ function legend() {
 
 start(async (network) => {
   const keys = await officerKeys(network);
+  document.querySelector("main").before(whoIsSignedIn(network, keys) || "");
   poll(undefined, 500, () => leaveIfSignedOut(network, ...keys.all));
   return route({ network, keys }, { ...sectionScreens, "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn, regions });
 });

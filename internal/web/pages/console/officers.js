@@ -1,7 +1,7 @@
 import { readKeyFile } from "/console/key-file.js";
 import { randomHex } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
-import { keyFromSeed } from "/lib/keys.js";
+import { fingerprint, keyFromSeed } from "/lib/keys.js";
 import * as orders from "/lib/orders.js";
 import { copyButton, field, form, note, qr } from "/lib/parts.js";
 import { link, restart } from "/lib/router.js";
@@ -11,11 +11,19 @@ function rolesOf({ operators, treasurers, registrars }, key) {
   return { overseer: treasurer || operators?.includes(key.id), treasurer, registrar, approver: treasurer || registrar };
 }
 
+const officesOf = (region, key) => ["operator", "treasurer", "registrar"].filter((office) => region[`${office}s`]?.includes(key.id));
+
+/** Whoever signs in takes the place of any other holder of her office, so that she acts under her own key. The newest is last. */
+function signedIn(region, held) {
+  const shareOffice = (a, b) => officesOf(region, a).some((office) => officesOf(region, b).includes(office));
+  return held.filter((key, i) => !held.slice(i + 1).some((later) => shareOffice(key, later)));
+}
+
 /** Returns { overseer, treasurer, registrar, approver }: whichever of those keys this browser holds, and `all` of them, by the charter as it is now. */
 export async function officerKeys({ demo, here, shelf }) {
   const samples = demo?.regions.find(({ name }) => name === here.name);
   const lent = samples ? await Promise.all([samples.operator, samples.registrar, samples.treasurer].map(keyFromSeed)) : [];
-  const held = [...((await shelf.get("officers")) ?? []), ...lent.map((key) => ({ ...key, isSample: true }))];
+  const held = [...signedIn(here, (await shelf.get("officers")) ?? []).reverse(), ...lent.map((key) => ({ ...key, isSample: true }))];
   const holding = (role) => held.find((key) => rolesOf(here, key)[role]);
   const roles = ["overseer", "treasurer", "registrar", "approver"];
   return { ...Object.fromEntries(roles.map((role) => [role, holding(role)])), all: held };
@@ -26,7 +34,7 @@ export function signIn({ network }) {
     const key = await readKeyFile(file, passphrase);
     if (!Object.values(rolesOf(network.here, key)).includes(true))
       throw new Error(`The charter gives that key no office on ${network.here.title}.`);
-    await network.shelf.update("officers", (held = []) => [...held, key]);
+    await network.shelf.update("officers", (held = []) => signedIn(network.here, [...held, { ...key, fileName: file.name }]));
     restart();
   }
   return h(
@@ -44,13 +52,20 @@ export function signIn({ network }) {
         field(
           "Your key file",
           { type: "file", name: "file", required: true },
-          "It is sent nowhere. This browser can sign with it until you sign out.",
+          "It is sent nowhere. This browser can sign with it until you sign out, or another holder of your office signs in.",
         ),
         field("Its passphrase, if it has one", { type: "password", name: "passphrase" }),
         h("button", "Sign in"),
       ),
     ),
   );
+}
+
+/** Names the keys under which this browser acts. */
+export function whoIsSignedIn({ here }, keys) {
+  const own = keys.all.filter((key) => !key.isSample && officesOf(here, key).length);
+  const named = (key, i) => [i > 0 && ", and as ", `${officesOf(here, key).join(" and ")} ${fingerprint(key.id)}`, key.fileName && [" (", h("bdi", key.fileName), ")"]];
+  return own.length > 0 && h("p.signed-in.aside.unprinted", "Signed in as ", own.map(named), ". ", h("a", { href: "#sign-in" }, "Use another key"));
 }
 
 export const signOut = ({ shelf }) =>
