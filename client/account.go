@@ -11,6 +11,7 @@ type Account struct {
 	Address        string         `json:"address"`
 	Name           string         `json:"name,omitempty"`
 	State          string         `json:"state" enum:"open,frozen,closed"`
+	Frozen         bool           `json:"frozen,omitempty" doc:"Set also if the state is closed"`
 	Fenced         bool           `json:"fenced,omitempty" doc:"The region was restored from a backup or was long off, and takes no payments yet"`
 	Balance        charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
 	Seq            uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`

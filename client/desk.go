@@ -29,6 +29,7 @@ type FoundMember struct {
 	Number  string `json:"number,omitempty" doc:"The member number"`
 	Phone   string `json:"phone,omitempty"`
 	State   string `json:"state" enum:"open,frozen,closed"`
+	Frozen  bool   `json:"frozen,omitempty" doc:"Set also if the state is closed"`
 }
 
 // Found reads, for the registrar who signed it, the answer to a search that has been noted under an id.
@@ -41,7 +42,7 @@ type Note struct {
 	Number  uint64       `json:"number"`
 	Time    charter.Time `json:"time"`
 	By      charter.Key  `json:"by"`
-	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance,recovered,frozen,thawed,closed" doc:"The last four are recorded from level 3"`
+	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance,withdrawal,recovered,frozen,thawed,closed" doc:"The last four are recorded from level 3"`
 	With    *charter.Key `json:"with,omitempty" doc:"The other registrar, if two signed"`
 	Address string       `json:"address,omitempty"`
 	Name    string       `json:"name,omitempty" doc:"The account's"`

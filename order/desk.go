@@ -37,6 +37,12 @@ type Note struct {
 	Draft []byte
 }
 
+// Withdrawal returns the note that ends an account's hand-over. It takes the place of the one that waits, and has no draft of its own.
+func Withdrawal(account charter.AccountID) Note { return Note{Errand: Recovery, Account: account} }
+
+// Withdraws reports whether a note is a [Withdrawal].
+func (n Note) Withdraws() bool { return n.Errand == Recovery && len(n.Draft) == 0 }
+
 // An Errand is what a [Note] is for.
 type Errand uint8
 

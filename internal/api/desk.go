@@ -80,7 +80,7 @@ func (s *Server) getFound(ctx context.Context, in *struct {
 			for account := range view.AccountsFrom(uint32(slot)) {
 				card := view.Card(slot)
 				found.Members = append(found.Members, client.FoundMember{
-					Address: s.address(account.ID), Name: account.Name, Number: string(card.Number), Phone: string(card.Phone), State: stateOf(view, account),
+					Address: s.address(account.ID), Name: account.Name, Number: string(card.Number), Phone: string(card.Phone), State: stateOf(view, account), Frozen: isFrozen(view, account),
 				})
 				break
 			}

@@ -253,6 +253,7 @@ func (c thawCommand) Run(s *session) error {
 		return err
 	}
 	var thaw order.Body = order.Freeze{Account: address.Account}
+	account, waiting := s.charter.FormatAddress(address), ""
 	switch {
 	case c.Last.Replaces != nil:
 		thaw = order.Replacing(*c.Last.Replaces, thaw)
@@ -260,12 +261,16 @@ func (c thawCommand) Run(s *session) error {
 		return usagef("a thaw names the freeze that it lifts, and so may be another order each time: --id needs --replaces. Nothing was sent.").
 			hinting(`"islandline resend" repeats an order that got no answer`)
 	default:
-		thaw, err = by.Replacing(s.patience(), thaw)
+		registry, err := by.Registry(s.patience(), address.Account)
 		if err != nil {
 			return err
 		}
+		thaw = order.Replacing(registry.LastFreeze, thaw)
+		if registry.Handover != nil {
+			waiting = fmt.Sprintf("\nIts %s still waits for a second registrar. To end that, run \"islandline account hand-over %s --withdraw\".", registry.Handover.Errand, account)
+		}
 	}
-	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.", s.charter.FormatAddress(address))
+	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.%s", account, waiting)
 }
 
 func (c closeCommand) Run(s *session) error {

@@ -17,7 +17,7 @@ func (balanceCommand) Run(s *session, member *actor) error {
 	var p page
 	p.line("%s has %s.", account.Address, s.money(account.Balance))
 	if account.State != "open" {
-		p.line("The account is %s.", account.State)
+		p.line("The account is %s.", describeState(account.State, account.Frozen))
 	}
 	if account.Fenced {
 		p.line("%s is fenced, after a restore from a backup or after a long outage, and takes no payments yet. The balance may lack the latest.", member.region.Name)

@@ -41,12 +41,20 @@ func (c findCommand) Run(s *session) error {
 	var p page
 	p.line("address\tname\tnumber\tphone\tstate")
 	for _, member := range found.Members {
-		p.line("%s\t%s\t%s\t%s\t%s", member.Address, oneLine(member.Name), oneLine(member.Number), oneLine(member.Phone), member.State)
+		p.line("%s\t%s\t%s\t%s\t%s", member.Address, oneLine(member.Name), oneLine(member.Number), oneLine(member.Phone), describeState(member.State, member.Frozen))
 	}
 	if found.Count > len(found.Members) {
 		p.line("These are %d of %d. Give more of the name, or a number.", len(found.Members), found.Count)
 	}
 	return s.report(found, "%s", &p)
+}
+
+// describeState names a freeze too, which the state of a closed account hides.
+func describeState(state string, frozen bool) string {
+	if frozen && state == "closed" {
+		return "frozen and closed"
+	}
+	return state
 }
 
 func (s *session) findMembers(by *actor, text string) (client.Found, error) {
@@ -122,13 +130,22 @@ const handoverLife = order.ProposalLife
 
 type handOverCommand struct {
 	Address  string `arg:""`
-	Key      string `arg:"" help:"The public key of the new phone, or of the heir."`
+	Key      string `arg:"" optional:"" help:"The public key of the new phone, or of the heir."`
 	Checksum string `placeholder:"DIGITS" help:"The checksum that is shown with the key. It is needed if the key is given in hexadecimal."`
 	Heir     string `placeholder:"NAME" help:"The member has died. The account is also closed to payments, and thawed for the heir."`
+	Withdraw bool   `help:"End the hand-over that waits for a second registrar. Any one registrar may."`
 }
 
 // Run signs first, or signs second if another registrar has asked for just the same.
 func (c handOverCommand) Run(s *session) error {
+	switch {
+	case c.Withdraw && c.Key+c.Checksum+c.Heir != "":
+		return usagef("--withdraw takes only the address. Nothing was changed.")
+	case c.Withdraw:
+		return c.withdraw(s)
+	case c.Key == "":
+		return usagef("give the new key, or --withdraw")
+	}
 	address, by, err := accountChange{Address: c.Address}.parties(s)
 	if err := cmp.Or(err, checkText("heir's name", c.Heir)); err != nil {
 		return err
@@ -167,6 +184,32 @@ func (c handOverCommand) Run(s *session) error {
 		return s.releaseToHeir(by, address, registry, account)
 	}
 	return s.report(fields{"state": "recovered"}, "%s now has only that key.%s", account, s.stillFrozen(address, registry))
+}
+
+func (c handOverCommand) withdraw(s *session) error {
+	address, by, err := accountChange{Address: c.Address}.parties(s)
+	if err != nil {
+		return err
+	}
+	account := s.charter.FormatAddress(address)
+	before, err := by.Registry(s.patience(), address.Account)
+	if err != nil {
+		return err
+	} else if before.Handover == nil {
+		return failf("no hand-over of %s waits for a second registrar. Nothing was changed.", account).
+			hinting(`"islandline account notes" shows whether one was carried out or withdrawn`)
+	}
+	if _, err := s.note(by, order.Withdrawal(address.Account)); err != nil {
+		return err
+	}
+	after, err := by.Registry(s.patience(), address.Account)
+	if err != nil {
+		return err
+	} else if after.LastRecovery != before.LastRecovery {
+		return failf("too late: a second registrar has signed, and %s has been handed over.", account).
+			hinting(`to stop the new key, run "islandline account freeze %s"`, account)
+	}
+	return s.report(fields{"state": "withdrawn"}, "The %s of %s is withdrawn, and its first signature no longer counts.%s", before.Handover.Errand, account, s.stillFrozen(address, after))
 }
 
 // finish answers a command that is run again after the key has changed. It lifts no later freeze.

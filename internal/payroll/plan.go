@@ -183,7 +183,7 @@ func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
 		return refusal(ledger.UnknownPayee, "a payee's account has never been opened")
 	case plan.Account.Fenced:
 		return client.NewProblem(client.CodeFenced, "the region was restored from a backup or was long off, and takes no payments yet")
-	case plan.Account.State == "frozen" && plan.Payments > 0:
+	case (plan.Account.Frozen || plan.Account.State == "frozen") && plan.Payments > 0:
 		return refusal(ledger.AccountFrozen, "the account is frozen")
 	case plan.Total > plan.Account.Balance:
 		return refusal(ledger.InsufficientFunds, "the balance is %s and the payroll is %s", money(plan.Account.Balance), money(plan.Total))

@@ -46,6 +46,8 @@ export interface Summary {
   address: string;
   name?: string;
   state: "open" | "frozen" | "closed";
+  /** Set also if the state is closed. */
+  frozen?: boolean;
   balance: number;
   seq: number;
   history?: string;

@@ -5,6 +5,7 @@ import { ask, bodies, give, letGo, protect, search, signOrder } from "/console/d
 import { consentForm } from "/lib/consent.js";
 import { saveCSV, statementRows } from "/lib/csv.js";
 import { h, show } from "/lib/dom.js";
+import { memoOn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { naming } from "/lib/orders.js";
 import { badge, facts, field, form, heading, memoText, note } from "/lib/parts.js";
@@ -70,6 +71,13 @@ export async function thaw(app, { address, account, last_freeze }) {
   await letGo(app, { address, what: "freeze" });
 }
 
+/** A second registrar may have signed since the page was drawn. @param {Console} app @param {Held} held */
+async function withdraw(app, { address, account, last_recovery }) {
+  const isTooLate = async () => (await readMember(app, address)).last_recovery !== last_recovery;
+  if (!(await isTooLate())) await give(app, bodies.withdrawHandover(account));
+  if (await isTooLate()) throw new Error("Too late: a second registrar has signed, and the account has been handed over. To stop the new key, freeze the account.");
+}
+
 /** @param {Console} app @param {{ address: string }} query @param {AbortSignal} signal */
 export async function member(app, { address }, signal) {
   const held = await readMember(app, address);
@@ -83,9 +91,17 @@ export async function member(app, { address }, signal) {
     heading("Member", "#desk"),
     h("section.card.stack", whose(held), h("p", frozen && badge("bad", "Frozen"), " ", closed && badge("bad", "Closed to payments"), !frozen && !closed && badge("good", "Open"))),
     await unconfirmed(app, held),
-    handover && note("wait", `The ${handover.errand} of this account waits for a second registrar. `, h("a", { href: link("second-registrar", { address }) }, "Go on with it")),
+    handover && [
+      note(
+        "wait",
+        `The ${handover.errand} of this account waits for a second registrar. `,
+        frozen ? "A thaw does not end it. " : "The account is not frozen meanwhile. ",
+        h("a", { href: link("second-registrar", { address }) }, "Go on with it"),
+      ),
+      change(() => withdraw(app, held), "The account is not to be handed over", "Once it is withdrawn, the first signature no longer counts.", h("button.quiet", `Withdraw the ${handover.errand}`)),
+    ],
     frozen
-      ? change(() => thaw(app, held), "No lost phone can still use this account", `It can be paid, but cannot spend. ${advice}`, h("button.quiet", "Thaw the account"))
+      ? change(() => thaw(app, held), "No lost phone can still use this account", `${closed ? "It cannot spend." : "It can be paid, but cannot spend."} ${advice}`, h("button.quiet", "Thaw the account"))
       : change(() => freeze(app, held), "This is the member's account", "A freeze stops spending here at once, and in travel purses by the next link or boat.", h("button", "Freeze the account")),
     h("div.buttons", onward("recover", "Recover to a new phone"), onward("statement", "Statement"), onward("recover", "Hand to an heir", { heir: "yes" })),
     cardForm(app, held),
@@ -162,7 +178,7 @@ function statementSheet({ name, address }, period, { opening, closing }, lines) 
     h(
       "tr",
       h("td", moment(line.time), h("small", capital(line.kind.replace("_", " ")))),
-      h("td", memoText(line.memo ?? ""), h("small", h("bdi", line.name), " ", line.counterparty)),
+      h("td", memoText(memoOn(line)), h("small", h("bdi", line.name), " ", line.counterparty)),
       h("td", money.digits(line.amount)),
       h("td", money.digits(line.balance)),
     );

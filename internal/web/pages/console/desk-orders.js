@@ -25,6 +25,8 @@ export const bodies = {
   close: (account) => concat([37], u32(account)),
   /** @param {string} invitation */
   withdraw: (invitation) => concat([38], fromHex(invitation)),
+  /** A recovery's note with no draft takes the place of the one that waits. @param {number} account @returns {Uint8Array} */
+  withdrawHandover: (account) => bodies.note("recovery", account, ""),
   /** @param {number} account @param {string} number @param {string} phone */
   card: (account, number, phone) => concat([41, 1], u32(account), text(number), text(phone)),
   /** @param {string} errand @param {number} account @param {string} words @param {Uint8Array} [draft] */

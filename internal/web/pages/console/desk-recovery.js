@@ -57,7 +57,10 @@ function scanCard(next, signal) {
 const consentOf = (/** @type {boolean} */ isHeir) =>
   isHeir ? "I have seen proof of the death and of the heir's right, and the heir's phone shows this check code" : "I know this member, and her phone shows this check code";
 
-const heirsTerms = "The account is frozen until the second registrar signs. Then it is closed to payments, and the heir can pay out all that it holds.";
+/** @param {boolean | undefined} isFrozen meanwhile */
+const heirsTerms = (isFrozen) =>
+  `${isFrozen ? "The account is frozen" : "The account has been thawed, so its old keys can spend"} until the second registrar signs. ` +
+  "Then it is closed to payments, and the heir can pay out all that it holds.";
 
 /** @param {Console} app @param {{ address: string, heir?: string }} query @param {AbortSignal} signal */
 export async function recover(app, { address, heir }, signal) {
@@ -79,7 +82,7 @@ export async function recover(app, { address, heir }, signal) {
       { consent: consentOf(Boolean(heir)), signal },
       facts(["Check code", fingerprint(key)]),
       heir && field("The heir's name", { name: "name", required: true }),
-      h("p", heir ? heirsTerms : "Every other device is removed from the account."),
+      h("p", heir ? heirsTerms(true) : "Every other device is removed from the account."),
       h("button", "Sign as the first registrar"),
     );
   return [heading(heir ? "Hand to an heir" : "Recover to a new phone", link("member", { address })), h("section.card", whose(held)), scanCard(review, signal)];
@@ -110,7 +113,7 @@ export async function secondRegistrar(app, { address }, signal) {
   function review(scanned) {
     if (scanned !== key) throw new Error("That is not the phone that the first registrar scanned. If it is the right one, begin again from the member's page.");
     const details = facts(["Check code", fingerprint(key)], ["Heir", isHeir && text], ["First registrar", fingerprint(by)]);
-    return consentForm(sign, { consent: consentOf(isHeir), signal }, details, isHeir && h("p", heirsTerms), h("button", "Sign as the second registrar"));
+    return consentForm(sign, { consent: consentOf(isHeir), signal }, details, isHeir && h("p", heirsTerms(held.frozen)), h("button", "Sign as the second registrar"));
   }
   show(outcome, scanCard(review, signal));
   return [title, outcome];

@@ -10,18 +10,18 @@ import { poll } from "/lib/wait.js";
 import { capital, count, moment, plural } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
-/** @typedef {{ address: string, name?: string, number?: string, phone?: string, state: string }} Member */
+/** @typedef {{ address: string, name?: string, number?: string, phone?: string, state: string, frozen?: boolean }} Member */
 /** @typedef {{ number: number, time: number, by: string, with?: string, errand: string, address?: string, name?: string, text?: string }} Note */
 
 /** @param {Member} member */
-const memberRow = ({ address, name, number, phone, state }) =>
+const memberRow = ({ address, name, number, phone, state, frozen }) =>
   h(
     "li",
     h(
       "a.row",
       { href: link("member", { address }) },
       h("span.what", h("b", h("bdi", name ?? "No name")), h("small", h("bdi", [number && `No. ${number}`, phone, address].filter(Boolean).join(" · ")))),
-      state !== "open" && badge("bad", capital(state)),
+      h("span.end", frozen && state === "closed" && badge("bad", "Frozen"), " ", state !== "open" && badge("bad", capital(state))),
     ),
   );
 
@@ -103,6 +103,7 @@ const errands = {
   statement: "Read a statement",
   recovery: "Began a recovery",
   inheritance: "Began an inheritance",
+  withdrawal: "Withdrew the hand-over of",
   recovered: "Gave a new key to",
   frozen: "Froze",
   thawed: "Thawed",

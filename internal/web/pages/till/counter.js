@@ -1,3 +1,4 @@
+import { isFrozen } from "/lib/account.js";
 import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
@@ -23,7 +24,7 @@ function shut({ summary, region }) {
 function warning({ network, day: { account } }) {
   if (account.removed) return revoked(network, "till", account);
   if (shut(account)) return note("bad", shut(account).why);
-  return account.summary?.state === "frozen" && note("wait", "This account is frozen. It can be paid, but cannot refund.");
+  return isFrozen(account.summary) && note("wait", account.summary.state === "closed" ? "This account is also frozen, and cannot refund." : "This account is frozen. It can be paid, but cannot refund.");
 }
 
 function layout(till, signal, ...front) {

@@ -1,4 +1,6 @@
+import { isFrozen } from "/lib/account.js";
 import { h, live } from "/lib/dom.js";
+import { memoOn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
@@ -11,7 +13,7 @@ import { partyOf } from "/till/trade.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 
-const mayRefund = (account) => account.spends && !account.removed && account.summary?.state !== "frozen";
+const mayRefund = (account) => account.spends && !account.removed && !isFrozen(account.summary);
 
 export function takings(day, signal) {
   return live(h("section.stack.takings"), day, signal, () => {
@@ -66,7 +68,7 @@ function refundRow(line, isPast) {
   const title = line.amount < 0 ? "Refund of an earlier sale" : "A refund came back";
   return h(
     "li.row",
-    h("span.what", h("b", title), line.memo && memoText(line.memo), whenAndWho(line, isPast)),
+    h("span.what", h("b", title), line.memo && memoText(memoOn(line)), whenAndWho(line, isPast)),
     h("span.end", h("b.sum", money.signed(line.amount))),
   );
 }

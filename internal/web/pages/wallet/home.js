@@ -1,3 +1,4 @@
+import { isFrozen } from "/lib/account.js";
 import { h, live } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { figure, heading, note } from "/lib/parts.js";
@@ -117,7 +118,7 @@ function warnings(wallet, account, signal) {
     return [
       contact === "unreachable" && note("wait", `${region.title} cannot be reached from here just now.`),
       summary?.fenced && note("bad", takesNoPayments(region)),
-      summary?.state === "frozen" && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
+      isFrozen(summary) && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
       summary?.state === "closed" && note("bad", "This account is closed."),
       !account.spends && onlyLooks(),
       account === wallet.home && [pinWarning(wallet), raiseNote(summary?.limit)],

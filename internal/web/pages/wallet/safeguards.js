@@ -3,6 +3,7 @@
 // in its account. It removes such a key again, as removals.js does for its own orders. Only a registrar can freeze, so of
 // a freeze it can only warn.
 
+import { isFrozen } from "/lib/account.js";
 import { h, live } from "/lib/dom.js";
 import { fingerprint } from "/lib/keys.js";
 import { form, note } from "/lib/parts.js";
@@ -60,14 +61,14 @@ export class Safeguards extends EventTarget {
     const [history, keys] = [summary.history ?? "", keysOf(summary)];
     const told = notes.flatMap(({ kind, memo }) => (kind === "key_revoked" ? [memo] : []));
     const later = notes.findLast((line) => line.kind !== "key_revoked" && line.seq > summary.seq && (line.history ?? "") === history);
-    const isFrozen = (later?.kind ?? summary.state) === "frozen";
+    const isFrozenNow = later ? later.kind === "frozen" : isFrozen(summary);
     await this.#update((seen) => {
       const isSameHistory = seen.history === history;
       const removed = [...new Set([...seen.removed, ...told])];
       if (isSameHistory && seen.seq > summary.seq) return { ...seen, removed }; // Another tab has seen more.
       const gone = isSameHistory ? seen.keys.filter((key) => !keys.includes(key)) : [];
       const stillFrozenIn = seen.frozenIn === history ? undefined : seen.frozenIn;
-      const frozenIn = isFrozen ? history : stillFrozenIn;
+      const frozenIn = isFrozenNow ? history : stillFrozenIn;
       return { history, seq: summary.seq, keys, removed: [...new Set([...removed, ...gone])], frozenIn };
     });
   }
