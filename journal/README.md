@@ -19,6 +19,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
 | [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
+| [The floor](floor.md) | Dropping old levels, while their data still opens |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |
 | [Ids across purses](ids-across-purses.md) | Why a retry pays once though its purse was replaced |
 | [Late orders](late-orders.md) | Why an old order undoes no newer one, and which need name nothing |

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 )
@@ -185,15 +184,6 @@ func (s *story) forgetTwoStatements() {
 
 func TestAPeerHearsOfAHaltThoughAForgottenStatementComesBackLater(t *testing.T) {
 	s := tell(t)
-	s.forgetTwoStatements()
-	s.bothHalt()
-}
-
-func TestAPeerHearsOfAHaltAtLevel2ThoughAForgottenStatementComesBackLater(t *testing.T) {
-	if knownbug.StillFails(t, "a-forgotten-statement-hides-a-halt-at-level-2", "region 2 has no halt") {
-		return
-	}
-	s := tellOf(t, ledgertest.NewAtLevel2(2))
 	s.forgetTwoStatements()
 	s.bothHalt()
 }

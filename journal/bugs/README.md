@@ -9,8 +9,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 184 | 2 | 6 |
 | Wrong answers | 327 | 1 | 1 |
-| Crashes, hangs, and what stays stuck | 158 | 8 | 0 |
-| Security | 94 | 6 | 1 |
+| Crashes, hangs, and what stays stuck | 159 | 7 | 0 |
+| Security | 95 | 5 | 1 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -561,7 +561,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
@@ -590,6 +589,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forged outcome made every confirmation panic](a-forged-outcome-made-every-confirmation-panic.md)
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A forgotten statement hid a halt from the peer](a-forgotten-statement-hid-a-halt.md)
+- [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
@@ -737,7 +737,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [Below level 3, a plain phone's key has every right](a-plain-phones-key-has-every-right-at-level-2.md)
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
@@ -769,6 +768,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
+- [Below level 3, a plain phone's key has every right](a-plain-phones-key-has-every-right-at-level-2.md)
 - [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A refused order dropped a saved revocation](a-refused-order-dropped-a-saved-revocation.md)

@@ -1,8 +1,8 @@
 # At level 2 a forgotten statement hides a halt from the peer
 
 - Kind: crash or hang
-- State: open
-- Test: `ledger.TestAPeerHearsOfAHaltAtLevel2ThoughAForgottenStatementComesBackLater`
+- State: fixed
+- Test: `cli.TestDataOfLevel2ComesOverTheFloor`
 
 ## How it showed
 
@@ -16,6 +16,10 @@ A region that was rolled back halts, and makes a statement that says so. A state
 
 Whether a statement is due is part of the replicated state, so the fix is a change of rule, and level 2's rules are frozen. A node could get round it only by an order that nobody gave, or by a new kind of cargo. Neither was built.
 
-## Known issue
+## How it was fixed
 
-The region that was rolled back halts and raises its alarm at once. Its peers hear with its next statement, as `ledger.TestAtLevel2TheNextChangeTellsOfAHiddenHalt` shows. Activating level 3 prevents it.
+[The floor](../floor.md): this program never runs level 2.
+
+## What it cost
+
+The bundled 0.3 has the bug until its region activates level 3. The peers then hear with the next statement, as `ledger.TestAtLevel2TheNextChangeTellsOfAHiddenHalt` shows.

@@ -1,8 +1,8 @@
 # Below level 3, a plain phone's key has every right
 
 - Kind: security
-- State: open
-- Test: `audit.TestAPlainPhonesKeyOnlyPaysUnderALimitAtLevel2`
+- State: fixed
+- Test: `cli.TestDataOfLevel2ComesOverTheFloor`
 
 ## How it showed
 
@@ -16,6 +16,10 @@ The order that confines a key is new in level 3, and the rules of level 2 are fr
 
 The gateway encrypts its keys, reads the limit before each sending, and [confines each key](../gateway-keys.md) once its region activates level 3.
 
-## Known issue
+## How it was fixed
 
-It is in [the limits](../../docs/limits.md#known-issues).
+[The floor](../floor.md): this program never runs level 2.
+
+## What it cost
+
+The bundled 0.3 has the bug until its region activates level 3. A key that was linked before then has every right until the gateway next serves, and confines it.

@@ -10,11 +10,13 @@ A model found it while fixing [the same for today's closings](a-sale-unloaded-ag
 
 ## What caused it
 
-The last release's closings kept no export ids, so such a line looks like any new sale from abroad.
+The closings of 0.2.0 kept no export ids, so such a line looks like any new sale from abroad.
 
 ## What was tried
 
 Corrections count as other money on such a device. To treat imports so would leave every later sale from abroad out of its closings.
+
+[The floor](../floor.md) was expected to close it, and does not: the closing is stored on the device. It takes a rollback, with no restore, to before a closing that the pages of 0.2.0 made.
 
 ## Known issue
 
