@@ -9,6 +9,12 @@ const (
 	// GateNamesWhatWasSeen lets an order name the state that its signer saw, and refuses it if that has changed.
 	GateNamesWhatWasSeen = Level4
 
+	// GateDatedRefunds refuses a refund that does not give its line's time.
+	GateDatedRefunds = Level4
+
+	// GateUnconfirmedStarts begins an era at each start whose date three clocks do not bear out.
+	GateUnconfirmedStarts = Level4
+
 	// GatePayrollsFromHome refuses a payroll's run from a purse.
 	GatePayrollsFromHome = Level4
 
