@@ -76,6 +76,7 @@ func (b *burning) reopen(ctx context.Context) error {
 		return nil
 	})
 	office.Go(func() error { return b.signAndPay(ctx) })
+	office.Go(func() error { return errors.Join(b.region.WaitReady(ctx), b.region.StartFollower(ctx)) })
 	return office.Wait()
 }
 
