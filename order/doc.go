@@ -84,7 +84,7 @@
 //   - 41, file_cards: `list(account:u32 number:text phone:text)`. From level 2.
 //   - 42, note: `errand:u8 account:u32 text draft:bytes`. Errand 0 is a search, 1 a statement, 2 a
 //     recovery and 3 an inheritance. For the last two, the draft is a `recover` with one signature,
-//     of up to 512 bytes. From level 2.
+//     of up to 512 bytes. A recovery with no draft withdraws the one that waits. From level 2.
 //
 // The trustees give these:
 //

@@ -12,6 +12,8 @@ func Protects(body Body) bool {
 		return body.Daily != 0
 	case Standing:
 		return true
+	case Note:
+		return body.Withdraws()
 	}
 	return OnlyProtects(body)
 }

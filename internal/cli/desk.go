@@ -196,11 +196,14 @@ func (c handOverCommand) withdraw(s *session) error {
 	if err != nil {
 		return err
 	} else if before.Handover == nil {
+		if err := s.confirmCopied(by, "no hand-over of "+account+" waits"); err != nil {
+			return err
+		}
 		return failf("no hand-over of %s waits for a second registrar. Nothing was changed.", account).
 			hinting(`"islandline account notes" shows whether one was carried out or withdrawn`)
 	}
 	if _, err := s.note(by, order.Withdrawal(address.Account)); err != nil {
-		return err
+		return failureOf(err).hinting("run this command again: it says if no hand-over waits any longer")
 	}
 	after, err := by.Registry(s.patience(), address.Account)
 	if err != nil {

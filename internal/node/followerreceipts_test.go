@@ -63,6 +63,7 @@ func TestNoOrderThatMayTakeARightAwayIsConfirmedBeforeItIsCopied(t *testing.T) {
 		f.Sign(1, order.Standing{Region: 2, Cap: 10, Low: 1, High: 5}, f.Member(1)),
 		f.Sign(1, order.EndStanding{Region: 2}, f.Member(1)),
 		f.Sign(charter.Treasury, order.Withdraw{Invitation: invitation}, registrars[0]),
+		f.Sign(charter.Treasury, order.Withdrawal(1), registrars[0]),
 	} {
 		nodetest.Eventually(t, "an answer to "+signed.Body.Kind().String(), func(ctx context.Context) bool {
 			answer := f.Nodes[2].Submit(ctx, signed, pay(f.Region, 2, 3, 1))[0]
