@@ -148,6 +148,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The pages](browser.md) | A wallet that pays once, on a cheap phone, far from home |
 | [Languages](languages.md) | English as the key, sums that cannot read wrongly from right to left, and USSD screens of 80 characters |
 | [What the pages may say](evidence.md) | "Paid" and "Live" need evidence, a payment can be called off, and a tap must be meant |
+| [Screens that said what was not so](screens.md) | A cleared store, a repayment by hand, and a withdrawal that needed no new rule |
 | [Each sum once](each-sum-once.md) | Balances that are each true, and wrong together |
 | [Clients and the old machines](old-machines.md) | A wallet that paid at machines given up for lost, and now stops them |
 | [Firefox](firefox.md) | A public key that the browser would not give, and driving a second browser |

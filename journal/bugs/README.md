@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 184 | 2 | 6 |
-| Wrong answers | 327 | 1 | 1 |
+| Money or keys lost, doubled or taken | 185 | 2 | 6 |
+| Wrong answers | 329 | 1 | 1 |
 | Crashes, hangs, and what stays stuck | 159 | 7 | 0 |
-| Security | 95 | 5 | 1 |
+| Security | 96 | 5 | 1 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -45,6 +45,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
+- [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
 - [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
@@ -230,6 +231,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
+- [Partial and cancelled returns were called whole](partial-and-cancelled-returns-were-called-whole.md)
 - [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
@@ -519,6 +521,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The deep audit failed sound books after the time went back](the-deep-audit-failed-sound-books-after-the-time-went-back.md)
 - [The deep audit passes a backup with local payments left out](the-deep-audit-passes-a-backup-with-payments-left-out.md)
 - [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
+- [The desk misled registrars and treasurers](the-desk-misled-registrars-and-treasurers.md)
 - [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
@@ -802,6 +805,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An officer's key could be the follower's](an-officers-key-could-be-the-followers.md)
 - [An old thaw ended a freeze that named a replaced purse](an-old-thaw-ends-a-freeze-of-a-replaced-purse.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
+- [Clearing a site's data lifted the PIN](cleared-site-data-lifted-the-pin.md)
 - [Dismissed trustees' keys set a cap during a restore](dismissed-trustees-set-a-cap-during-a-restore.md)
 - [A doctored backup verified, and sent a member's loads to its keeper](doctored-backup-verified.md)
 - [`enrol` ignored the passphrase](enrol-ignored-the-passphrase.md)
