@@ -12,7 +12,7 @@ import (
 )
 
 func TestWhoeverMayWriteToADriveMayWriteBesideItsCargo(t *testing.T) {
-	for _, mode := range []fs.FileMode{0o777, 0o775, 0o755} {
+	for _, mode := range []fs.FileMode{0o777, 0o775, 0o755, 0o777 | fs.ModeSticky, 0o775 | fs.ModeSetgid} {
 		top := t.TempDir()
 		check(t, os.Chmod(top, mode))
 		drive, err := Open(top, chartertest.New("modes", 2).Charter)
@@ -21,9 +21,9 @@ func TestWhoeverMayWriteToADriveMayWriteBesideItsCargo(t *testing.T) {
 		check(t, filepath.Walk(top, func(path string, info fs.FileInfo, err error) error {
 			want := mode
 			if err == nil && !info.IsDir() {
-				want &^= 0o111
+				want = mode & 0o666
 			}
-			if err == nil && info.Mode().Perm() != want {
+			if err == nil && info.Mode()&^fs.ModeDir != want {
 				t.Errorf("on a drive of mode %v, %s has %v", mode, path, info.Mode())
 			}
 			return err

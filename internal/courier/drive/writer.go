@@ -61,7 +61,7 @@ func (d *Drive) makeDir(dir string) error {
 	return nil
 }
 
-func (d *Drive) fileMode() fs.FileMode { return d.mode &^ 0o111 }
+func (d *Drive) fileMode() fs.FileMode { return d.mode & 0o666 }
 
 // A writer puts parcels in files of one stream each. A parcel counts as
 // written only once its file has been synced.
