@@ -25,3 +25,12 @@ A proposer names what is lost, by an empty exhibit or in a release. One who is w
 
 A cancel's root is not compared with the lost slice, as for one that comes before its export. A repeated credit does not say whose purse was paid.
 A source that was restarted too may ask about another history's export, so [that case still waits](bugs/a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md), unless the export was the last of its slice.
+
+## On real nodes
+
+A tester, which was a model, found no payment lost or doubled. It removed the volume from four nodes (the export was delivered), from all five, and from a restore's backup, and also upgraded from 0.3 with exports waiting.
+With both regions restored, two of three credits stayed pending until `backup refill`, and then settled.
+
+It found two ways to a refund that the manual did not give. Any new cap sends back what waits in a lost slice, even if it has no room for it. And a volume counts as lost while its only two holders are down.
+
+It weighed a cure for the open case: answer under the kept root, and let the source ignore a root that it never had. The request would then be used up, so a refill could no longer settle it. That was not built.

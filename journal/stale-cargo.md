@@ -20,3 +20,14 @@ The scrubber still counts a replaying leader as the leader, since it must not gi
 
 The first design ignored all files of older relays, and left their sources to send again. But 0.3 names its files of exports as 0.2 does, so only the control could be told apart, and to ignore that alone passes every cancel in it.
 To ignore both would stop each ferry that has one office on 0.3. So [the fix](bugs/an-old-relays-damaged-cancel-is-passed.md) passes over older files only where control is damaged.
+
+## On real nodes
+
+A tester, which was a model, stopped a leader, cancelled through another node, and resumed it alone with the peer in reach. It also killed or paused nodes as a link was resumed. All 40 cancels won.
+
+The barrier costs little. These are three alternate runs with 200,000 exports, and ten nodes on four cores of a busy machine:
+
+| | 82d4b407 | With the barrier |
+|---|---|---|
+| `courier load`, four times in each run | 0.21 to 0.35 s, median 0.24 | 0.23 to 0.35 s, median 0.30 |
+| A link on loopback, from the first credit seen to the last | 0.70, 0.56 and 0.56 s | 0.84, 0.60 and 0.59 s |
