@@ -102,3 +102,37 @@ func TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid(t *testing.T) {
 	}
 	d.ends(70, 115, 100)
 }
+
+func TestASaleThatTheFirstWalletPaidCanBePaidAgainOnceItIsWhollyRefunded(t *testing.T) {
+	for refund, want := range map[charter.Amount][3]charter.Amount{14: {98, 101, 101}, 15: {70, 115, 115}} {
+		for _, paidAtLevel2 := range []bool{true, false} {
+			d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
+			if !paidAtLevel2 {
+				d.skerry.Activate()
+			}
+			var later []func()
+			for _, stall := range []ledgertest.Member{d.ben, d.cai} {
+				d.ada.Pay(stall, 15) // Its refund must not count for the sale.
+				d.Settle()
+				d.refundNewest(stall, 15)
+				old, today := d.twoPhones(stall.Address())
+				old()
+				d.refundNewest(stall, refund)
+				later = append(later, today)
+			}
+			d.skerry.Activate()
+			for _, today := range later {
+				today()
+			}
+			d.ends(want[0], want[1], want[2])
+		}
+	}
+}
+
+func (d *disaster) refundNewest(stall ledgertest.Member, amount charter.Amount) {
+	d.Helper()
+	if got := stall.Order(order.Refund{Posting: stall.Region.Books.Posted(stall.Account), Amount: amount}).Refusal; got != ledger.Accepted {
+		d.Fatalf("the refund got %s", got.Code())
+	}
+	d.Settle()
+}

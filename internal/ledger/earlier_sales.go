@@ -54,16 +54,54 @@ func (l *Ledger) paidEarlier(o *order.Order) (paid bool, err error) {
 	return paid, nil
 }
 
-// show counts no payment that another region has sent back.
+// show counts a payment only while its payee has some of it, as [Ledger.isPaid] does.
 func (v View) show(try earlierTry) shownTry {
 	receipt, signed, found := v.Receipt(try.account, try.id)
 	if !found || receipt.Refusal != Accepted {
 		return shownTry{try, false}
 	}
-	pay, pays := signed.Body.(order.Pay)
-	if pays && pay.To.Region != v.Region() {
-		sent, _ := v.Export(pay.To.Region, receipt.Number)
-		pays = sent.State != Refunded
+	switch pay, pays := signed.Body.(order.Pay); {
+	case !pays:
+		return shownTry{try, false}
+	case pay.To.Region == v.Region():
+		return shownTry{try, !v.wasRefundedHere(try, pay)}
+	default:
+		return shownTry{try, v.standsUnfiled(try, pay, receipt.Number)}
 	}
-	return shownTry{try, pays}
+}
+
+// wasRefundedHere reports whether a local payment has been given back whole. Its receipt does not lead to its
+// payee's line, so this looks among the payee's lines of which just that sum has been refunded.
+func (v View) wasRefundedHere(try earlierTry, pay order.Pay) (refunded bool) {
+	payee := key(uint64(pay.To.Account))
+	for row := range v.Scan(refundedTable, payee, after(payee)) {
+		if !isLocalPayment(row) || v.refunded(row) != pay.Amount {
+			continue
+		}
+		WithinReach(func() {
+			line, _ := v.Posting(pay.To.Account, keyParts(refundedTable, row, 2)[1])
+			refunded = line.Order == try.id && line.Counterparty.Account == try.account
+		})
+		if refunded {
+			break
+		}
+	}
+	return refunded
+}
+
+// standsUnfiled reports whether a payment abroad has not all come back, and its payee's region knows of no sale.
+// That region judges one which named its sale, or which a migration filed.
+func (v View) standsUnfiled(try earlierTry, pay order.Pay, index uint64) bool {
+	there := pay.To.Region
+	sent, _ := v.Export(there, index)
+	if sent.State == Refunded || sent.Record.Sale != 0 || v.PredatesOpening(there, index) {
+		return false
+	}
+	export := key(uint64(there), index)
+	for row := range v.Scan(refundedTable, export, after(export)) {
+		if countParts(row) == 5 && v.refundsKept(there, index, keyParts(refundedTable, row, 5)[2], try.account) >= pay.Amount {
+			return false
+		}
+	}
+	return true
 }
