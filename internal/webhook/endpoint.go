@@ -62,10 +62,14 @@ func NewEndpoint(address, secretFile string) (*Endpoint, error) {
 // Its timeout is the longest that the convention advises.
 func newPoster() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	// Events go one at a time, so HTTP/2 gains nothing. It would keep a connection that has gone silent, which HTTP/1 drops at the timeout.
-	transport.TLSClientConfig, transport.Protocols = nil, new(http.Protocols)
-	transport.Protocols.SetHTTP1(true)
 	return &http.Client{Transport: transport, Timeout: 30 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+// leaveConnection follows an attempt that had no answer, since HTTP/2 would keep a connection that has gone silent.
+// The transport is replaced too, since its connection may not yet count as idle.
+func (e *Endpoint) leaveConnection() {
+	e.poster.CloseIdleConnections()
+	e.poster.Transport = e.poster.Transport.(*http.Transport).Clone()
 }
 
 // post makes one attempt. If that fails, it also returns how long the endpoint asks to be left alone.
@@ -89,6 +93,7 @@ func (e *Endpoint) post(ctx context.Context, id string, event Event) (time.Durat
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := e.poster.Do(request)
 	if err != nil {
+		e.leaveConnection()
 		return 0, err
 	}
 	defer response.Body.Close()

@@ -37,16 +37,7 @@ func TestAnAttemptThatIsGivenUpLeavesItsConnection(t *testing.T) {
 			<-r.Context().Done()
 		}
 	}))
-	shop.EnableHTTP2, shop.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
-	shop.StartTLS()
-	defer shop.Close()
-	endpoint, err := NewEndpoint(shop.URL, filepath.Join(t.TempDir(), "secret"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(shop.Certificate())
-	endpoint.poster.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+	endpoint := endpointOf(t, shop)
 
 	if _, err := endpoint.post(first, "1", Event{}); err == nil {
 		t.Fatal("the first attempt was answered")
@@ -57,4 +48,34 @@ func TestAnAttemptThatIsGivenUpLeavesItsConnection(t *testing.T) {
 	if silent := <-from; <-from == silent {
 		t.Error("the second attempt used the connection that had gone silent")
 	}
+}
+
+func TestAShopThatTakesOnlyHTTP2IsServed(t *testing.T) {
+	shop := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor != 2 {
+			w.WriteHeader(http.StatusHTTPVersionNotSupported)
+		}
+	}))
+	endpoint := endpointOf(t, shop)
+	for range 2 {
+		if _, err := endpoint.post(t.Context(), "1", Event{}); err != nil {
+			t.Error(err)
+		}
+		endpoint.leaveConnection()
+	}
+}
+
+// endpointOf starts a shop that offers both versions of HTTP.
+func endpointOf(t *testing.T, shop *httptest.Server) *Endpoint {
+	shop.EnableHTTP2, shop.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	shop.StartTLS()
+	t.Cleanup(shop.Close)
+	endpoint, err := NewEndpoint(shop.URL, filepath.Join(t.TempDir(), "secret"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(shop.Certificate())
+	endpoint.poster.Transport.(*http.Transport).TLSClientConfig = &tls.Config{RootCAs: roots}
+	return endpoint
 }
