@@ -253,6 +253,7 @@ func (s *session) findAccount(key heldKey) (*actor, error) {
 }
 
 // findPurse gives an actor the one of some accounts that is a purse of its key's own account.
+// If none is, the actor comes back as it was, beside the error.
 func (s *session) findPurse(traveller *actor, addresses []string) (*actor, error) {
 	for _, written := range addresses {
 		address, err := s.charter.ParseAddress(written)
@@ -270,9 +271,9 @@ func (s *session) findPurse(traveller *actor, addresses []string) (*actor, error
 	}
 	none := failf("the key %s has no account in %s that is a purse of %s", traveller.key.name, traveller.region.Name, traveller.key.Account)
 	if len(addresses) > 0 {
-		return nil, none.hinting("a travel purse opens when its first money arrives. To use %s, name it with --account", strings.Join(addresses, " or "))
+		return traveller, none.hinting("a travel purse opens when its first money arrives. To use %s, name it with --account", strings.Join(addresses, " or "))
 	}
-	return nil, none.hinting("a travel purse opens when its first money arrives, by link or by boat")
+	return traveller, none.hinting("a travel purse opens when its first money arrives, by link or by boat")
 }
 
 func (s *session) checkPurse(key heldKey, purse client.Account) error {

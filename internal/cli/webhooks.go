@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/webhook"
@@ -21,22 +22,27 @@ type webhooksCommand struct {
 	State string `placeholder:"DIR" help:"Keeps the secret and what has been sent. Each endpoint needs its own. Default: webhooks/ADDRESS in --dir."`
 }
 
-func (c webhooksCommand) Run(s *session, member *actor) error {
-	forwarder := webhook.Forwarder{Ledger: member.Client, IsForgotten: s.isForgottenBy(member), Log: s.serviceLog(slog.LevelInfo, false)}
-	present, err := s.awaitForwarded(member, "", forwarder.Log)
-	if present == nil {
+func (c webhooksCommand) Run(s *session) error {
+	member, err := s.member()
+	if member == nil {
 		return err
+	}
+	forwarder := webhook.Forwarder{Ledger: member.Client, IsForgotten: s.isForgottenBy(member), Log: s.serviceLog(slog.LevelInfo, false)}
+	var present *client.Account
+	if err == nil {
+		present, err = s.awaitForwarded(member, "", forwarder.Log)
+	}
+	if present == nil {
+		return cmp.Or(c.takeBackWithoutAccount(s, member, &forwarder), err)
 	}
 	dir, err := c.makeStateDir(s, member, present)
 	if err != nil {
 		return err
 	}
-	secretFile := filepath.Join(dir, "secret")
-	if forwarder.Endpoint, err = webhook.NewEndpoint(c.URL, secretFile); err != nil {
+	if err := c.useState(&forwarder, dir); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.stderr, "The shop checks each webhook with the secret in %s\n", secretFile)
-	forwarder.Dir = filepath.Join(dir, "sent")
+	fmt.Fprintf(s.stderr, "The shop checks each webhook with the secret in %s\n", filepath.Join(dir, secretFile))
 	for {
 		var accounts []webhook.Account
 		for _, written := range forwardedWith(present) {
@@ -64,6 +70,28 @@ func (c webhooksCommand) Run(s *session, member *actor) error {
 	}
 }
 
+func (c webhooksCommand) useState(forwarder *webhook.Forwarder, dir string) (err error) {
+	forwarder.Dir = filepath.Join(dir, "sent")
+	forwarder.Endpoint, err = webhook.NewEndpoint(c.URL, filepath.Join(dir, secretFile))
+	return err
+}
+
+// takeBackWithoutAccount is for a key that can read no account in the region, since a restore may have forgotten its only one.
+func (c webhooksCommand) takeBackWithoutAccount(s *session, member *actor, forwarder *webhook.Forwarder) error {
+	var addresses []string
+	if member.account != charter.Treasury { // which is also the number of a purse that was not found
+		addresses = append(addresses, s.addressOf(member))
+	}
+	dir := cmp.Or(c.State, s.earlierStateDir(addresses, noteOfPurses(member.key.Account, member)))
+	if dir == "" || !exists(filepath.Join(dir, secretFile)) {
+		return nil
+	}
+	if err := c.useState(forwarder, dir); err != nil {
+		return err
+	}
+	return forwarder.TakeBackForgotten(s.ctx)
+}
+
 // isForgottenBy needs no right to read the account. It says no of an address that is not the region's.
 func (s *session) isForgottenBy(member *actor) func(context.Context, string) (bool, error) {
 	return func(_ context.Context, written string) (bool, error) {
@@ -80,19 +108,23 @@ func (s *session) isForgottenBy(member *actor) func(context.Context, string) (bo
 
 // makeStateDir notes whose purses a directory is for, since after a restore no purse may lead to it.
 func (c webhooksCommand) makeStateDir(s *session, member *actor, account *client.Account) (string, error) {
-	note := fmt.Sprintf("purse of %s in %s", account.Home, member.region.Name)
-	dir := cmp.Or(c.State, s.earlierStateDir(account, note), s.path("webhooks", account.Address))
+	note := noteOfPurses(account.Home, member)
+	dir := cmp.Or(c.State, s.earlierStateDir(forwardedWith(account), note), s.path("webhooks", account.Address))
 	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil || account.Home == "" {
 		return dir, err
 	}
 	return dir, durable.WriteFile(filepath.Join(dir, purseNote), []byte(note), 0o600)
 }
 
-const purseNote = "purse"
+const purseNote, secretFile = "purse", "secret"
+
+func noteOfPurses(home string, member *actor) string {
+	return fmt.Sprintf("purse of %s in %s", home, member.region.Name)
+}
 
 // earlierStateDir keeps to the directory of a purse that has been replaced or forgotten, since the shop has its secret.
-func (s *session) earlierStateDir(account *client.Account, note string) string {
-	for _, address := range slices.Backward(forwardedWith(account)) {
+func (s *session) earlierStateDir(addresses []string, note string) string {
+	for _, address := range slices.Backward(addresses) {
 		if dir := s.path("webhooks", address); exists(dir) {
 			return dir
 		}
