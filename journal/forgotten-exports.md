@@ -57,6 +57,7 @@ A charge makes room only if its export is later than the start of the present co
 That stops the first of the two ways in which the earlier attempt passed the cap. The second was a forgotten `cap` order. The books then go on with the count before it, and the net inflow of that whole count stays within the cap.
 
 At first only a proved charge had the date. The search found `older:1 runbook older:2`, where the peer holds the export only as a correction, and has no proof. So corrections keep the date, and confirmations give it.
+A longer search found a credit that came after the pair was reconciled, when the peer's next restore brought back what both had forgotten. So a dated correction counts whenever it is booked.
 The adversary then forged an export dated after the year 9999, which made the trustees' order unreadable. The field now takes any date.
 
 ## A purse that was sent home

@@ -356,8 +356,8 @@
 // cap is set again, delivering a stranded export makes no room, since the lost history may have
 // counted it. Other deliveries do. A count under the charter's cap stays as the books have it.
 // From level 3 that cap has no room until the pair is reconciled or the cap renewed, and what corrections
-// credit meanwhile counts against it. From the switch to level 4, what they charge for an export that was
-// made since the count began is taken off it. A pair that a lift returns to the charter's cap counts as full.
+// credit meanwhile counts against it. From the switch to level 4, any correction that credits a payee or charges
+// a payer counts if its export was made since the count began, unless the cap counts as full. A pair that a lift returns to the charter's cap counts as full.
 //
 // The source learns which are held from the destination's statement. Once it has every control
 // record that the statement counts, an export which that statement acknowledges, and which is still

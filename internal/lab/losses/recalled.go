@@ -15,9 +15,13 @@ func (w *world) judgeRecalled() {
 	if !w.forwards() || asked <= lastStep(w.all("load", "allow")) {
 		return
 	}
+	var stays charter.Amount
+	if w.thief.waived && w.thief.minted > 0 { // A forged load that the trustees let stand is a load like any other.
+		stays = w.thief.minted + w.given()
+	}
 	purses, _ := w.purses()
 	for _, purse := range purses {
-		demand(w.balance(purse) == 0, "purse: money is stranded in it after a recall", purse.Account, w.balance(purse))
+		demand(w.balance(purse) <= stays, "purse: money is stranded in it after a recall", purse.Account, w.balance(purse))
 	}
 }
 

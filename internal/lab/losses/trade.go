@@ -46,7 +46,11 @@ func (w *world) judgeRoom() {
 		}
 		trial.trade(from, max(tradeCap-trial.netInflow(to), 0)+1)
 		trial.settle()
-		demand(trial.netInflow(to) <= tradeCap, "caps: more came in than the charter allows", to, trial.netInflow(to))
+		most := tradeCap
+		if f := w.fate(to); f.rolledBack { // A region that goes back unawares can fill the cap again. It must then take no more.
+			most = min(max(taken, tradeCap), tradeCap*charter.Amount(1+f.setbacks))
+		}
+		demand(trial.netInflow(to) <= most, "caps: more came in than the charter allows", to, trial.netInflow(to))
 	}
 	w.announce(w.region(holder), w.SetInflowCap(charter.MaxAmount))
 	w.settle()
