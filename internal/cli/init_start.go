@@ -40,8 +40,10 @@ func (c initStartCommand) Run(s *session) error {
 		return err
 	}
 	// A region gets its lineage once all five founders have met.
-	if !c.Remote.ByHand && len(byLineage(askNodes(s.ctx, region))) == 0 {
-		if err := c.launch(s, inventory.Of(name), file); err != nil {
+	haveMet := func() bool { return len(byLineage(askNodes(s.ctx, region))) > 0 }
+	if !c.Remote.ByHand && !haveMet() {
+		// Those that an earlier run started may meet at any moment, and then refuse to found it again.
+		if err := c.launch(s, inventory.Of(name), file); err != nil && !haveMet() {
 			return err
 		}
 	}
