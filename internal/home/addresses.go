@@ -102,6 +102,11 @@ func CheckAddresses(region *charter.Region, network []charter.Region) error {
 	return nil
 }
 
+// IsRehearsal reports whether a node's settings say so, or no other machine can reach its region.
+func (c Config) IsRehearsal(region *charter.Region) bool {
+	return c.Rehearsal || !slices.ContainsFunc(region.Nodes, func(node charter.Node) bool { return !isLocal(node) })
+}
+
 func isLocal(node charter.Node) bool {
 	host, _, _ := parseAddress(node.Peer)
 	ip, err := netip.ParseAddr(host)
