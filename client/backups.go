@@ -86,7 +86,7 @@ func (c *Client) AcceptContradiction(ctx context.Context) error {
 	return err
 }
 
-// FollowLog, FollowBase and Contradict need a follower's key, and a Client that is pinned.
+// FollowLog, FollowBase, Contradict and ExchangeGrant need a follower's key, and a Client that is pinned.
 // What they send and return is for "islandline backup follow" alone, and may change with any release.
 func (c *Client) FollowLog(ctx context.Context, request json.RawMessage) ([]byte, error) {
 	return c.fetch(ctx, followersRequest("log", request))
@@ -101,6 +101,11 @@ func (c *Client) FollowBase(ctx context.Context, request json.RawMessage) (io.Re
 func (c *Client) Contradict(ctx context.Context, request json.RawMessage) error {
 	_, err := c.fetch(ctx, followersRequest("contradiction", request))
 	return err
+}
+
+// ExchangeGrant is described at FollowLog.
+func (c *Client) ExchangeGrant(ctx context.Context, sealed []byte) ([]byte, error) {
+	return c.fetch(ctx, followersRequest("grant", sealed))
 }
 
 func followersRequest(name string, body json.RawMessage) *request {

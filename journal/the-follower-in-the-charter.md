@@ -18,16 +18,15 @@ the backup keys, a stand-in, and that the follower is given up. A model drew up 
 | The activation's entry carries the follower | A restore can activate a ledger with no such entry. So the grant holds until the leader has copied it to the ledger, which leaves no gap either way |
 | A follower that was given up returns at its first call | One with a full disk would stop the region again at once. It must first copy the entry that gave it up |
 | A region founded with `--no-follower` has no alarm | That choice is soon forgotten. `status --wait` passes over the alarm, since nodes must still be restarted |
-| A setting that ends the alarm | Older programs refuse new settings, and the rigs mix programs. They set `ISLANDLINE_NO_FOLLOWER`, which only a rehearsal should give a node |
+| A setting that ends the alarm | Older programs refuse new settings, and the rigs mix programs. They set `ISLANDLINE_NO_FOLLOWER`, which only a rehearsal's node heeds |
 
 ## What went
 
-The [sealed grant](the-follower-keeps-its-grant.md) went, with its route and its file. The ledger or the charter now outlasts a restore.
+The [sealed grant](the-follower-keeps-its-grant.md) is not used from level 4. The ledger or the charter now outlasts a restore.
 Its other job was to show a rollback to before the follower was named. The proof that the follower already holds of its last entry does that, whoever brings it.
 That proof left out the entry's hash, and two histories often share a term. From level 4 it covers the hash too. To believe an unproved hash would let a dismissed follower stop the region.
 
-Ancestry and lapse stay below level 4, in `level3_grants.go`, since those nodes must agree with release 0.3. They go with that level.
-Without the seal, a region of level 3 that is restored onto older homes needs `backup allow` again, as its manual always said.
+Ancestry, lapse and the seal stay below level 4, in `level3_grants.go` and `level3_seal.go`. They go with that level.
 
 ## A follower that gets nowhere
 
@@ -46,3 +45,13 @@ Any claim used to end an absence. Now only one does that goes further than all b
 | `recover` took last night's backup though the follower's copy existed | It needs `--follower-lost` if the charter or the backup names a follower | To ask it of every region would have broken scripts for no gain |
 | A virtual machine booted from a snapshot believed its mark | With no `generation_file`, the mark is bound to the kernel's id of the boot. It still covers a crash | Dropping the mark would have left the old one to be erased before any `vouch`. A snapshot that is resumed with its memory is still believed |
 | `cp -al` of the copy rotted, since `reached.json` is written in place | A note with a second name is replaced, and not written over | Replacing it always would add a sync of the directory to every poll |
+
+## What a tester found
+
+The tester was a model.
+
+| Found | Now |
+|---|---|
+| The seal was first deleted at every level. So merely to install the program weakened a region of level 3. After a restore onto older homes it refused its follower, with only a warning, or encrypted to a backup key that had been dropped. A rollback to before the grant showed only if the terms differed | The seal is back below level 4, with its tests |
+| `ISLANDLINE_NO_FOLLOWER` is also how `--no-follower` is given to a founding, and it ended the alarm of any node that inherited it | A node heeds it only with the setting `rehearsal`, or if its whole region is on loopback |
+| `init start` looked for a running region and then founded it. One that opened in between was refused as "already running" | It looks again if the founding fails |

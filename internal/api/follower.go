@@ -30,6 +30,8 @@ func (s *Server) addFollowerRoutes() {
 		func(ctx context.Context, _ *struct{}) (done, error) { return done{}, s.node.NoteBackup(ctx) })
 	serve(s, s.operating("POST /v1/backup/accept", "acceptContradiction", "Certify again, without what only the follower holds"), s.acceptContradiction)
 
+	s.handle(route{pattern: "POST /v1/follower/grant", name: "exchangeGrant", summary: "Show the follower's sealed grant, and fetch the newest",
+		access: member, takes: binaryType, gives: binaryType}, s.exchangeGrant)
 	s.handle(route{pattern: "POST /v1/follower/log", name: "followLog", summary: "Fetch the follower's next entries, encrypted",
 		access: member, takes: binaryType, gives: binaryType}, forFollower(s, smallBody, s.feedLog))
 	s.handle(route{pattern: "POST /v1/follower/base", name: "followBase", summary: "Stream the follower a new base, encrypted",
@@ -65,8 +67,29 @@ func (s *Server) refuseStranger(ctx context.Context, w http.ResponseWriter, r *h
 			return err
 		}
 	}
+	return s.notFollower()
+}
+
+func (s *Server) notFollower() error {
 	return refuse(client.CodeForbidden, "this key is not the backup follower of %s, or the nodes have no backup key to encrypt its copy to", s.region().Name).
 		hint(`an operator runs "islandline backup allow"`)
+}
+
+// exchangeGrant checks the key last, since the grant may be what allows it.
+func (s *Server) exchangeGrant(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
+	kept, err := s.readBody(w, r, maxGrant+smallBody)
+	if err != nil {
+		return err
+	}
+	newest, err := s.node.ExchangeGrant(ctx, bearer(ctx), kept)
+	if err != nil {
+		return err
+	} else if !s.node.IsFollower(bearer(ctx)) {
+		return s.notFollower()
+	}
+	w.Header()["Content-Type"] = binaryHeader
+	_, _ = w.Write(newest) // The follower asks again.
+	return nil
 }
 
 func (s *Server) feedLog(ctx context.Context, w http.ResponseWriter, asked backup.Request) error {

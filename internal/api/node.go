@@ -83,6 +83,7 @@ type backupSource interface {
 	NoteBackup(ctx context.Context) error
 	BackupStatus() *client.BackupStatus
 	AllowFollower(ctx context.Context, grant client.FollowerGrant) error
+	ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error)
 	HeedStranger(ctx context.Context, asked backup.Request) error
 	FollowerIsMissed() bool
 	IsFollower(key charter.Key) bool

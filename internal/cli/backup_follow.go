@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -74,10 +75,11 @@ func (c followBackupCommand) follow(s *session, by *actor, dir backup.Dir, site 
 	if err != nil {
 		return failf("cannot keep a copy in %s: %v", c.Into, err)
 	}
+	grant := readKeptGrant(s.path(fmt.Sprintf(grantForm, by.region.Name)), log)
 	patience := new(pollPatience)
 	var nodes []backup.Node
 	for i := range by.Nodes() {
-		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, patience: patience, failed: failed})
+		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience, failed: failed})
 	}
 	follower.Run(s.ctx, nodes, log)
 	return follower.Close()
@@ -147,21 +149,35 @@ func (p *pollPatience) note(err error, timedOut bool) {
 	}
 }
 
+// grantInterval is how soon the follower learns of a new grant that changes nothing for it.
+const grantInterval = time.Second
+
 type followedNode struct {
 	session  *session
 	pinned   *client.Client
 	site     string
+	grant    *keptGrant
 	patience *pollPatience
 	failed   chan<- struct{}
+	// The grants were last exchanged for a poll at this time, and under these recipients.
+	exchanged time.Time
+	keyID     string
 }
 
 func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
-	asked.Site = n.site
-	request, _ := json.Marshal(asked)
-	answer, err = n.pinned.FollowLog(ctx, request)
+	if asked.KeyID != n.keyID || time.Since(n.exchanged) > grantInterval {
+		n.exchanged, n.keyID = time.Now(), asked.KeyID
+		err = n.grant.exchange(ctx, n.pinned)
+	}
+	if err == nil {
+		asked.Site = n.site
+		request, _ := json.Marshal(asked)
+		answer, err = n.pinned.FollowLog(ctx, request)
+	}
 	if n.patience.note(err, ctx.Err() != nil); err != nil {
+		n.exchanged = time.Time{}
 		select {
 		case n.failed <- struct{}{}:
 		default:
@@ -173,6 +189,9 @@ func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 	request, _ := json.Marshal(asked)
 	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) {
+		if err := n.grant.exchange(ctx, n.pinned); err != nil {
+			return nil, err
+		}
 		return n.pinned.FollowBase(ctx, request)
 	})
 }
@@ -180,6 +199,9 @@ func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 func (n *followedNode) Contradict(entry consensus.Cursor) error {
 	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
 	defer cancel()
+	if err := n.grant.exchange(ctx, n.pinned); err != nil {
+		return err
+	}
 	request, _ := json.Marshal(entry)
 	return n.pinned.Contradict(ctx, request)
 }

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -46,7 +48,8 @@ type followerProgress struct {
 // following is a node's side of its region's backup follower.
 type following struct {
 	advanced broadcast.Signal
-	withheld sync.Map // of a certificate.Stream, a *withheldCheckpoint
+	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
+	withheld sync.Map                    // of a certificate.Stream, a *withheldCheckpoint
 	shown    shownEntry
 	naming   sync.Mutex // keeps named from going back to an older reading
 

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `node.TestADismissalOutlastsItsOperatorAndOneNodesNotes`, `node.TestADismissalThatTheBackupHoldsOutlastsARestoreOntoOlderHomes`
+- Test: `node.TestADismissalOutlastsItsOperatorAndOneNodesNotes`, `node.TestADismissalThatTheBackupHoldsOutlastsARestoreOntoOlderHomes`, `node.TestAGrantMadeAfterARollbackBeatsAForgottenOneOfAnyNumber`
 
 ## How it showed
 

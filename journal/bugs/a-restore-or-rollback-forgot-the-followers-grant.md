@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `follower_grant.txtar`, `node.TestEachLineageAwaitsTheChartersFollowerFromItsFirstEntry`
+- Test: `follower_grant.txtar`, `node.TestAFollowerBringsBackItsGrantAndNoOlderOne`, `node.TestEachLineageAwaitsTheChartersFollowerFromItsFirstEntry`
 
 ## How it showed
 

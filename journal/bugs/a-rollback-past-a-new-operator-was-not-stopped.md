@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `node.TestAFollowerThatARollbackMadeAStrangerStillShowsIt`
+- Test: `node.TestAFollowerThatARollbackMadeAStrangerStillShowsIt`, `node.TestARollbackToBeforeTheFollowersOperatorWasAppointedStopsCertifying`
 
 ## How it showed
 
