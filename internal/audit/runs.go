@@ -67,6 +67,7 @@ func (d *deep) takeTurn(r *ruling, of run) uint64 {
 
 func (d *deep) payRun(r *ruling, body order.PayRun) {
 	d.maySpend(r)
+	d.forbid(r, d.past4 && r.by.purse != nil, "a travel purse pays no payroll")
 	of := run{d.firstPurse(r.Account), body.Run}
 	place := d.takeTurn(r, of)
 	if d.runs.numbers[of] == 0 {

@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -121,5 +122,33 @@ func TestTheDeepAuditFindsARunThatWasTamperedWithOrPaidTwice(t *testing.T) {
 			n.gets(n.approve(n.draft(n.wages(0, 10))), ledger.Accepted)
 			finds(audit.ForbiddenOrder)
 		}
+	}
+}
+
+func TestTheDeepAuditFindsARunThatAPursePaidAtLevel4(t *testing.T) {
+	n := &limited{T: t, Network: ledgertest.NewAtLevel3(2)}
+	n.skerry, n.holm = n.Ledgers[0], n.Ledgers[1]
+	n.ben, n.cai = n.skerry.Member("ben", 1000), n.holm.Member("cai", 0)
+	n.ben.Order(order.LoadPurse{Region: n.holm.ID, Amount: 100})
+	n.Settle()
+	wages := func(run string, follows uint64) ledger.Receipt {
+		return n.ben.In(n.holm).Order(order.PayRun{Run: run, Follows: follows, Rows: []order.RunRow{{To: n.cai.Address(), Amount: 10}}})
+	}
+	n.gets(wages("april", 0), ledger.Accepted)
+	atLevel3 := n.holm.Books.Clone()
+	n.holm.Activate()
+	n.gets(wages("may", 1), ledger.NotForVisitors)
+	n.isSound()
+
+	// These books say that they had activated, and have paid as if they had not.
+	const levelTable ledger.Table = 60
+	activated := n.holm.Books
+	n.holm.Restart(atLevel3)
+	n.gets(wages("may", 1), ledger.Accepted)
+	for key, row := range activated.Scan(levelTable, nil, nil) {
+		n.holm.Books.Put(levelTable, key, row)
+	}
+	if found := n.findings(); !slices.Contains(codes(found), audit.ForbiddenOrder) {
+		t.Errorf("the findings are %v", found)
 	}
 }
