@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -184,6 +185,9 @@ func (p *Payroll) addDraft(found *past, draft *order.Signed) {
 	}
 }
 
+// periodLabel ends a memo such as "Wages [May]", which is compared both with it and without.
+var periodLabel = regexp.MustCompile(`\[[^[]*\]$`)
+
 // addUnnamed takes a payment that is in no run that is listed. Before its region had runs, and until
 // the proposals of that time had lapsed, a payroll's row could look like any payment. So can one of a run that is too far down the list.
 func (found *past) addUnnamed(id order.ID, paid earlierPayment) {
@@ -192,6 +196,10 @@ func (found *past) addUnnamed(id order.ID, paid earlierPayment) {
 	isUnlisted := len(found.Orders) == client.MaxPage && paid.Time <= found.Orders[client.MaxPage-1].Time
 	paid.mayBeOfAPayroll = isMarked || predatesRuns || isUnlisted && paid.Time > found.began()-Lately
 	found.outside = append(found.outside, paid)
+	if label := periodLabel.FindString(paid.Memo); label != "" {
+		paid.memo = fold(strings.TrimSuffix(paid.Memo, label))
+		found.outside = append(found.outside, paid)
+	}
 }
 
 // isRecent reports whether an account was opened within doubtAfterRestore.

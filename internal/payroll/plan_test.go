@@ -409,7 +409,9 @@ func TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays(t *testing.T) {
 func TestAMemoThatEndsInBracketsHoldsItsRow(t *testing.T) {
 	o := newOffice(t, ledgertest.New(2))
 	o.payer.Order(order.Pay{To: o.members["ann"].Address(), Amount: 10_00, Memo: "Wages[May]"})
-	o.plan("May", "ann,11,Wages[May] ann,12,wages(may) ann,13,Nets[May]", "", similar, similar, due)
+	o.plan("May", "ann,11,Wages[May] ann,12,Wages ann,13,Nets[May] ann,14,wages(may)", "", similar, similar, due, similar)
+	o.network.Now += 30 * day
+	o.plan("May", "ann,10,Wages ann,12,Wages", "", similar, due)
 }
 
 func TestABatchIsRefusedOnlyIfItRepeatsWhatARunHasLatelySent(t *testing.T) {
