@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -31,7 +32,7 @@ func (t Table) checkAmountIsClear(header Row, records []Row, places []int) error
 	case header.Cells == nil:
 		return t.checkNoRivalFigures(records, places)
 	case slices.ContainsFunc(places[len(t.Columns):], func(unused int) bool { return unused < places[amount] }):
-		if err := checkRowsFillHeader(header, records); err != nil {
+		if err := cmp.Or(checkRowsFillHeader(header, records), checkRowsAreNotShifted(records, places[amount], places[amount+1])); err != nil {
 			return err
 		}
 	}
@@ -61,6 +62,22 @@ func checkRowsFillHeader(header Row, records []Row) error {
 		if len(record.Cells) != len(header.Cells) && slices.Contains(record.afterComma, true) {
 			return fmt.Errorf("line %d: it has %d cells and the header has %d, so its amount may be out of place. A cell with a comma in it needs quotes",
 				record.Line, len(record.Cells), len(header.Cells))
+		}
+	}
+	return nil
+}
+
+// checkRowsAreNotShifted is for a row that has such a comma, and fills the header only because it leaves out its last cell.
+// Its amount then stands where words are expected.
+func checkRowsAreNotShifted(records []Row, at, memo int) error {
+	if at+1 != memo && isMostlyFigures(records, at+1) {
+		return nil
+	}
+	for _, record := range records {
+		for i := 1; i < at && isFigure(record.cell(at+1)); i++ {
+			if both := record.cell(i-1) + "," + record.cell(i); record.afterComma[i-1] && record.afterComma[i] && splitAmount.MatchString(both) {
+				return fmt.Errorf("line %d: %q may be one figure with a comma in it, which would put the amount out of place. Leave the comma out, or if they are two, put one in quotes", record.Line, both)
+			}
 		}
 	}
 	return nil
