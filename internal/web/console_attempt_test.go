@@ -1,10 +1,12 @@
 package web_test
 
 import (
+	"encoding/json"
 	"strconv"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -72,4 +74,50 @@ func TestARequestForMoneyBackWhoseAnswerIsLostIsSentOnce(t *testing.T) {
 	treasurer.see("Asked.")
 	treasurer.hasSigned("1")
 	ann.holds(12_01)
+}
+
+func TestOnePaymentThatIsEnteredAnewAfterAReloadIsMadeOnce(t *testing.T) {
+	for name, arrivesFirst := range map[string]bool{"it had arrived": true, "it arrives last": false} {
+		t.Run(name, func(t *testing.T) {
+			w := rough(t)
+			ann, treasurer := w.openAccount(t, "Ann"), w.console(t, "skerry-treasurer")
+			treasurer.see("Treasury")
+			treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
+			treasurer.loseAnswers(arrivesFirst)
+			treasurer.press("Pay 1 payment")
+			treasurer.see("It may have been carried out")
+			var sent []byte
+			check(t, json.Unmarshal([]byte(treasurer.read(`"[" + [...orders][0] + "]"`)), &sent))
+			treasurer.reload()
+			treasurer.see("Treasury")
+			treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
+			if arrivesFirst {
+				treasurer.see("May have been paid")
+				treasurer.lacks("Pay 1 payment")
+			} else {
+				treasurer.press("Pay 1 payment")
+				treasurer.see("Paid 7.00")
+				if _, err := w.skerry.Client().Submit(t.Context(), must(order.Parse(sent))(t)); client.CodeOf(err) != client.CodeAlreadyRun {
+					t.Errorf("the first order gets %v", err)
+				}
+			}
+			ann.holds(7_00)
+		})
+	}
+}
+
+func TestAPaymentThatMustWaitIsNotSaidToBeInDoubt(t *testing.T) {
+	w := rough(t)
+	ann, treasurer := w.openAccount(t, "Ann"), w.console(t, "skerry-treasurer")
+	treasurer.see("Treasury")
+	treasurer.reviewTreasuryPayment(ann.address, "7", "rope")
+	treasurer.await(`const real = fetch, problem = { answer: "not_now", code: "unreconciled", detail: "the trustees must reconcile" };
+		window.fetch = async (url, options) => url.includes("/v1/orders") && !window.isReconciled ? Response.json(problem, { status: 409 }) : real(url, options);
+		return true`)
+	treasurer.press("Pay 1 payment")
+	treasurer.see("The trustees must reconcile. It has not been carried out so far")
+	treasurer.await(`return (window.isReconciled = true)`)
+	treasurer.press("Send the same order again")
+	treasurer.see("Paid 7.00")
+	ann.holds(7_00)
 }

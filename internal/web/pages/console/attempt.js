@@ -13,7 +13,9 @@ import { form, note } from "/lib/parts.js";
  * @property {(done: number) => void} [progress]
  */
 
-const advice = "It may have been carried out, so do not enter it anew. The ledger takes this order only once, however often it is sent.";
+/** A region that waits to be reconciled says so only of an order that it has not decided. @param {{ code?: string }} problem */
+const advice = ({ code }) =>
+  `${code === "unreconciled" ? "It has not been carried out so far." : "It may have been carried out, so do not enter it anew."} The ledger takes this order only once, however often it is sent.`;
 
 /**
  * Signs the parts and sends them in turn. Only a receipt decides an order: any other answer may be about one copy of several.
@@ -30,7 +32,7 @@ export function attempt(signer, parts, { finish, hold, progress }) {
     while (done < parts.length) {
       const [problem] = await sendAll(signer.network, signer.key, [parts[done]], async ({ id, body }) => (signed[done] ??= await signer.sign(id, body)));
       if (problem?.receipt) return finish(problem);
-      if (problem) return hold(h("div.stack", { role: "status" }, note("bad", `${problem.message} ${advice}`), form(goOn, h("button", "Send the same order again"))));
+      if (problem) return hold(h("div.stack", { role: "status" }, note("bad", `${problem.message} ${advice(problem)}`), form(goOn, h("button", "Send the same order again"))));
       done++;
       progress?.(done);
     }
