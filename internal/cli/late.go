@@ -101,7 +101,7 @@ func (s *session) callOff(signed *order.Signed, harm string) (client.Receipt, er
 	f := s.explain(problem, signed, false, false)
 	if problem.Code == client.CodeExpired {
 		f.Message = "order called off: it had not been applied, and might " + harm + ". Nothing changed."
-		f.hinting("give it again if it is still wanted")
+		f.hinting("give it again if it is still wanted, but not under the same --id")
 	}
 	return receipt, f
 }
