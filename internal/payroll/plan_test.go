@@ -264,6 +264,7 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 	skerry.NumberFence(1)
 	skerry.Unload([][]byte{o.network.NewGeneration(1)})
 	skerry.AsTrustees(order.Reconcile{Fence: skerry.Fence().Number})
+	skerry.MarkReconciled()
 	if !isInDoubt(wages) || isInDoubt("ann,10,Wages") {
 		t.Error("after a restore, it is not just the rows abroad that are in doubt")
 	}
