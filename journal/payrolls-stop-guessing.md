@@ -31,3 +31,12 @@ Models acting as testers beat each of them, most on real nodes. A model wrote th
 ## A wrong turn
 
 The console's first attempt kept its promise open until the order was decided. The form that began it then stayed busy, which the browser tests take for a screen that has not settled.
+
+## What a tester found
+
+Another model tested it on real nodes, with a real outbox of 0.3, and read the changes to its tests.
+
+- The check of a row's length missed a row that had a comma in its gross and left out its memo. Its tax was paid. Such a row is now refused.
+- A payment by hand for "Wages [May]" no longer held a row for "Wages", and its test had been changed to agree. A memo is again compared both with its brackets and without.
+- The deep audit passed a run that a purse had paid at level 4.
+- The console said that a payment might have been made, when its region had answered that it waits for reconciliation.
