@@ -30,6 +30,9 @@ const (
 	// GateEarlierSales refuses a sale that its account paid under an id of the first two wallets, even below level 3.
 	GateEarlierSales = Level4
 
+	// GateLateWithdrawals refuses to withdraw a hand-over that has been carried out.
+	GateLateWithdrawals = Level4
+
 	// GateDatedCapCounts keeps when each count under a cap began, so that forgotten deliveries can make room in it.
 	GateDatedCapCounts = Level4
 )

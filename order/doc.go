@@ -85,6 +85,7 @@
 //   - 42, note: `errand:u8 account:u32 text draft:bytes`. Errand 0 is a search, 1 a statement, 2 a
 //     recovery and 3 an inheritance. For the last two, the draft is a `recover` with one signature,
 //     of up to 512 bytes. A recovery with no draft withdraws the one that waits. From level 2.
+//     From level 4, a withdrawal is refused as `superseded` if that one has been carried out.
 //
 // The trustees give these:
 //

@@ -58,6 +58,21 @@ func TestAFirstSignatureCountsUntilItsNoteIsReplaced(t *testing.T) {
 	}
 }
 
+func TestOfAWithdrawalAndASecondSignatureOnlyTheFirstIsAccepted(t *testing.T) {
+	n := limitTreasury(t)
+	withdraw := func() ledger.Receipt {
+		return n.skerry.Order(charter.Treasury, order.Withdrawal(n.ben.Account), n.Regions[1].Registrars[0])
+	}
+	withdrawn, signed := n.draftHandover("a thief's"), n.draftHandover("his own")
+	n.noteHandover(withdrawn, 0)
+	n.gets(withdraw(), ledger.Accepted)
+	n.gets(n.countersign(withdrawn), ledger.SignatureReplaced)
+	n.noteHandover(signed, 0)
+	n.gets(n.countersign(signed), ledger.Accepted)
+	n.gets(withdraw(), ledger.Superseded)
+	n.isSound()
+}
+
 func TestTheDeepAuditFindsARecoveryByAReplacedSignature(t *testing.T) {
 	n := limitTreasury(t)
 	mistaken := n.draftHandover("a thief's")

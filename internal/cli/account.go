@@ -253,7 +253,6 @@ func (c thawCommand) Run(s *session) error {
 		return err
 	}
 	var thaw order.Body = order.Freeze{Account: address.Account}
-	account, waiting := s.charter.FormatAddress(address), ""
 	switch {
 	case c.Last.Replaces != nil:
 		thaw = order.Replacing(*c.Last.Replaces, thaw)
@@ -261,16 +260,20 @@ func (c thawCommand) Run(s *session) error {
 		return usagef("a thaw names the freeze that it lifts, and so may be another order each time: --id needs --replaces. Nothing was sent.").
 			hinting(`"islandline resend" repeats an order that got no answer`)
 	default:
-		registry, err := by.Registry(s.patience(), address.Account)
+		thaw, err = by.Replacing(s.patience(), thaw)
 		if err != nil {
 			return err
 		}
-		thaw = order.Replacing(registry.LastFreeze, thaw)
-		if registry.Handover != nil {
-			waiting = fmt.Sprintf("\nIts %s still waits for a second registrar. To end that, run \"islandline account hand-over %s --withdraw\".", registry.Handover.Errand, account)
-		}
 	}
-	return s.sendAndReport(by, c.Order, thaw, "%s is thawed.%s", account, waiting)
+	receipt, err := s.send(by, c.Order, thaw)
+	if err != nil {
+		return err
+	}
+	account, waiting := s.charter.FormatAddress(address), ""
+	if registry, err := by.Registry(s.patience(), address.Account); err == nil && registry.Handover != nil { // It is thawed even if this read fails.
+		waiting = fmt.Sprintf("\nIts %s still waits for a second registrar. To end that, run \"islandline account hand-over %s --withdraw\".", registry.Handover.Errand, account)
+	}
+	return s.reportApplied(receipt, c.Order, thaw, "%s is thawed.%s", account, waiting)
 }
 
 func (c closeCommand) Run(s *session) error {

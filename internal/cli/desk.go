@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -192,9 +193,13 @@ func (c handOverCommand) withdraw(s *session) error {
 		return err
 	}
 	account := s.charter.FormatAddress(address)
+	tooLate := failf("too late: a second registrar has signed, and %s has been handed over.", account).
+		hinting(`to stop the new key, run "islandline account freeze %s"`, account)
 	before, err := by.Registry(s.patience(), address.Account)
 	if err != nil {
 		return err
+	} else if before.HandedTo != nil {
+		return tooLate
 	} else if before.Handover == nil {
 		if err := s.confirmCopied(by, "no hand-over of "+account+" waits"); err != nil {
 			return err
@@ -202,15 +207,16 @@ func (c handOverCommand) withdraw(s *session) error {
 		return failf("no hand-over of %s waits for a second registrar. Nothing was changed.", account).
 			hinting(`"islandline account notes" shows whether one was carried out or withdrawn`)
 	}
-	if _, err := s.note(by, order.Withdrawal(address.Account)); err != nil {
+	if _, err := s.note(by, order.Withdrawal(address.Account)); client.CodeOf(err) == client.Code(ledger.Superseded.Code()) {
+		return tooLate
+	} else if err != nil {
 		return failureOf(err).hinting("run this command again: it says if no hand-over waits any longer")
 	}
 	after, err := by.Registry(s.patience(), address.Account)
 	if err != nil {
 		return err
-	} else if after.LastRecovery != before.LastRecovery {
-		return failf("too late: a second registrar has signed, and %s has been handed over.", account).
-			hinting(`to stop the new key, run "islandline account freeze %s"`, account)
+	} else if after.LastRecovery != before.LastRecovery { // Level 3 accepts a late one.
+		return tooLate
 	}
 	return s.report(fields{"state": "withdrawn"}, "The %s of %s is withdrawn, and its first signature no longer counts.%s", before.Handover.Errand, account, s.stillFrozen(address, after))
 }

@@ -96,7 +96,7 @@ var refusals = [...]struct{ code, text string }{
 	TooManyProposals:   {"too_many_proposals", "a treasurer may make 1,024 proposals in seven days"},
 	AlreadyRun:         {"already_run", "the account has paid or proposed a payroll since this order was planned, perhaps these very rows"},
 	NeedsRun:           {"needs_run", "a payroll now names its run, and a proposal holds one order; use a program of this release. Nor may a batch give a payee just what a run has sent her within six days, or pay her at all within three hours of the upgrade"},
-	SignatureReplaced:  {"signature_replaced", "a later hand-over of the account has taken the place of this one; look the member up again"},
+	SignatureReplaced:  {"signature_replaced", "this hand-over has been withdrawn, or a later one has taken its place; look the member up again"},
 	AlreadyMember:      {"already_member", "one of those keys has opened an account of that name already; run the command again for the others"},
 	NeedsLimit:         {"needs_limit", "that key may pay only while the account has a daily limit"},
 	NeedsTime:          {"needs_time", "a refund must give the time of its line, since a rollback gives a line's number to another payment"},

@@ -74,6 +74,26 @@ func TestAThawLeavesAHandOverWaitingUntilItIsWithdrawn(t *testing.T) {
 	}
 }
 
+func TestAWithdrawalThatTheSecondSignatureOvertakesIsTooLate(t *testing.T) {
+	w := calm(t)
+	una, phone := w.openAccount(t, "Una"), filepath.Join(t.TempDir(), "phone.pub")
+	check(t, os.WriteFile(phone, []byte(charter.NewSecret().Key().String()), 0o600))
+	w.run(t, "account", "hand-over", "--as", "skerry-registrar-1", una.address, phone)
+	console := w.console(t, "skerry-registrar-1")
+	console.see("Members")
+	console.goTo("member?address=" + una.address)
+	console.holdOrders()
+	console.press("Withdraw the recovery")
+	console.await(`return window.isHeld`)
+	w.run(t, "account", "hand-over", "--as", "skerry-registrar-2", una.address, phone)
+	console.await(`release(); return true`)
+	console.see("Too late")
+	console.look("late")
+	if must(w.skerry.Client().As(w.skerry.Registrars[0]).Registry(t.Context(), una.account))(t).HandedTo == nil {
+		t.Error("the registry has forgotten the hand-over")
+	}
+}
+
 func TestAnAccountThatIsFrozenAndClosedIsShownAsBoth(t *testing.T) {
 	w := calm(t)
 	una, console := w.enrol(t, w.skerry, "Una Twofold"), w.console(t, "skerry-registrar-1")

@@ -20,18 +20,24 @@ func TestAWalletsLimitDoesNotUndoOneThatItHasNotShown(t *testing.T) {
 	}
 }
 
-func TestAConsolesFreezeThatIsHeldUpDoesNotUndoAThaw(t *testing.T) {
-	w := calm(t)
-	una, console := w.openAccount(t, "Una"), w.console(t, "skerry-registrar-1")
-	console.see("Members")
-	console.await(`location.hash = %s; return true`, "member?address="+una.address)
-	console.see("Freeze the account")
-	console.await(`const real = fetch, released = new Promise((resolve) => (window.release = resolve));
+// holdOrders has a member's page in the console set `isHeld` at its next order, and send nothing until `release()`.
+func (b tab) holdOrders() {
+	b.Helper()
+	b.see("Save the card") // Reading the card is an order too, which must not be the one held.
+	b.await(`const real = fetch, released = new Promise((resolve) => (window.release = resolve));
 		window.fetch = async (url, options) => {
 			if (url.includes("/v1/orders")) await ((window.isHeld = true), released);
 			return real(url, options);
 		};
 		return true`)
+}
+
+func TestAConsolesFreezeThatIsHeldUpDoesNotUndoAThaw(t *testing.T) {
+	w := calm(t)
+	una, console := w.openAccount(t, "Una"), w.console(t, "skerry-registrar-1")
+	console.see("Members")
+	console.await(`location.hash = %s; return true`, "member?address="+una.address)
+	console.holdOrders()
 	console.press("Freeze the account")
 	console.await(`return window.isHeld`)
 	desk := w.skerry.Client().As(w.skerry.Registrars[1])

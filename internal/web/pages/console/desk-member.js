@@ -74,7 +74,7 @@ export async function thaw(app, { address, account, last_freeze }) {
 /** A second registrar may have signed since the page was drawn. @param {Console} app @param {Held} held */
 async function withdraw(app, { address, account, last_recovery }) {
   const isTooLate = async () => (await readMember(app, address)).last_recovery !== last_recovery;
-  if (!(await isTooLate())) await give(app, bodies.withdrawHandover(account));
+  if (!(await isTooLate())) await give(app, bodies.withdrawHandover(account)).catch((problem) => problem.code === "superseded" || Promise.reject(problem));
   if (await isTooLate()) throw new Error("Too late: a second registrar has signed, and the account has been handed over. To stop the new key, freeze the account.");
 }
 
