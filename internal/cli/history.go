@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/mistake"
 )
 
 type historyCommand struct {
@@ -82,7 +83,7 @@ const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) error {
 	number := s.charter.Currency.Number
-	memo := oneLine(line.Memo)
+	memo := oneLine(mistake.MemoOn(line))
 	if line.Name != "" {
 		memo = fmt.Sprintf("(%s) %s", oneLine(line.Name), memo)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -89,10 +90,23 @@ type returnRequest struct {
 	Payment client.Line    `json:"payment"`
 	Asked   charter.Time   `json:"asked"`
 	Left    charter.Amount `json:"left"`
-	// PaidSince may have repaid it by hand.
-	PaidSince charter.Amount `json:"paid_since"`
-	party     string
-	named     client.About
+	// PaidSince is what this account has paid that may have repaid it by hand.
+	PaidSince  charter.Amount `json:"paid_since"`
+	repayments []*mistake.Payment
+	payment    *mistake.Payment
+}
+
+// warning names the newest of some payments that may have repaid it.
+func (r returnRequest) warning(s *session, repayments []*mistake.Payment) string {
+	last := repayments[len(repayments)-1]
+	words := fmt.Sprintf("you have paid %s %s since that payment", last.Party, s.money(last.Left))
+	if last.Party != r.payment.Party {
+		words += ", and that account may be the payer's too"
+	}
+	if len(repayments) > 1 {
+		words += fmt.Sprintf(" (the last of %d such payments)", len(repayments))
+	}
+	return words + ". If that was this money, returning it pays them twice."
 }
 
 // openRequests returns those that have not been met, newest first.
@@ -102,7 +116,11 @@ func (s *session) openRequests(payee *actor) ([]returnRequest, error) {
 	for _, payment := range slices.Backward(payments) {
 		at := slices.IndexFunc(payment.Asked, func(asked charter.Time) bool { return asked-payment.Time <= claimLife && now-asked < claimLife })
 		if at >= 0 && payment.Amount > 0 && payment.Left > 0 {
-			requests = append(requests, returnRequest{*payment.Line, payment.Asked[at], payment.Left, payment.PaidSince(payments), payment.Party, payment.Named})
+			request := returnRequest{Payment: *payment.Line, Asked: payment.Asked[at], Left: payment.Left, repayments: payment.Repayments(payments, nil), payment: payment}
+			for _, repayment := range request.repayments {
+				request.PaidSince += repayment.Left
+			}
+			requests = append(requests, request)
 		}
 	}
 	return requests, err
@@ -119,11 +137,13 @@ func (listRequestsCommand) Run(s *session, payee *actor) error {
 		return s.report([]returnRequest{}, "Nobody has asked for a payment back.")
 	}
 	var p page
-	p.line("line\tpaid\tby\t\t%15s\t%15s\tasked\tmemo", "to return", "paid them since")
+	p.line("line\tpaid\tby\t\t%15s\tasked\tmemo", "to return")
 	for _, request := range open {
 		paid := request.Payment
-		p.line("%s\t%s\t%s\t%s\t%15s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), request.party, oneLine(paid.Name),
-			s.charter.Currency.Number(request.Left), s.charter.Currency.Number(request.PaidSince), when(request.Asked), oneLine(paid.Memo))
+		p.line("%s\t%s\t%s\t%s\t%15s\t%s\t%s", paid.Cursor(), when(paid.Time), request.payment.Party, oneLine(paid.Name), s.charter.Currency.Number(request.Left), when(request.Asked), oneLine(paid.Memo))
+		if len(request.repayments) > 0 {
+			fmt.Fprintf(s.stderr, "Line %s: %s\n", paid.Cursor(), request.warning(s, request.repayments))
+		}
 	}
 	return s.report(open, "%s", &p)
 }
@@ -144,16 +164,44 @@ func (c giveBackCommand) Run(s *session, payee *actor) error {
 		return usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).hinting(`"islandline refund" returns any payment`)
 	}
 	payment, left := open[at].Payment, open[at].Left
-	if since := open[at].PaidSince; since > 0 {
-		return usagef("you have paid %s %s since that payment. If that was this money, returning it pays them twice. Nothing was sent.", open[at].party, s.money(since)).
-			hinting(`if it was for something else, run "islandline refund %s %s"`, c.Line, s.charter.Currency.Number(left))
+	if err := s.checkNotRepaid(payee, open[at]); err != nil {
+		return err
 	}
 	if err := c.Named.check(s, payee, c.Spend.Order.ID, payment); err != nil {
 		return err
 	}
-	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.MemoOfPart(s.charter.Currency, open[at].named, left)}
+	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.MemoOfPart(s.charter.Currency, open[at].payment.Named, left)}
 	if refund.Received, err = s.dateForRefund(payee, &payment); err != nil {
 		return err
 	}
-	return s.spend(payee, c.Spend, refund, "Returned %s to %s.", s.money(left), open[at].party)
+	return s.spend(payee, c.Spend, refund, "Returned %s to %s.", s.money(left), open[at].payment.Party)
+}
+
+func (s *session) checkNotRepaid(payee *actor, request returnRequest) error {
+	refund := fmt.Sprintf("islandline refund %s %s", request.Payment.Cursor(), s.charter.Currency.Number(request.Left))
+	repayments := request.repayments
+	if len(repayments) == 0 {
+		elsewhere, err := s.paymentsElsewhere(payee)
+		if err != nil {
+			return failf("your other accounts may have repaid it, and one cannot be read: %s. Nothing was sent.", cause(err)).hinting("if you have not repaid it, run %q", refund)
+		}
+		repayments = request.payment.Repayments(nil, elsewhere)
+	}
+	if len(repayments) == 0 {
+		return nil
+	}
+	return usagef("%s Nothing was sent.", request.warning(s, repayments)).hinting("if it was for something else, run %q", refund)
+}
+
+// paymentsElsewhere returns the recent payments of a member's other accounts: her home, and her purses.
+func (s *session) paymentsElsewhere(member *actor) (payments []*mistake.Payment, err error) {
+	accounts, err := s.accountsOf(member)
+	for _, other := range accounts {
+		if err == nil && other != member {
+			var more []*mistake.Payment
+			more, _, err = s.paymentsSince(other, 2*claimLife)
+			payments = append(payments, more...)
+		}
+	}
+	return payments, err
 }

@@ -18,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -180,7 +181,7 @@ func nextPage(lines int, took, timeout time.Duration) int {
 
 // shown returns a line with its text as people should read it. Its Digest is then another.
 func (s *session) shown(line client.Line) client.Line {
-	line.Counterparty, line.Memo = s.otherParty(line), oneLine(line.Memo)
+	line.Counterparty, line.Memo = s.otherParty(line), oneLine(mistake.MemoOn(line))
 	return line
 }
 

@@ -60,6 +60,15 @@ func (w Words) Read(currency charter.Currency, memo string) (client.About, bool)
 	return about, err == nil && w.MemoOfPart(currency, about, part) == memo
 }
 
+// MemoOn returns a line's memo as people should read it. A line that brings an export back has that export's memo,
+// which would read as the other party's words.
+func MemoOn(line client.Line) string {
+	if line.Kind == client.KindReturned && (line.Purpose == client.PurposeReturn || line.Purpose == client.PurposeRequest) {
+		return fmt.Sprintf("The %s did not arrive, and came back", line.Purpose)
+	}
+	return line.Memo
+}
+
 // Name returns what both sides call a payment. Later is how many later rows of its order paid the same payee the same sum.
 func Name(exportOrOrder fmt.Stringer, later int) string {
 	if later == 0 {

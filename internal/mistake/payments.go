@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -18,14 +19,23 @@ type Payment struct {
 	Left  charter.Amount // what has not gone back
 }
 
-// PaidSince returns what stands of the later payments that went the other way, which may have repaid this one by hand.
-func (p *Payment) PaidSince(payments []*Payment) (total charter.Amount) {
-	for _, other := range payments {
-		if other.Party == p.Party && other.Seq > p.Seq && other.Amount > 0 != (p.Amount > 0) {
-			total += max(other.Left, 0)
+// Repayments returns the later payments that went the other way and still stand, and so may have repaid this one by hand.
+// Its own account's are told from earlier ones by their numbers, and those of the holder's other accounts by their times.
+func (p *Payment) Repayments(own, elsewhere []*Payment) (found []*Payment) {
+	for i, other := range slices.Concat(own, elsewhere) {
+		isLater := i < len(own) && other.Seq > p.Seq || i >= len(own) && other.Time > p.Time
+		if isLater && other.Left > 0 && other.Amount > 0 != (p.Amount > 0) && (other.Party == p.Party || p.isLike(other)) {
+			found = append(found, other)
 		}
 	}
-	return total
+	return found
+}
+
+// isLike reports whether a payment of the same sum may be with the same person. Nobody is told whose a purse is, only
+// that it is in another region than its home.
+func (p *Payment) isLike(other *Payment) bool {
+	region, _, _ := strings.Cut(p.Party, "-")
+	return (other.Left == p.Left || other.Left == p.Named.Amount) && !strings.HasPrefix(other.Party, region+"-")
 }
 
 type claim struct {

@@ -24,7 +24,7 @@ func TestAPayeeWhoRepaidByHandIsWarnedBeforeSheReturnsItAgain(t *testing.T) {
 	bo.see("You have paid them 39.99 KSD since")
 	bo.look("asked")
 	bo.press("See the request")
-	bo.see("You have paid them 39.99 KSD since", "pays them twice", "What was paid to them since was for something else")
+	bo.see("You have paid them 39.99 KSD since", "pays them twice", "What was paid since was for something else")
 	bo.look("repaid")
 	bo.press("Send nothing more")
 	bo.see("History")
@@ -32,6 +32,31 @@ func TestAPayeeWhoRepaidByHandIsWarnedBeforeSheReturnsItAgain(t *testing.T) {
 	bo.holds(93_01)
 	ann.beginToAskBack("rent")
 	ann.see("They have paid you 39.99 KSD since")
+}
+
+func TestAPayeeWhoRepaidFromAPurseOrToOneIsWarned(t *testing.T) {
+	w := calm(t)
+	ann, cai := w.requestAbroad(t)
+	cai.loadPurse(w.skerry, "40")
+	cai.review(ann.address, "12", "by hand")
+	cai.see("Your purse on Skerry")
+	cai.press("Pay 12.00")
+	cai.see("Paid 12.00")
+	cai.open(cai.origin + "/wallet")
+	cai.press("See the request")
+	cai.see("Your purse on Skerry has paid them 12.00 KSD since", "pays them twice", "Send nothing more")
+	cai.lacks("may be theirs")
+
+	ann.loadPurse(w.holm, "1")
+	purse := ann.purseOnHolm()
+	cai.orders(order.Pay{To: purse, Amount: 30_00})
+	cai.reload()
+	cai.see("You have paid 30.00 KSD since to " + w.Charter.FormatAddress(purse) + ", which may be theirs too")
+	cai.look("purses")
+
+	cai.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => url.includes("skerry.") ? Promise.reject(new TypeError()) : real(url, options) }`)
+	cai.reload()
+	cai.see("Your purse on Skerry cannot be read just now", "Return it")
 }
 
 func TestAReceivedPaymentIsGivenBackWithNoRequest(t *testing.T) {
@@ -95,6 +120,12 @@ func TestARequestStandsAgainOnceItsReturnIsCancelled(t *testing.T) {
 	cai.look("cancelled")
 	cai.await(`return !document.querySelector(".history .row").innerText.match(/as asked|from /)`)
 	ann.has(69_99)
+	cai.open(cai.origin + "/wallet#search?first=2020-01-01")
+	cai.see("Closing balance")
+	rows := cai.download()
+	if last := rows[len(rows)-1]; last[len(last)-1] != "The return did not arrive, and came back" {
+		t.Errorf("the statement ends with %q", last)
+	}
 }
 
 // askTreasuryBack has a member pay Skerry's treasury by mistake, and ask for it back.

@@ -6,7 +6,7 @@ import { newPart, openTreasury, Signer } from "/console/spending.js";
 import { largestPage } from "/lib/account.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
-import { canBeAskedBack, canBeGivenBack, claimOn, leastAmount, linesSince, readReturn, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimOn, leastAmount, linesSince, readReturn, repaidWords, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
@@ -27,16 +27,14 @@ export async function mistakes(account, signal) {
   return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(account, lines, signal) };
 }
 
-const hasPaidSince = (/** @type {number} */ amount) => `The treasury has paid them ${money.format(amount)} since. `;
-
 /** @param {any} account @param {Line[]} requests newest first @param {AbortSignal} signal */
 async function requestNotes(account, requests, signal) {
   const lines = requests.length ? await linesSince(account, requests[requests.length - 1].time, signal) : [];
   const each = new Map(requests.map((request) => [`${request.counterparty} ${request.memo}`, request]));
   return [...each.values()].map((request) => {
-    const { left, paidSince } = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee") ?? {};
+    const { left, ...repaid } = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee") ?? {};
     const href = link("give-back", { seq: request.seq, history: request.history });
-    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, paidSince && hasPaidSince(paidSince), h("a", { href }, "See the request"));
+    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, repaidWords("The treasury has", repaid), h("a", { href }, "See the request"));
   });
 }
 
@@ -172,10 +170,11 @@ export async function giveBack(app, query, signal) {
   const [{ request, standing, memoFor }, { generation }] = await app.network.here.pin(() => readReturn(account, query, signal));
   const title = heading(request ? "A request to return" : "Give it back", "#treasury");
   if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
-  const { payment, left, paidSince } = standing;
+  const { payment, left } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
   const compose = () => refundOf(account, payment, { generation }, left, memoFor(left));
   const order = { account, generation, signal, compose, amount: left, label: "Return it", done: "Returned." };
-  const warning = paidSince > 0 && note("bad", hasPaidSince(paidSince), "If that was this money, returning it pays them twice.");
+  const repaid = repaidWords("The treasury has", standing);
+  const warning = repaid && note("bad", repaid, "If that was this money, returning it pays them twice.");
   return [title, await orderCard(app, order, warning, h("div.centred", figure(left)), detailsOf(payment))];
 }

@@ -1,6 +1,7 @@
 // @ts-check
 
 import { h } from "/lib/dom.js";
+import { memoOn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 
 // A spreadsheet runs a cell that begins like a formula, quoted or not. One that splits at semicolons sees a cell begin
@@ -51,6 +52,6 @@ export const statementRows = (lines, nameOn) => [
     money.plain(line.balance),
     partyOn(line),
     cell(nameOn(line)),
-    cell(line.memo),
+    cell(memoOn(line)),
   ]),
 ];

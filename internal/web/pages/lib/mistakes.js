@@ -7,7 +7,8 @@ import { givesBack, lineAt, readLines, sum } from "/lib/period.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
-/** @typedef {{ payment: Line, isAsked: boolean, left: number, paidSince: number }} Standing The last is what plain payments have sent the other way since, which may have repaid it. */
+/** @typedef {{ paidSince: number, alike?: Line }} Repaid What later payments have sent the other party, and the last that sent the same sum to an account that may be theirs too. */
+/** @typedef {Repaid & { payment: Line, isAsked: boolean, left: number }} Standing */
 
 export const leastAmount = 1;
 /** How long before a request its payment may be, and how long the request is then shown. */
@@ -60,15 +61,36 @@ export function requestIn(line) {
  */
 export function standingIn(lines, { party, amount, reference, asked = 0 }, side) {
   const theirs = lines.filter((line) => partyTo(line) === party);
-  const [isOfSide, goesOtherWay] = side === "payer" ? [canBeAskedBack, canBeGivenBack] : [canBeGivenBack, canBeAskedBack];
+  const isOfSide = side === "payer" ? canBeAskedBack : canBeGivenBack;
   const rows = theirs.filter((line) => isOfSide(line) && Math.abs(line.amount) === amount && reference.startsWith(referenceOf(line)));
   const payment = rows.find((line) => claimOn(line, rows).reference === reference);
   if (!payment || asked - payment.time > claimLife) return undefined;
   const isAsked = theirs.some((line) => line.purpose === "request" && isAbout(line, { amount, reference }) && Math.sign(line.amount) === Math.sign(payment.amount));
-  const undoing = theirs.filter((line) => givesBack(line) || line.kind === "returned" || line.corrects);
-  const others = theirs.filter((line) => line.seq > payment.seq && goesOtherWay(line)).map((line) => leftOf(line, { amount: Math.abs(line.amount), reference: referenceOf(line) }, undoing));
-  return { payment, isAsked, left: leftOf(payment, { amount, reference }, undoing), paidSince: others.reduce((total, left) => total + left, 0) };
+  const left = leftOf(payment, { amount, reference }, theirs);
+  return { payment, isAsked, left, ...repaidBy(lines.filter(({ seq }) => seq > payment.seq), { payment, left }) };
 }
+
+/**
+ * What may have repaid a payment by hand. Nobody is told whose a purse is, only that it is on another island than its home.
+ *
+ * @param {Line[]} later of any one of the holder's accounts, oldest first
+ * @param {{ payment: Line, left: number }} standing
+ * @returns {Repaid}
+ */
+export function repaidBy(later, { payment, left }) {
+  const party = partyTo(payment);
+  const island = `${party.split("-")[0]}-`;
+  const undoing = later.filter((line) => givesBack(line) || line.kind === "returned" || line.corrects);
+  const stands = (/** @type {Line} */ line) => leftOf(line, { amount: Math.abs(line.amount), reference: referenceOf(line) }, undoing.filter((other) => partyTo(other) === partyTo(line)));
+  const others = later.filter(payment.amount < 0 ? canBeGivenBack : canBeAskedBack);
+  const isAlike = (/** @type {Line} */ line) => !partyTo(line).startsWith(island) && [left, Math.abs(payment.amount)].includes(Math.abs(line.amount)) && stands(line) > 0;
+  return { paidSince: others.reduce((total, line) => total + (partyTo(line) === party ? stands(line) : 0), 0), alike: others.findLast(isAlike) };
+}
+
+/** Says what may have repaid a payment, if anything. @param {string} who as "You have" @param {Partial<Repaid>} repaid */
+export const repaidWords = (who, { paidSince, alike }) =>
+  (paidSince ? `${who} paid them ${money.format(paidSince)} since. ` : "") +
+  (alike ? `${who} paid ${money.format(-alike.amount)} since to ${partyTo(alike)}, which may be theirs too. ` : "");
 
 /** @param {Line} line @param {Omit<Claim, "party">} claim */
 const isAbout = ({ about }, { amount, reference }) => about?.payment === reference && (about.amount ?? amount) === amount;

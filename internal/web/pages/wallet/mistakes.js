@@ -4,12 +4,12 @@
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
 import { identityOf } from "/lib/lines.js";
-import { canBeAskedBack, canBeGivenBack, claimLife, claimOn, leastAmount, linesSince, partyTo, readReturn, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimLife, claimOn, leastAmount, linesSince, partyTo, readReturn, repaidBy, repaidWords, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note } from "/lib/parts.js";
-import { lastLine, lineAt, refundOf } from "/lib/period.js";
+import { lastLine, lineAt, readLines, refundOf } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
@@ -134,7 +134,7 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
   const { room, advice } = await roomIn(account);
   if (room < leastAmount)
     return [title, note("wait", `A request costs ${money.format(leastAmount)}. ${advice} Or ask the payee yourself: they can open the payment, and choose “Give it back”.`), h("section.card", facts(...details))];
-  const about = { title: "Request to return", done: `Asked for ${money.format(left)} back`, cost: leastAmount, facts: [...details, ["The request costs", money.format(leastAmount)]] };
+  const about = { title: "Sending your request", done: `Asked for ${money.format(left)} back`, cost: leastAmount, facts: [...details, ["The request costs", money.format(leastAmount)]] };
   const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
   return [
     title,
@@ -154,16 +154,39 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
   ];
 }
 
+/**
+ * Says what the member's other accounts have paid that may have repaid a payment, and which of them cannot be read.
+ *
+ * @param {any} wallet @param {any} account that received it @param {import("/lib/mistakes.js").Standing} standing @param {AbortSignal} signal
+ */
+async function repaidElsewhere(wallet, account, standing, signal) {
+  const { home } = wallet;
+  await home.refresh().catch(console.debug); // Another device may have loaded a purse.
+  /** @param {any} region */
+  async function read(region) {
+    const other = region === home.region ? home : await wallet.purse(region);
+    const { lines } = other ? await readLines(other, { from: standing.payment.time }, signal) : { lines: [] };
+    return repaidWords(`${wallet.describe(region)} has`, repaidBy(lines, standing));
+  }
+  const regions = [home.region, ...wallet.purseRegions].filter((region) => region !== account.region);
+  const answers = await Promise.allSettled(regions.map(read));
+  return {
+    repaid: answers.map((answer) => (answer.status === "fulfilled" ? answer.value : "")).join(""),
+    unread: answers.map(({ status }, i) => (status === "rejected" ? `${wallet.describe(regions[i])} cannot be read just now. ` : "")).join(""),
+  };
+}
+
 /** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function giveBack(wallet, query, signal) {
   const account = await (wallet.owns(query.address) ? wallet.account(query.address) : wallet.home);
   const [{ request, standing, memoFor }, pin] = await account.region.pin(() => readReturn(account, query, signal));
   const title = heading(request ? "A request to return" : "Give it back");
   if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
-  const { payment, left, paidSince } = standing;
+  const { payment, left } = standing;
   if (!left) return [title, note("good", "You have returned that payment.")];
   const details = [["From", nameOn(wallet, payment)], ["Address", partyTo(payment)], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
-  const { room, advice } = await roomIn(account);
+  const [{ room, advice }, elsewhere] = await Promise.all([roomIn(account), repaidElsewhere(wallet, account, standing, signal)]);
+  const repaid = repaidWords("You have", standing) + elsewhere.repaid;
   const amount = Math.min(left, room);
   async function compose() {
     const body = await refundOf(account, payment, pin, amount, memoFor(amount));
@@ -175,19 +198,20 @@ export async function giveBack(wallet, query, signal) {
   }
   return [
     title,
-    paidSince > 0 && note("bad", `You have paid them ${money.format(paidSince)} since. If that was this money, returning it pays them twice.`),
+    repaid && note("bad", repaid, "If that was this money, returning it pays them twice."),
+    elsewhere.unread && note("wait", elsewhere.unread, "If you have repaid this from there, returning it pays them twice."),
     amount < left && note("wait", `You can return ${amount ? money.format(amount) : "none"} of the ${money.format(left)} now. ${advice}`),
     amount > 0 && h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: paidSince ? "What was paid to them since was for something else" : "I mean to give this money back", signal },
+        { compose, consent: repaid ? "What was paid since was for something else" : "I mean to give this money back", signal },
         h("div.centred", figure(amount)),
         facts(...details),
         h("p", request && "They say that they paid this by mistake. If it was due to you, keep it. ", "It can go back only to the account that it came from."),
         h("button", amount < left ? "Return that part" : "Return it"),
       ),
     ),
-    request && form(keep, h("button.quiet", paidSince ? "Send nothing more" : "Keep it")),
+    request && form(keep, h("button.quiet", repaid ? "Send nothing more" : "Keep it")),
   ];
 }
