@@ -1,6 +1,6 @@
 # Screens that said what was not so
 
-Models acting as testers found seven of these on real nodes. None needed a rule in the ledger. Nothing was timed.
+Models acting as testers found seven of these on real nodes. Only a late withdrawal needed a rule in the ledger. Nothing was timed.
 
 ## A cleared store lifted the PIN
 
@@ -22,7 +22,11 @@ The ledger cannot know that a plain payment was meant to repay another, so the r
 | Count later payments against the request | An employer's next wage would hide a true request |
 | **Name the later payments, and let the payee judge** | Chosen. The command line has no second step, so it refuses, and gives the `refund` to run |
 
-A received payment now has *Give it back*, so that nobody need repay by hand. A payment from another account, such as a purse, is not seen.
+A received payment now has *Give it back*, so that nobody need repay by hand.
+
+A model acting as a second tester found that this missed purses, though the wallet pays from one by itself whenever the payee lives there.
+A return now reads the member's other accounts first, and says if one cannot be read. Nobody is told whose a purse is, so a payment *to* the payer's
+other account is only guessed: the same sum, to another island than the payer's. A part that was paid so is not seen.
 
 ## A return of a part, and one that comes back
 
@@ -38,6 +42,8 @@ So signing in drops any other key of that office, and each screen names the keys
 
 The first guess was a new order behind level 4. But since level 3 a later note of a recovery voids the signature in an earlier one, and its draft may be empty.
 So a withdrawal is such a note with no draft. The ledger and the deep audit already refuse the old signature.
+The second tester raced it with the second signature, on nodes of 0.3.0. One of them always lost, and both deep audits passed.
+But a late withdrawal is recorded as one, and makes the registry forget the hand-over, so that a repeated command begins it anew. Level 4 refuses it.
 A thaw does not withdraw: a member who has found her old phone may want both the thaw and the new phone.
 
 ## Searching the treasury's payments

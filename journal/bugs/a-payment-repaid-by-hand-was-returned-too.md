@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `web.TestAPayeeWhoRepaidByHandIsWarnedBeforeSheReturnsItAgain`, `web.TestATreasurerWhoRepaidByHandIsWarned`, `web.TestAReceivedPaymentIsGivenBackWithNoRequest`
+- Test: `web.TestAPayeeWhoRepaidByHandIsWarnedBeforeSheReturnsItAgain`, `web.TestAPayeeWhoRepaidFromAPurseOrToOneIsWarned`, `web.TestATreasurerWhoRepaidByHandIsWarned`, `web.TestAReceivedPaymentIsGivenBackWithNoRequest`
 
 ## How it showed
 
