@@ -43,3 +43,28 @@ func TestNoEraEndsAtAStartWhileSomeNodeMayBeUnableToReadThat(t *testing.T) {
 		t.Errorf("an era has ended: %+v", now)
 	}
 }
+
+func TestOnlyBlackoutsEndErasThoughTheClocksStayWrong(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 5, withWitnessDir)
+	r.settle()
+	for blackouts := uint64(1); blackouts <= 2; blackouts++ {
+		r.switchOff()
+		for _, n := range r.nodes[1:] {
+			n.skew -= 2 * week
+			n.start()
+		}
+		for range 8 {
+			r.await("a leader", func() bool { return r.leader().core.leading != nil })
+			leader := r.leader()
+			leader.commit("paid")
+			r.run(2 * idleStampMs)
+			if now := leader.core.Time(); now.SetBacks != blackouts {
+				t.Fatalf("after %d blackouts the time is %+v", blackouts, now)
+			}
+			leader.kill()
+			r.run(idleStampMs)
+			leader.start()
+		}
+	}
+}

@@ -201,6 +201,7 @@ func (c *Core) showSnapshot(at appliedState) {
 	c.drain()
 	if c.last == at.Index {
 		c.noteStamp(at.stamp, c.config.Steady())
+		c.time.followed = false
 	}
 	c.logger.Info("a snapshot arrived", "index", at.Index, "was", commit)
 	c.counts.SnapshotsReceived++

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelsound.coop/islandline/internal/consensus/clock"
@@ -44,6 +45,9 @@ type timekeeping struct {
 	borneOut bool
 	// restarted is the SetBacks of the last restart that this process made, or zero.
 	restarted uint64
+	// followed is whether the newest stamp from another node was made by the leader who sent it.
+	// That leader has answered for any blackout before it, and this process has run ever since.
+	followed bool
 	// outage is the last that an entry of this node's log told of, and outageIndex that entry's.
 	outage      int64
 	outageIndex uint64
@@ -88,6 +92,9 @@ func (c *Core) noteStamps(entries []*pb.Entry) {
 		if stamp, stamped := stampOf(entry); stamped {
 			c.noteOutage(stamp.Outage, entry.GetIndex())
 			newest, found = stamp, true
+			if c.role != raft.StateLeader { // A log that is mended from a peer's has no leader.
+				c.time.followed = c.leader != raft.None && entry.GetTerm() == c.term
+			}
 		}
 	}
 	if found {
@@ -176,7 +183,7 @@ func (c *Core) nextStamp(steady int64) clock.Stamp {
 // owesRestart reports whether the logged time may leave out a blackout, for which this process has yet to make a restart.
 func (c *Core) owesRestart() bool {
 	made := c.time.restarted != 0 && c.time.restarted <= c.time.logged.SetBacks
-	return !c.time.borneOut && !made && c.time.logged.Set && c.config.MayRestart != nil && c.config.MayRestart()
+	return !c.time.borneOut && !c.time.followed && !made && c.time.logged.Set && c.config.MayRestart != nil && c.config.MayRestart()
 }
 
 func (c *Core) outageUntil(next clock.Stamp) int64 {

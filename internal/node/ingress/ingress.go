@@ -23,7 +23,7 @@ type Log interface {
 type Host interface {
 	// Now and Era are the region's time.
 	Now() charter.Time
-	Era() order.Era
+	EraEnded(*order.Order) bool
 	Consensus() consensus.Status
 	Leads() bool
 	// CatchUp returns once the node has applied all that was acknowledged before the call, or ErrBusy.

@@ -46,7 +46,7 @@ func (o *Orders) shedOverBudget(orders []*order.Signed, tickets []ticket, answer
 // it protects an account, or by a reserve, its effect is returned.
 func (o *Orders) checkBudget(signed *order.Signed) (effect string, err error) {
 	now := o.host.Now()
-	if signed.Era.EndedBefore(o.host.Era()) {
+	if o.host.EraEnded(&signed.Order) {
 		now = signed.NotAfter + 1 // It will be refused, so it is neither covered nor a protection.
 	}
 	var wait time.Duration
