@@ -178,7 +178,9 @@ func (c handOverCommand) Run(s *session) error {
 		return failf("%s is to go to %q, by the first registrar's note, and not to %q. Nothing was changed.", account, waiting.Text, c.Heir).
 			hinting("if that is the same heir, write the name as the note has it")
 	}
-	if err := s.signSecond(by, waiting.Order); err != nil {
+	if err := s.signSecond(by, waiting.Order); isUnconfirmed(err) && c.Heir != "" {
+		return failureOf(err).hinting("the account stays frozen. Tell the operator of %s, and run this command again once the follower is back", by.region.Name)
+	} else if err != nil {
 		return err
 	}
 	if c.Heir != "" {
@@ -267,7 +269,9 @@ func (c handOverCommand) signFirst(s *session, by *actor, recovery order.Recover
 	if c.Heir != "" {
 		note.Errand = order.Inheritance
 		// Whoever has the dead member's phone must not spend meanwhile.
-		if _, err := s.send(by, orderFlags{}, order.Freeze{Account: recovery.Account, Frozen: true}); err != nil {
+		if _, err := s.send(by, orderFlags{}, order.Freeze{Account: recovery.Account, Frozen: true}); isUnconfirmed(err) {
+			fmt.Fprintln(s.stderr, `The account is frozen, but the backup follower is not known to have that. After a restore of the region, run "islandline resend".`)
+		} else if err != nil {
 			f := failureOf(err)
 			f.Message = "the hand-over was not begun, since the freeze that comes first was not confirmed: " + f.Message
 			return f

@@ -78,7 +78,7 @@ func (s *session) saveFresh(signed *order.Signed) (savedOrder, error) {
 	if err := s.awaitLock(dir); err != nil {
 		return savedOrder{}, notSaved(err)
 	}
-	if err := s.readOutbox().checkNoTwin(signed); err != nil {
+	if err := s.readOutbox().checkNoTwin(signed); err != nil && !isHarmlessTwice(signed.Body) {
 		return savedOrder{}, err
 	}
 	return s.save(signed)
@@ -287,6 +287,11 @@ func (box outbox) checkNoTwin(signed *order.Signed) error {
 		}
 	}
 	return nil
+}
+
+// isHarmlessTwice picks out a limit. It must be given again to undo a later one, though the first is still saved.
+func isHarmlessTwice(body order.Body) bool {
+	return body.Kind() == order.KindSetLimit || body.Kind() == order.KindGrantLimit
 }
 
 // mayShareARow compares a run's orders across regions too, since one may be a travel purse's and the other its home's.

@@ -59,7 +59,7 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		return client.Receipt{}, err
 	}
 	twin := box.checkNoTwin(signed)
-	if twin != nil && flags.ID == nil {
+	if twin != nil && flags.ID == nil && !isHarmlessTwice(body) {
 		return client.Receipt{}, twin
 	}
 	named, err := s.naming(by, signed.Order, box.under(signed))
@@ -83,8 +83,8 @@ func (s *session) send(by *actor, flags orderFlags, body order.Body) (client.Rec
 		}
 		return cmp.Or(s.checkNotMistyped(by, signed, box), s.checkNotProposed(by, signed.Order))
 	})
-	if err == nil && (flags.ID == nil || !receipt.Replayed) {
-		return receipt, s.forgetReplaced(signed, box)
+	if err == nil && (flags.ID == nil || !receipt.Replayed) || isUnconfirmed(err) && flags.ID == nil {
+		return receipt, cmp.Or(s.forgetReplaced(signed, box), err)
 	}
 	if err != nil && failureOf(err).Code == client.CodeIDConflict && flags.expiresByDefault(body) {
 		receipt, err = s.lookIntoConflict(by, signed, failureOf(err))

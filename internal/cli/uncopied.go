@@ -63,6 +63,11 @@ func (s *session) keepUntilCopied(region *client.Client, signed *order.Signed, r
 	}
 }
 
+// isUnconfirmed reports whether an order is in force, and failed only because the follower may lack it.
+func isUnconfirmed(err error) bool {
+	return err != nil && failureOf(err).Code == client.CodeNotCopied
+}
+
 // keepUnconfirmed moves an order out of the outbox once its region has said that it is in force, and is not copied.
 func (s *session) keepUnconfirmed(region *client.Client, saved savedOrder, problem *client.Problem) error {
 	s.keepUntilCopied(region, saved.order, client.Receipt{Time: problem.Time, Replayed: true}) // It may be.

@@ -48,3 +48,33 @@ func TestAConsolesFreezeThatIsHeldUpDoesNotUndoAThaw(t *testing.T) {
 		t.Error("the account is frozen")
 	}
 }
+
+func TestAnInheritanceBeginsThoughTheFollowerLacksItsFreeze(t *testing.T) {
+	w := calm(t)
+	late, heir := w.openAccount(t, "Old Ivar"), w.enrol(t, w.skerry, "Liv")
+	heir.await(`location.hash = "devices"; return true`)
+	heir.press("I have inherited")
+	heir.press("Show the registrars")
+	heir.see("Check code")
+
+	console := w.console(t, "skerry-registrar-1")
+	console.see("Members")
+	console.await(`location.hash = %s; return true`, "member?address="+late.address)
+	console.see("Save the card")
+	console.await(`const real = fetch;
+		let isWithheld = false;
+		window.fetch = async (url, options) => {
+			const reply = await real(url, options);
+			if (!reply.ok) return reply;
+			if (url.includes("/v1/copied")) return new Response(JSON.stringify({ copied: false, awaited: true }), { headers: reply.headers });
+			if (isWithheld || !url.includes("/v1/orders")) return reply;
+			isWithheld = true;
+			return Response.json({ answer: "unknown", code: "not_copied", detail: "the order is in force" }, { status: 504 });
+		};
+		return true`)
+	console.aimAt(heir.tab)
+	console.press("Hand to an heir")
+	console.fill("The heir's name", "Liv Ivarsdottir")
+	console.press("Sign as the first registrar")
+	console.see("You have signed", "a restore may undo it")
+}

@@ -36,7 +36,7 @@ export const bodies = {
 /** @param {Console} app @param {Uint8Array} bytes */
 export async function send({ network, keys }, bytes) {
   const [problem] = await sendAll(network, keys.registrar, [bytes], () => bytes);
-  if (problem) throw declined(problem) ? problem : new Error(`${problem.message} It is safe to try again.`);
+  if (problem) throw declined(problem) ? problem : new Error(`${problem.message} It is safe to try again.`, { cause: problem });
 }
 
 /** Returns an order's id and its bytes. @param {Console} app @param {Uint8Array} body */

@@ -72,7 +72,7 @@ export async function recover(app, { address, heir }, signal) {
     const { draftID, body } = newPart(bodies.recover(held.account, key, held.last_recovery));
     const draft = await new Signer(network, keys.registrar, network.here.generation).sign(draftID, body, draftLife);
     const noted = bodies.note(heir ? "inheritance" : "recovery", held.account, name, draft);
-    if (heir) await freeze(app, held);
+    if (heir) await freeze(app, held).catch((problem) => problem.cause?.code === "not_copied" || Promise.reject(problem)); // It is in force.
     await give(app, noted);
     if (!signal.aborted) replace("second-registrar", { address });
   }
@@ -96,7 +96,8 @@ export async function secondRegistrar(app, { address }, signal) {
   const { by, errand, text, key, order } = held.handover;
   const isHeir = errand === "inheritance";
   const second = app.keys.all.find((/** @type {{ id: string }} */ { id }) => id !== by && app.network.here.registrars.includes(id));
-  if (!second) return [title, note("wait", "You have signed. Take the phone to another registrar, who finds this member in her own console within seven days.")];
+  if (!second)
+    return [title, note("wait", "You have signed. Take the phone to another registrar, who finds this member in her own console within seven days."), await unconfirmed(app, held)];
 
   const outcome = h("div.stack", { role: "status" });
   async function sign() {
