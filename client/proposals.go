@@ -35,7 +35,7 @@ const (
 type ProposedOrder struct {
 	Order    []byte            `json:"order" doc:"As signed. To approve it, add a signature and send it. To decline it, send it as it is"`
 	Kind     string            `json:"kind" enum:"pay,pay_many,pay_run,refund,standing"`
-	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed,unknown" doc:"lapsed: it has expired, the region has been restarted, or another order took its id or paid its rows. unknown: it pays another region, and a restore may have forgotten its approval"`
+	State    string            `json:"state" enum:"waiting,approved,declined,refused,lapsed,unknown" doc:"lapsed: it has expired, the region has been restarted, or another order took its id, paid its rows or changed its allowance. unknown: it pays another region, and a restore may have forgotten its approval"`
 	Refusal  string            `json:"refusal,omitempty" doc:"Why it was refused, in words"`
 	Payments []ProposedPayment `json:"payments"`
 }

@@ -138,7 +138,7 @@ func (s *Server) stateOfDraft(view *store.View, draft *order.Signed) (state, ref
 		return client.ProposalLapsed, ""
 	case view.UsedByTreasury(draft.ID.AsPayroll()): // At level 2, the same file was run in the moment that it was proposed.
 		return client.ProposalLapsed, ""
-	case isStale(view, draft.Body), refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
+	case isStale(view, draft.Body), view.Outdated(&draft.Order), refundsNothing(view, draft.Body), draft.Generation != s.regionIn(view.View).Generation:
 		return client.ProposalLapsed, ""
 	}
 	return client.ProposalWaiting, ""

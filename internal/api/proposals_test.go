@@ -136,3 +136,19 @@ func TestOfTwoApprovalsWithFundsForOneTheSecondGoesOnWaiting(t *testing.T) {
 	r.decree(order.Issue{Number: 100, Amount: balance}, r.Network.Trustees[:2]...)
 	must(r.client.Submit(r.ctx, approvals[1]))(t)
 }
+
+func TestAProposedAllowanceLapsesOnceAnotherOrderHasOvertakenIt(t *testing.T) {
+	r := startLimited(t)
+	terms := order.Standing{Region: r.ID + 1, Cap: 500, Low: 1, High: 2}
+	draft := order.Order{
+		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(terms.Kind()), Body: terms, Seen: order.NeverSet,
+		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+	}
+	r.decree(order.Propose{Orders: must(draft.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	before := r.newestProposal(t).State
+	terms.Cap = 5
+	r.decree(terms, r.officers.Treasurer)
+	if after := r.newestProposal(t).State; before != client.ProposalWaiting || after != client.ProposalLapsed {
+		t.Errorf("it was %s, and is %s", before, after)
+	}
+}

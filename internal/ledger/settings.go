@@ -35,8 +35,8 @@ func (v View) settingKey(setting order.Setting) []byte {
 	return key(uint64(setting.Kind), uint64(setting.Account), uint64(setting.Region))
 }
 
-// outdated reports whether an order names a version that is not the present one.
-func (v View) outdated(o *order.Order) bool {
+// Outdated reports whether an order names a version that is not the present one.
+func (v View) Outdated(o *order.Order) bool {
 	return !o.Seen.IsZero() && o.Seen != v.Naming(*o).Seen
 }
 
