@@ -32,7 +32,7 @@ The version is no part of the order's identity, so a retry from anywhere still g
 
 ## What stays unconditional
 
-Revocations, recoveries and recalls name no version, or a thief could starve them. He can starve a lower limit, until his key is revoked or the account is frozen.
+Revocations, recoveries and recalls name no version, or a thief could starve them. He can [starve a lower limit](bugs/a-thief-can-hold-off-a-lower-limit.md), until his key is revoked or the account is frozen.
 
 ## Refunds
 
@@ -49,3 +49,12 @@ The hole was in the command line, which read that time afresh for a retry from a
 | Also ask for an era of any order whose deadline two clocks call past | It would cover programs that name none. But two fast clocks would stop those programs, which the simulation forbids |
 
 The first build began 1,203 eras in a minute of its test, since the leader looked for its own restart in a stamp that had already been replaced. Each process now begins at most one.
+
+## What a tester found
+
+A model tried this on real nodes. Nine orders that 0.3.0 itself had saved were resent after the activation, and none undid a later one. Of 908 payments through six blackouts, none was lost or doubled. It found three faults:
+
+- **One era for each process was too many.** With all clocks at 1970, three rolling restarts took the era from 4 to 9, and each could expire orders. A node that takes a stamp from the leader who made it now begins none.
+  A first draft of that trusted any entry of the present term, but a log can also be mended from a peer's, with no leader. A node that leads before it has taken such a stamp still begins an era.
+- **A limit that is in force stays saved while the follower is away.** So after limits of 20 and 5,000, another of 20 was stopped as a repeat. A limit is now never stopped so, and an unconfirmed order ends the saved ones about its setting.
+- **A proposed allowance went on waiting after it was overtaken,** and stopped the same terms from being proposed again. It now lapses.

@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 185 | 2 | 6 |
-| Wrong answers | 329 | 1 | 1 |
-| Crashes, hangs, and what stays stuck | 159 | 7 | 0 |
-| Security | 96 | 5 | 1 |
+| Wrong answers | 329 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 160 | 7 | 0 |
+| Security | 96 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -226,6 +226,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Limits**
 
+- [After a hidden blackout, a draft or an order with no era is taken though overdue](a-hidden-blackout-spares-what-names-no-era.md)
 - [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
 
 **Fixed**
@@ -574,6 +575,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
@@ -747,6 +749,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Limits**
 
+- [A thief who keeps changing a limit can hold off a lower one](a-thief-can-hold-off-a-lower-limit.md)
 - [A dismissal goes back with every disk](a-dismissal-goes-back-with-every-disk.md)
 
 **Fixed**

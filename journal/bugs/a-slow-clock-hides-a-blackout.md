@@ -19,4 +19,4 @@ From level 4, a leader that has not seen three clocks bear the date out since it
 
 ## What it cost
 
-An order that was not yet overdue expires too. Drafts are spared, and an order that names no era cannot be told from a new one, so those are still judged by the late date.
+An order that was not yet overdue expires too. Drafts are spared, and an order that names no era cannot be told from a new one, so [those are still judged by the late date](a-hidden-blackout-spares-what-names-no-era.md).
