@@ -33,6 +33,17 @@ Ten seconds into a window a region gives up on the direct route, and the test us
 
 We then cut those ten seconds to 20 ms, in a build that was not kept. The old demand failed in the same way at the first try. The new one, that no cargo for the destination remains, passed, and so did the other 120 tests.
 
+## The wallet that kept its old pages
+
+`TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade` once waited in vain for the new pages, at a load near 100. Its log was gone. A model acting as a tester found a deadlock in the test that fits.
+
+To keep [the old worker](bugs/a-polling-wallet-kept-the-old-pages.md) idle, the test held every request to another origin until the takeover. But each node of the wallet's own region is another origin too.
+A wallet remembers a node that has won a hedge, and then tries its own origin last. If answers have also been slow, its eight seconds end before it gets there, and a held request ignored that signal.
+So no node answered, and only an answer names the new edition. With such a node and a wait of 1.2 s put in the wallet's memory, the test failed at the first try, with no request made.
+The till was not held at all, though it had moved to another origin in both runs where we looked.
+
+The test now holds nothing. It opens the page, puts it away until the takeover, and opens it again, as a member would. That passed with the same memory.
+
 ## The race detector and handshakes
 
 With about 1.1 cores, three courier tests failed, since thirty idle nodes held elections without end. In a profile the detector took 65% of the time, and TLS handshakes about half of all that could be put down to any code.

@@ -18,7 +18,7 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	ada.open("about:blank")
 	w.switchToTheFloor(t)
 	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
-	ada.takeTodaysPages()
+	ada.takeTodaysPages(ada.origin, "/wallet")
 	ada.see("Holm Ready to spend there 40.00")
 	spend("15.00")
 	ada.see("Holm Ready to spend there 25.00")

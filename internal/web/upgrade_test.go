@@ -81,18 +81,22 @@ func (w *world) switchToTheFloor(t *testing.T) {
 	}
 }
 
-// takeTodaysPages opens a wallet that has an earlier release's.
-func (m *member) takeTodaysPages() {
-	// A request to Holm passes through the old worker. One that wakes it as it stops makes Chromium keep it for five minutes.
-	m.beforeEachPage(`{ const real = fetch;
-		window.fetch = async (url, options) => {
-			const isForeign = new URL(url, location).origin !== location.origin;
-			while (isForeign && (await caches.keys()).join() !== "` + web.Edition() + `") await new Promise((resolve) => setTimeout(resolve, 20));
-			return real(url, options);
-		} }`)
-	m.open(m.origin + "/wallet")
-	m.await(`return (await caches.keys()).join() === %s`, web.Edition())
-	m.reload()
+// takeTodaysPages opens a page of which the device has an earlier release's, and comes back to it later, as its owner would.
+// An open page can keep the old worker busy for five minutes, so the device must have no other.
+func (b tab) takeTodaysPages(origin, path string) {
+	b.Helper()
+	putAway := func() {
+		b.Helper()
+		b.await(`await savesEnd(); return true`)
+		b.drive(b.navigate, origin+"/third_party/README.txt") // It asks for nothing, and can watch the workers.
+		b.finishPage()
+	}
+	putAway()
+	b.open(origin + path)
+	b.await(`return caches.has(%s)`, web.Edition())
+	putAway()
+	b.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	b.open(origin + path)
 }
 
 func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
@@ -118,6 +122,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 		check(t, os.WriteFile(keptStorage, []byte(ada.await(dumpStorage)), 0o644))
 	}
 	ada.open("about:blank")
+	cora.open("about:blank")
 	till := cora.till()
 	oldCode := till.charge("5", "Oars")
 
@@ -132,7 +137,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
 	console.see("Region's level 4", "Network's level 3")
 
-	ada.takeTodaysPages()
+	ada.takeTodaysPages(ada.origin, "/wallet")
 	ada.await(`return document.querySelector(".history")`) // That release's pages lack this.
 	ada.see("Ada", "Holm Ready to spend there", "is not confirmed yet")
 	ada.sumsAre("60.00", "25.00")
@@ -147,9 +152,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	cora.has(120_00)
 
 	// A sale that was on a till through the upgrade keeps its link, and so its id. No short code has that id.
-	till.reload()
-	till.await(`return (await caches.keys()).join() === %s`, web.Edition())
-	till.reload()
+	till.takeTodaysPages(cora.origin, till.await(`return location.pathname + location.hash`))
 	till.see("Oars", "The money is coming by boat")
 	till.lacks("Or type")
 	if code := till.scan(); code != oldCode {
