@@ -59,3 +59,8 @@ The bundled program has the release's own build name. A hash of the program woul
 - The release doubles in size.
 - A level's bugs stay in the bundled program, until a network has left that level.
 - If a region of a network at level 4 loses all five stores, and its only backup is from before the switch to 3, its nodes' logs cannot be replayed onto that backup.
+
+## What a tester found
+
+A model took real networks from 0.3 and from 0.2.0 to level 4 while members paid, and restored a backup of level 2 into the second. Every balance was right.
+Between the activation of 4 and its switch, `restore --with-log` takes a backup from below the floor, since the charter does not show the activation. 0.3 then stops at that entry at every start, and says to upgrade the node. It must start empty.
