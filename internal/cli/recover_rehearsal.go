@@ -32,6 +32,7 @@ func (c recoverRegionCommand) rehearse(s *session) error {
 		Charter: s.papers.Founding, Amendments: s.papers.Amendments, Region: region.ID, ID: region.Nodes[0].ID,
 		HomeDir: scratch, DataDir: filepath.Join(scratch, "data"),
 	}
+	c.FollowerLost = true // A nightly backup is rehearsed for that day.
 	var note machineNote
 	began := time.Now()
 	err = c.restoreInto(s, config, &note)
