@@ -55,3 +55,5 @@ The tester was a model.
 | The seal was first deleted at every level. So merely to install the program weakened a region of level 3. After a restore onto older homes it refused its follower, with only a warning, or encrypted to a backup key that had been dropped. A rollback to before the grant showed only if the terms differed | The seal is back below level 4, with its tests |
 | `ISLANDLINE_NO_FOLLOWER` is also how `--no-follower` is given to a founding, and it ended the alarm of any node that inherited it | A node heeds it only with the setting `rehearsal`, or if its whole region is on loopback |
 | `init start` looked for a running region and then founded it. One that opened in between was refused as "already running" | It looks again if the founding fails |
+| `recover --rehearse` refused every nightly backup of a region with a follower | A rehearsal needs no `--follower-lost` |
+| A thief of an operator's key can have the copy encrypted to his own. Her dismissal used to end the grant, and now left the region healthy with a copy that nobody else could open | The warning `follower_keys_inherited` stands until a serving operator gives the keys. To stop feeding the follower would stop settlement at every retirement again |

@@ -105,11 +105,11 @@ func (n *Node) AllowFollower(ctx context.Context, grant client.FollowerGrant) er
 		if next = was; givesUp {
 			next.Key, next.Awaited = was.Card, false
 		} else {
-			next.Key, next.Recipients = grant.Follower, grant.Recipients
+			next.Key, next.Recipients, next.Operator = grant.Follower, grant.Recipients, grant.Operator
 		}
 		switch {
 		case grant.Number > was.Number:
-			next.Number, next.Operator, next.Amendments = was.Number+1, grant.Operator, n.Charter().Number
+			next.Number, next.Amendments = was.Number+1, n.Charter().Number
 		case next != was:
 			err = fmt.Errorf("the grant must be numbered above %d", was.Number)
 		}

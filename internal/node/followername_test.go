@@ -116,6 +116,28 @@ func TestAFollowerOutlastsTheOperatorWhoAllowedIt(t *testing.T) {
 	f.allow(2, charter.Key{}) // Nor does the leaver's number stand in the way.
 }
 
+func TestTheBackupKeysOfAnOperatorWhoHasLeftAreInDoubtUntilAnotherGivesThem(t *testing.T) {
+	f, card := foundWithCard(t)
+	inDoubt := func() bool {
+		nodetest.CatchUp(t, f.Nodes[1])
+		return slices.ContainsFunc(f.Nodes[1].Status().Warnings, func(w node.Alarm) bool { return w.Code == "follower_keys_inherited" })
+	}
+	robbed := charter.NewSecret()
+	f.appoint(robbed.Key())
+	if f.allowAs(robbed, 1, card); inDoubt() {
+		t.Fatal("a serving operator's keys are in doubt")
+	}
+	if f.appoint(); !inDoubt() {
+		t.Fatal("the copy may open only for a thief, and nothing says so")
+	}
+	if f.allow(2, charter.Key{}); !inDoubt() {
+		t.Error("giving the follower up has vouched for the keys")
+	}
+	if f.allow(3, card); inDoubt() {
+		t.Error("her successor's keys are in doubt")
+	}
+}
+
 func TestAStandInFollowsUntilItIsGivenUpOrTheCharterNamesAnother(t *testing.T) {
 	f, card := foundWithCard(t)
 	n, standIn, next := f.Nodes[1], charter.NewSecret().Key(), charter.NewSecret().Key()

@@ -97,7 +97,7 @@ func (n *Node) grantedFollower(note ledger.FollowerNote) ledger.Follower {
 		Awaited: mayBeOwn(consensus.ClusterID(note.AwaitedIn)) || grant.continues(note.Grant) && slices.ContainsFunc(grant.Copied, mayBeOwn),
 	}
 	if !n.hasLapsed(grant, note) {
-		granted.Key, granted.Recipients = grant.Follower, grant.Recipients
+		granted.Key, granted.Recipients, granted.Operator = grant.Follower, grant.Recipients, grant.Operator
 	}
 	return granted
 }
