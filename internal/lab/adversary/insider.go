@@ -155,8 +155,9 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		if body = copyOf(a.nextOfRun(to, o.Account)); a.chance(0.5) {
 			a.mutate(body)
 		}
-	case a.gateways && a.chance(0.03):
-		body = copyOf(order.ConfineKey{Key: pick(a.dice, a.secrets...).Key()})
+	case a.gateways && len(signers) > 0 && a.chance(0.1):
+		// Only the key itself may sign this, and the dice seldom name a signer.
+		body = copyOf(order.ConfineKey{Key: pick(a.dice, pick(a.dice, signers...), pick(a.dice, a.secrets...)).Key()})
 	case a.chance(0.03):
 		body = copyOf(lastRefund(to, o.Account))
 	case a.chance(0.2):
