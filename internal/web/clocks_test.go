@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -52,4 +53,25 @@ func TestAPhoneWithNoSignalPaysAfterTheRegionsTimeWasPutBack(t *testing.T) {
 	till.takeCode(ada.showCode(link))
 	till.see("Paid 5.00")
 	ada.has(95_00)
+}
+
+func TestAPhoneWithNoSignalPaysAfterABlackoutThatWipedTheClocks(t *testing.T) {
+	if knownbug.StillFails(t, "a-blackout-stops-phones-with-no-signal", "The code has run out") {
+		return
+	}
+	w := rough(t)
+	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
+	w.restartWithClocks(t, w.skerry, time.Until(time.Unix(0, 0)))
+	ada.review(bram.address, "10", "")
+	ada.press("Pay 10.00")
+	ada.see("Paid")
+	ada.flightMode(true)
+
+	w.restartWithClocks(t, w.skerry, time.Until(time.Unix(0, 0)))
+	defer w.restartWithClocks(t, w.skerry, 0)
+	till := bram.till()
+	till.takeCode(ada.showCode(till.charge("5", "Oars")))
+	if said := till.await(`return document.body.innerText.match(/Paid 5\.00|Refused\..*/)?.[0]`); said != "Paid 5.00" {
+		t.Errorf("the till says %q", said)
+	}
 }

@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 185 | 2 | 6 |
 | Wrong answers | 329 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 160 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 160 | 8 | 0 |
 | Security | 96 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -565,6 +565,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [After a blackout that wipes the clocks, a phone with no signal cannot pay by code](a-blackout-stops-phones-with-no-signal.md)
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
