@@ -37,3 +37,9 @@ The deep audit works each note out afresh. At first it held only that no line la
 Corrected lines keep nothing, since their meaning is in the hot state. The readers of the books stay, for older lines.
 
 A till counts its references from a random start. A bare count would repeat itself if the browser's storage were put back from a copy, and the till would then take an old payment for a new sale's. So the count also keeps up with the clock, by one in ten seconds.
+
+## What a tester found
+
+A model that had written none of this tried it on real nodes. It found two regressions, both mended.
+Webhooks that spoke only HTTP/1.1 shut out a shop that takes only HTTP/2. And the search for the first wallets' ids refused a sale whose payment had been refunded, which level 3 took.
+A receipt does not lead to its payee's line, so the proposer now looks among the lines of which just that sum was refunded. A search by time was not built, since a clock can be put back.

@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 185 | 2 | 6 |
+| Money or keys lost, doubled or taken | 185 | 3 | 6 |
 | Wrong answers | 329 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 160 | 8 | 0 |
 | Security | 96 | 5 | 2 |
@@ -20,6 +20,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
+- [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 
 **Limits**
 

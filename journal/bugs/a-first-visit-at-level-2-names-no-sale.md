@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2`, `audit.TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid`
+- Test: `audit.TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2`, `audit.TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid`, `audit.TestASaleThatTheFirstWalletPaidCanBePaidAgainOnceItIsWhollyRefunded`
 
 ## How it showed
 
@@ -14,10 +14,10 @@ The old pages' id names no sale.
 
 ## How it was fixed
 
-From level 4, a region that took orders before level 3 works out the old pages' ids for each sale, and asks whether the account has used one. If so, the order's proposer brings that receipt, and a sale that it paid is refused as `already_paid`.
+From level 4, a region that took orders before level 3 works out the old pages' ids for each sale, and asks whether the account has used one. If so, the order's proposer brings that receipt, and a sale that it paid is refused as `already_paid`, unless all of that has been given back.
 To go by the used id alone was simpler, but would have called a refused try a payment. To file the old sales at the activation would have needed every closed volume.
 
 ## What it cost
 
 In such a region, up to six hashes and four look-ups of an id for each sale. No other region pays anything.
-The ids are one account's, so the member's purse can still pay what her home paid in that way. A sale that was paid so and then refunded needs a new code.
+The ids are one account's, so [her other account can still pay the sale](an-unfiled-sale-is-paid-again-from-the-other-account.md).

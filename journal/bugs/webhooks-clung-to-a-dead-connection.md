@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `webhook.TestAnAttemptThatIsGivenUpLeavesItsConnection`
+- Test: `webhook.TestAnAttemptThatIsGivenUpLeavesItsConnection`, `webhook.TestAShopThatTakesOnlyHTTP2IsServed`
 
 ## How it showed
 
@@ -14,8 +14,8 @@ Under HTTP/2 a timeout ends the request, and keeps the connection.
 
 ## How it was fixed
 
-The forwarder speaks HTTP/1.1. It sends one event at a time, so it loses nothing by that.
+The forwarder leaves its connection after an attempt that had no answer. At first it spoke only HTTP/1.1, which shut out a shop that takes only HTTP/2.
 
 ## What it cost
 
-A shop must take HTTP/1.1.
+A handshake after each such attempt.

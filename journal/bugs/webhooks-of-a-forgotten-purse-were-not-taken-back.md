@@ -15,7 +15,8 @@ A purse that a restore forgot refuses a read just as one does that the key may n
 ## How it was fixed
 
 The forwarder asks, as a payer would, whether each account that it has told of exists, and takes back all the lines of one that does not. Its directory notes whose purses it is for, so it keeps its secret though it began at the forgotten one.
+One that is started when its key has no account left in the region does the same before it exits. `webhooks_forgotten_account.txtar` plays that.
 
 ## What it cost
 
-A look-up for each purse at every start. A forwarder that is started when its key has no account left in the region still exits, and takes nothing back.
+A look-up for each purse at every start.
