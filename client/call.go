@@ -186,7 +186,7 @@ func (c *call) attempt(ctx context.Context, n *node, chosen choice) reply {
 	status, header, body, left, err := n.wires.exchange(c.prepare(ctx, n, c.request, bytes.NewReader(c.request.body)))
 	problem := c.judge(c.request, status, body, left, err)
 	if c.restored != nil && c.request.concernsMoney() && header[GenerationHeader] == nil && (problem == nil || Declined(problem)) {
-		problem = cmp.Or(c.checkLevel1(ctx, n, header, c.request.changes && problem == nil), problem)
+		problem = leftBehind(c.request.changes && problem == nil)
 	}
 	if c.mayBeLeftBehind(problem) {
 		c.handAmendments(ctx, n)

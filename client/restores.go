@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/bits"
-	"net/http"
-	"slices"
 	"strconv"
 
 	"kestrelsound.coop/islandline/charter"
@@ -44,29 +42,9 @@ func (c *Client) handAmendments(ctx context.Context, n *node) {
 	}
 }
 
-// checkLevel1 returns a problem unless an answer that names no generation may be believed. Such a node runs
-// the program of level 1, which ignores the GenerationHeader. If it has the restore's amendment, it is either
-// the region or says that it is fenced.
-func (c *Client) checkLevel1(ctx context.Context, n *node, answer http.Header, applied bool) *Problem {
-	if n.checked.Load() == answer.Get(NodeHeader) {
-		return nil
-	}
-	// In this order, since a restored node is fenced until after it has the amendment.
-	status, hasStatus := askJSON[Status](ctx, c, n, "/v1/status")
-	theirs, hasCharter := askJSON[BriefCharter](ctx, c, n, "/v1/charter")
-	if !hasStatus || !hasCharter {
-		return unanswered(applied, errors.New("the node has not shown that it knows of the region's restore"))
-	}
-	knows := slices.ContainsFunc(theirs.Regions, func(region BriefRegion) bool {
-		return region.ID == c.region && region.Generation >= c.charter.RestoredGeneration(c.region)
-	})
-	if !knows && status.Ready && status.Fenced == "" {
-		c.nodes.lostLineages.Store(status.Lineage, true)
-	}
-	if _, lost := c.nodes.lostLineages.Load(status.Lineage); knows && !lost && c.charter.Level < charter.Level2 {
-		n.checked.Store(answer.Get(NodeHeader))
-		return nil
-	}
+// leftBehind is the problem with an answer that names no generation. Only the first release gives
+// one, and its machines cannot know that their region has been restored elsewhere.
+func leftBehind(applied bool) *Problem {
 	problem := unanswered(applied, errors.New("the region has been restored, and this node's books are from before that"))
 	problem.LeftBehind = true
 	return problem

@@ -15,7 +15,7 @@ import (
 )
 
 // nodeOfLevel1 returns a client that knows of a restore, and the generation in its node's charter.
-func nodeOfLevel1(t *testing.T, network charter.Level, fenced string) (*Client, *atomic.Uint32) {
+func nodeOfLevel1(t *testing.T, fenced string) (*Client, *atomic.Uint32) {
 	var generation atomic.Uint32
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(NodeHeader, fmt.Sprint("1 ", generation.Load()))
@@ -38,7 +38,7 @@ func nodeOfLevel1(t *testing.T, network charter.Level, fenced string) (*Client, 
 	if err != nil {
 		t.Fatal(err)
 	}
-	held.Level, held.Authority = network, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
+	held.Authority = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
 	c, err := New(Config{Charter: held, Region: 1, Nodes: []string{server.URL}})
 	if err != nil {
 		t.Fatal(err)
@@ -47,22 +47,13 @@ func nodeOfLevel1(t *testing.T, network charter.Level, fenced string) (*Client, 
 	return c.Once(), &generation
 }
 
-func TestANodeOfLevel1IsBelievedOnlyIfItMayBeTheRestoredRegion(t *testing.T) {
-	for name, story := range map[string]struct {
-		network  charter.Level
-		fenced   string
-		believed bool // once it has the amendment
-	}{
-		"an old machine":                       {0, "", false},
-		"a restored one, before its amendment": {0, "restored", true},
-		"any, once the network has switched":   {charter.Level2, "restored", false},
-	} {
-		c, generation := nodeOfLevel1(t, story.network, story.fenced)
-		for _, believed := range []bool{false, story.believed} {
+func TestANodeThatNamesNoGenerationIsNotTakenForARestoredRegion(t *testing.T) {
+	for _, fenced := range []string{"", "restored"} {
+		c, generation := nodeOfLevel1(t, fenced)
+		for range 2 {
 			_, err := c.Account(t.Context(), 1)
-			problem, failed := errors.AsType[*Problem](err)
-			if failed == believed || failed && !problem.LeftBehind {
-				t.Errorf("%s, in generation %d: %v", name, generation.Load(), err)
+			if problem, failed := errors.AsType[*Problem](err); !failed || !problem.LeftBehind {
+				t.Errorf("with the fence %q, in generation %d: %v", fenced, generation.Load(), err)
 			}
 			generation.Store(1)
 		}

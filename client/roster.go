@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -39,8 +38,6 @@ func (s nodeSet) several() bool { return s&(s-1) != 0 }
 // A roster chooses among a region's nodes by how they have been answering.
 type roster struct {
 	all []*node
-	// lostLineages has those in which a node of level 1 was found to be an old machine.
-	lostLineages sync.Map
 
 	mu       sync.Mutex // guards these and every node's fields
 	turn     int
@@ -51,8 +48,7 @@ type roster struct {
 type node struct {
 	position int
 	wires    *wires
-	handing  sync.Mutex   // held while it is given amendments
-	checked  atomic.Value // the NodeHeader with which it last passed checkLevel1
+	handing  sync.Mutex // held while it is given amendments
 
 	owed, window int
 	reads        int       // among the owed

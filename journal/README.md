@@ -20,6 +20,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
 | [The floor](floor.md) | Dropping old levels, while their data still opens |
+| [One rule set](one-rule-set.md) | Deleting levels 1 and 2, and what had to stay |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |
 | [Ids across purses](ids-across-purses.md) | Why a retry pays once though its purse was replaced |
 | [Late orders](late-orders.md) | Why an old order undoes no newer one, and which need name nothing |

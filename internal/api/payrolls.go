@@ -48,8 +48,7 @@ type PayrollPlan struct {
 
 // A PayrollPart is one order.
 type PayrollPart struct {
-	ID   *order.ID `json:"id,omitempty" doc:"Given only for a single payment below level 3. Any other part is signed under any new id"`
-	Body []byte    `json:"body" doc:"With its kind"`
+	Body []byte `json:"body" doc:"With its kind. It is signed under any new id"`
 }
 
 func (s *Server) addPayrollRoutes() {
@@ -88,10 +87,7 @@ func (s *Server) getRun(ctx context.Context, in *runQuery) (page client.RunPage,
 			return s.mayRead(view.View, other, bearer(ctx))
 		}
 		page, err = payroll.ReadRun(view.View, s.node.Charter(), account, mayRead, in.Name, in.From)
-		switch {
-		case errors.Is(err, payroll.ErrNoRuns):
-			return refuse(client.CodeCannot, "%v", err)
-		case err != nil:
+		if err != nil {
 			return refuse(client.CodeMalformed, "%v", err)
 		}
 		return nil
@@ -143,18 +139,8 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 	if isSingle && len(wages.Rows) > 1 {
 		return out, refuse(client.CodeMalformed, "a single payment is one row")
 	}
-	var plainID order.ID
-	if isSingle && len(wages.Rows) == 1 {
-		if plainID, err = s.idWithoutRuns(ctx, wages.Rows[0]); err != nil {
-			return out, err
-		}
-	}
 	treasury := treasuryBooks{s, AddressParam{s.address(charter.Treasury)}}
-	books, isPlain := payroll.Books(treasury), plainID != order.ID{}
-	if isPlain {
-		books = booksWithoutRuns{treasury}
-	}
-	plan, err := wages.Plan(ctx, books, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
+	plan, err := wages.Plan(ctx, treasury, payroll.Payer{Address: charter.Address{Region: s.node.Region()}, Similar: answer})
 	if _, is := errors.AsType[payroll.RunError](err); is {
 		return out, refuse(client.CodeCannot, "%v", err)
 	} else if err != nil {
@@ -168,11 +154,7 @@ func (s *Server) planPayroll(ctx context.Context, content []byte, query url.Valu
 		out.Titles = append(out.Titles, fmt.Sprintf("%.80s", title.Text()))
 	}
 	for _, part := range plan.Parts {
-		if isPlain {
-			out.Parts = append(out.Parts, partWithoutRuns(plainID, part.Rows[0]))
-		} else {
-			out.Parts = append(out.Parts, PayrollPart{Body: order.AppendBody(nil, part)})
-		}
+		out.Parts = append(out.Parts, PayrollPart{Body: order.AppendBody(nil, part)})
 	}
 	if plan.Obstacle != nil {
 		out.Obstacle = plan.Obstacle.Detail

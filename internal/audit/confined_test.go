@@ -165,12 +165,11 @@ func TestAPurseKeepsAConfinedKeyIfItHasNoOther(t *testing.T) {
 	n.isSound()
 }
 
-func TestAKeyIsConfinedFromLevel3EvenBehindAFence(t *testing.T) {
-	atLevels2And3(t, func(d *disaster, level3 bool) {
-		d.restoreAtItsLevel(d.skerry, d.skerry.Books.Clone())
-		receipt, _, err := d.skerry.Submit(d.skerry.Sign(d.ada.Account, order.ConfineKey{Key: d.ada.Secret.Key()}, d.ada.Secret))
-		if level3 && (err != nil || receipt.Refusal != ledger.Accepted) || !level3 && !errors.Is(err, order.ErrNewer) {
-			t.Errorf("level 3 is %v, and the order gets %q and %v", level3, receipt.Refusal.Code(), err)
-		}
-	})
+func TestAKeyIsConfinedEvenBehindAFence(t *testing.T) {
+	d := beforeDisaster(t)
+	d.restoreAtItsLevel(d.skerry, d.skerry.Books.Clone())
+	receipt, _, err := d.skerry.Submit(d.skerry.Sign(d.ada.Account, order.ConfineKey{Key: d.ada.Secret.Key()}, d.ada.Secret))
+	if err != nil || receipt.Refusal != ledger.Accepted {
+		t.Errorf("the order gets %q and %v", receipt.Refusal.Code(), err)
+	}
 }

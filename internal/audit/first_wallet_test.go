@@ -70,30 +70,20 @@ func TestASaleThatAFirstWalletPaidAgainAfterARestoreIsGivenBack(t *testing.T) {
 }
 
 func TestASaleIsPaidOnceByTheFirstWalletAndTodaysAtLevel2(t *testing.T) {
-	d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
-	var later []func()
-	for _, stall := range []charter.Address{d.ben.Address(), d.cai.Address()} {
-		old, today := d.twoPhones(stall)
-		old()
-		later = append(later, today)
-	}
+	d := goOnFrom(t, "the first wallet has paid Ben and Cai")
 	d.skerry.Activate()
-	for _, today := range later {
+	for _, stall := range []charter.Address{d.ben.Address(), d.cai.Address()} {
+		_, today := d.twoPhones(stall)
 		today()
 	}
 	d.ends(70, 115, 115)
 }
 
 func TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid(t *testing.T) {
-	d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
-	d.ada.Pay(d.ben, 90)
-	refused, today := d.twoPhones(d.ben.Address())
-	refused()
-	d.ben.Pay(d.ada, 90)
-	unopened := charter.Address{Region: d.holm.ID, Account: d.cai.Account + 1}
-	returned, abroad := d.twoPhones(unopened)
-	returned()
+	d := goOnFrom(t, "the first wallet has failed to pay Ben and a stall")
 	stall := d.holm.Member("stall", 0)
+	_, today := d.twoPhones(d.ben.Address())
+	_, abroad := d.twoPhones(stall.Address())
 	d.skerry.Activate()
 	today()
 	abroad()
@@ -106,33 +96,18 @@ func TestASaleThatTheFirstWalletFailedToPayAtLevel2CanBePaid(t *testing.T) {
 func TestASaleThatTheFirstWalletPaidCanBePaidAgainOnceItIsWhollyRefunded(t *testing.T) {
 	for refund, want := range map[charter.Amount][3]charter.Amount{14: {98, 101, 101}, 15: {70, 115, 115}} {
 		for _, paidAtLevel2 := range []bool{true, false} {
-			d := beforeDisasterIn(t, ledgertest.NewAtLevel2(2))
+			d := goOnFrom(t, "the first wallet has paid Ben and Cai, who have each refunded ", refund)
 			if !paidAtLevel2 {
+				d = goOnFrom(t, "nothing has happened")
 				d.skerry.Activate()
-			}
-			var later []func()
-			for _, stall := range []ledgertest.Member{d.ben, d.cai} {
-				d.ada.Pay(stall, 15) // Its refund must not count for the sale.
-				d.Settle()
-				d.refundNewest(stall, 15)
-				old, today := d.twoPhones(stall.Address())
-				old()
-				d.refundNewest(stall, refund)
-				later = append(later, today)
+				d.payByTheFirstWalletAndRefund(refund)
 			}
 			d.skerry.Activate()
-			for _, today := range later {
+			for _, stall := range []ledgertest.Member{d.ben, d.cai} {
+				_, today := d.twoPhones(stall.Address())
 				today()
 			}
 			d.ends(want[0], want[1], want[2])
 		}
 	}
-}
-
-func (d *disaster) refundNewest(stall ledgertest.Member, amount charter.Amount) {
-	d.Helper()
-	if got := stall.Order(order.Refund{Posting: stall.Region.Books.Posted(stall.Account), Amount: amount}).Refusal; got != ledger.Accepted {
-		d.Fatalf("the refund got %s", got.Code())
-	}
-	d.Settle()
 }

@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"bytes"
 	"reflect"
 	"slices"
 	"testing"
@@ -144,55 +143,6 @@ func TestABackupThatWouldExcuseAnAccountFromItsStopDoesNotVerify(t *testing.T) {
 	}
 }
 
-// The place of the cure among a purse's lines decides whose spending is repaid as a thief's.
-func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
-	d, hers, his := robbedAtLevel1(t)
-	his.Pay(d.cai, 7)
-	d.announce(d.Cure(1))
-	d.Settle()
-	hers.Secret = d.Secret("new phone")
-	d.ada.Order(order.AddKey{Key: hers.Secret.Key()})
-	d.Settle()
-	hers.Pay(d.cai, 20)
-	if found := d.deep(d.holm); len(found) > 0 {
-		t.Fatalf("the true books have findings: %v", found)
-	}
-
-	stolen := func(books *ledgertest.Books) (spent charter.Amount) {
-		defer func() { _ = recover() }() // A row that cannot be read is no danger.
-		spent = 7
-		page, _, _ := ledger.View{Reader: books}.Confirm(d.Charter, ledger.Page{Peer: 1})
-		if len(page.Thefts) == 0 {
-			return 0
-		}
-		return page.Thefts[0].Spent
-	}
-	purse, _ := d.holm.Account(hers.Account)
-	tried := map[charter.Amount]bool{}
-	changedRows(ledgertest.New(2).Ledgers[1].Books, d.holm.Books, func(table ledger.Table, key, value []byte) {
-		if !bytes.Contains(value, purse.Keys[1].Key[:]) {
-			return
-		}
-		for at := range min(len(value), 24) {
-			for _, lines := range []byte{1, 100} {
-				changed := slices.Clone(value)
-				changed[at] = lines
-				books := d.holm.Books.Clone()
-				books.Put(table, key, changed)
-				if spent := stolen(books); spent != 7 {
-					tried[spent] = true
-					if d.verifiesWith(d.holm, table, key, changed) {
-						t.Errorf("a backup verifies by which the thief spent %d, and not 7", spent)
-					}
-				}
-			}
-		}
-	})
-	if !tried[0] || !tried[27] {
-		t.Errorf("the theft was only doctored to %v", tried)
-	}
-}
-
 // A store finds an account's balance by the row that gives its drawn number a slot.
 func TestABackupThatGivesADrawnNumberAnothersSlotDoesNotVerify(t *testing.T) {
 	d := beforeDisasterIn(t, ledgertest.NewDrawing(2, 1))
@@ -303,19 +253,29 @@ func TestABackupThatMisstatesWhichSalesArePaidDoesNotVerify(t *testing.T) {
 
 // The keeper would have a theft go unrepaid, or be repaid though the member has the money.
 func TestABackupThatMisstatesWhatAPursePaidToItsMembersOtherPurseDoesNotVerify(t *testing.T) {
-	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(3))
-	third := d.Ledgers[2]
-	d.ada.Order(order.LoadPurse{Region: third.ID, Amount: 1})
-	d.ada.Order(order.LoadPurse{Region: d.holm.ID, Amount: 10})
-	d.Settle()
-	stranger := third.Member("stranger", 0)
-	for _, payee := range []ledgertest.Member{stranger, d.ada.In(third), stranger} {
-		d.ada.In(d.holm).Pay(payee, 1)
-	}
-	d.Settle()
+	d := goOnFrom(t, "one of her purses has paid another")
 	if found := d.deep(d.holm); len(found) > 0 {
 		t.Fatalf("the true books have findings: %v", found)
 	}
 
 	d.doctorEachRow(d.holm, func(view ledger.View) any { return view.OwnPursePayments() })
+}
+
+// The place of the cure among a purse's lines decides whose spending is offered as a thief's.
+func TestABackupThatMovesTheCureAmongAPursesLinesDoesNotVerify(t *testing.T) {
+	d, hers, _ := robbedAtLevel1(t, "a thief spent 7 before the cure, and she spent 20 after it")
+	if found := d.deep(d.holm); len(found) > 0 {
+		t.Fatalf("the true books have findings: %v", found)
+	}
+	d.doctorEachRow(d.holm, func(view ledger.View) any {
+		purse, _ := view.Account(hers.Account)
+		_, lines := view.CureOf(&purse)
+		var spent charter.Amount
+		for _, line := range d.holm.Books.Postings(hers.Account) {
+			if line.Seq <= lines && line.Kind == ledger.Paid {
+				spent -= line.Amount
+			}
+		}
+		return spent
+	})
 }

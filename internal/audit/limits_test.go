@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -176,31 +175,17 @@ func TestTheDeepAuditFindsALimitThatWasNotKept(t *testing.T) {
 	}
 }
 
-func TestALimitWaitsForTheActivationAndReachesPursesAfterTheSwitch(t *testing.T) {
-	n := &limited{T: t, Network: ledgertest.NewAtLevel1(2)}
+func TestALimitFromBeforeTheSwitchReachesThePurseWithItsNextLoad(t *testing.T) {
+	n := &limited{T: t, Network: ledgertest.Saved("a purse of 30, and then a limit of 10").Network}
 	n.skerry, n.holm = n.Ledgers[0], n.Ledgers[1]
-	n.ada, n.cai = n.skerry.Member("ada", 1000), n.holm.Member("cai", 0)
-	if _, _, err := n.skerry.Submit(n.skerry.Sign(n.ada.Account, order.SetLimit{Daily: 100}, n.ada.Secret)); !errors.Is(err, order.ErrNewer) {
-		t.Fatalf("at level 1 a limit gets %v", err)
-	}
-	n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 300}), ledger.Accepted)
-	n.skerry.Activate()
-	n.gets(n.ada.Order(order.SetLimit{Daily: 100}), ledger.Accepted)
-	n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 101}), ledger.OverDailyLimit)
-	n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 100}), ledger.Accepted)
-	n.Settle()
-	n.holm.Activate()
-	amendment := n.Switch()
-	for _, region := range n.Ledgers {
-		region.Unload([][]byte{amendment})
-	}
-	n.Settle()
+	n.ada, n.cai = n.skerry.Member("ada", 100), n.holm.Member("cai", 100)
+	n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 11}), ledger.OverDailyLimit)
 	for range 2 {
 		n.Now += 25 * anHour
-		n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 100}), ledger.Accepted)
+		n.gets(n.ada.Order(order.LoadPurse{Region: 2, Amount: 10}), ledger.Accepted)
 		n.Settle()
 	}
-	n.gets(n.ada.In(n.holm).Pay(n.cai, 101), ledger.OverDailyLimit)
+	n.gets(n.ada.In(n.holm).Pay(n.cai, 11), ledger.OverDailyLimit)
 	n.isSound()
 }
 
@@ -238,16 +223,9 @@ func TestAReaderWhoseDateIsBehindAPaymentSeesItCounted(t *testing.T) {
 }
 
 func TestTheDeepAuditPlacesTheActivationAmongPaymentsWhateverTheirDates(t *testing.T) {
-	n := &limited{T: t, Network: ledgertest.NewAtLevel2(1)}
+	n := &limited{T: t, Network: ledgertest.Saved("a limit of 100 was spent twice as the clocks went back").Network}
 	n.skerry = n.Ledgers[0]
 	n.ada, n.ben = n.skerry.Member("ada", 1000), n.skerry.Member("ben", 0)
-	n.gets(n.ada.Order(order.SetLimit{Daily: 100}), ledger.Accepted)
-	n.Now += 9 * anHour
-	for range 2 {
-		n.gets(n.ada.Pay(n.ben, 100), ledger.Accepted)
-		n.Now -= 3 * anHour
-	}
-	n.skerry.Activate()
 	n.Now -= anHour
 	n.gets(n.ada.Pay(n.ben, 100), ledger.OverDailyLimit)
 	n.isSound()

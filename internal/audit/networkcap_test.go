@@ -56,12 +56,7 @@ func TestARegionThatIsAddedHasTheChartersCap(t *testing.T) {
 }
 
 func TestAnUpgradedNetworkKeepsItsPairsCapsBesideTheCharters(t *testing.T) {
-	d := beforeDisasterIn(t, ledgertest.NewAtLevel1(2))
-	d.skerry.AsTrustees(order.SetCap{Source: d.holm.ID, Cap: 5})
-	d.crosses(50, 50)
-	d.skerry.Activate()
-	d.holm.Activate()
-	d.announce(d.Switch())
+	d := goOnFrom(t, "Skerry has a cap of 5, and 50 has crossed")
 	d.announce(d.SetInflowCap(30))
 	d.crosses(70, 20, 20)
 	if from, _ := d.skerry.View.Peer(d.holm.ID); from.Cap != 5 || len(d.deep(d.skerry)) > 0 {
@@ -113,5 +108,12 @@ func TestACreditBeyondTheChartersCapIsFound(t *testing.T) {
 	report, _ := audit.Deep(t.Context(), &tighter, d.holm.Books)
 	if !slices.ContainsFunc(report.Findings, func(f audit.Finding) bool { return f.Code == audit.BeyondCap }) {
 		t.Errorf("the deep audit finds %v", report.Findings)
+	}
+}
+
+func TestACapThatLevel1TookBackFromAStatementPassesTheDeepAudit(t *testing.T) {
+	d := goOnFrom(t, "Holm has taken a cap back from its own statement")
+	if from, _ := d.holm.View.Peer(d.skerry.ID); from.Cap != 50 || len(d.deep(d.holm)) > 0 {
+		t.Errorf("Holm has a cap of %d, and the deep audit finds %v", from.Cap, d.deep(d.holm))
 	}
 }

@@ -246,7 +246,7 @@ func (p *Plan) outdates(known *charter.Charter, view ledger.View) bool {
 			return true
 		}
 	}
-	return !view.Switched()
+	return !view.Levels().Switch.Taken
 }
 
 // awaitFinalDebts holds back the debts of a peer that has more to correct. What a third region has

@@ -14,7 +14,7 @@ import (
 // errForBundled ends a command whose work is all for the bundled 0.3.
 var errForBundled = errors.New("this is work for release 0.3")
 
-// checkFloor leaves the upgrade of a network to 0.3, until the charter has the switch to level 3.
+// checkFloor leaves a network's upgrade and its recovery from loss to 0.3, until the charter has the switch to level 3.
 func (s *session) checkFloor() error {
 	if err := s.readCharter(); err != nil || s.charter.NetworkLevel() >= charter.Floor {
 		return err

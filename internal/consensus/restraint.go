@@ -1,7 +1,5 @@
 package consensus
 
-import "slices"
-
 // Machines that apply one log can still come to differ. Finding that out is up to their
 // owners, who then restrain them. None of this bears on the log's safety: to raft, a
 // restrained node is only one that is slow to stand or to apply, or that loses messages.
@@ -20,13 +18,6 @@ type Restraint struct {
 	Barred bool
 	// Frozen keeps the Machine as it is, until Replace.
 	Frozen bool
-	// Shunned are the peers whose messages are dropped. Their calls are still answered.
-	Shunned []NodeID
-}
-
-// Equal reports whether two Restraints are the same.
-func (r Restraint) Equal(other Restraint) bool {
-	return r.Barred == other.Barred && r.Frozen == other.Frozen && slices.Equal(r.Shunned, other.Shunned)
 }
 
 // Following reports whether the node takes its log from another. One that does not may
@@ -42,9 +33,6 @@ func (c *Core) Restrain(restraint Restraint) {
 	}
 	c.restraint = restraint
 	c.SetPenalty(c.self.penalty &^ barred)
-	if slices.Contains(restraint.Shunned, c.leader) {
-		c.lose(c.leader)
-	}
 }
 
 // frozen makes way for a node that needs a snapshot anyway, which must first apply what it has.

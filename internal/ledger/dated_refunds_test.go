@@ -1,10 +1,8 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -68,7 +66,7 @@ func TestADatedRefundIsHeldToItsTimeThoughItsPaymentCameFromAbroad(t *testing.T)
 }
 
 func TestARefundIsOneOrderWithOrWithoutItsPaymentsTime(t *testing.T) {
-	s := tellOf(t, ledgertest.NewAtLevel2(2))
+	s := tellOf(t, ledgertest.NewAtLevel3(2))
 	paid := s.ada.Pay(s.ben, 30)
 	forms := func() (undated, dated *order.Signed) {
 		undated = s.skerry.Sign(s.ben.Account, order.Refund{Posting: 2, Amount: 10}, s.ben.Secret)
@@ -87,9 +85,6 @@ func TestARefundIsOneOrderWithOrWithoutItsPaymentsTime(t *testing.T) {
 		}
 	}
 	undated, dated := forms()
-	if _, _, err := s.skerry.Apply(s.Now, dated); !errors.Is(err, ledger.NotActivated(charter.Level3)) {
-		t.Errorf("level 2 answered %v", err)
-	}
 	s.accepted(s.decides(undated))
 	s.skerry.Activate()
 	retry(dated)

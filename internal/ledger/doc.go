@@ -245,7 +245,7 @@
 //  2. A reconciliation names the fence too. It can correct balances, which changes `carried`, and
 //     can book a `loss`. Only now does the region carry out step 3 of "Generations".
 //
-// From level 3 a fenced region also takes a daily limit that is no higher than the one in force. And a
+// A fenced region also takes a daily limit that is no higher than the one in force. And a
 // correction that charges a payer for a payment, a refund or a load counts against her limit, as made then.
 //
 // From the switch to level 4, a region that has lost history rejects any order that would pay or load
@@ -337,7 +337,7 @@
 // received and undecided, while smaller ones pass. A cap names the cap that it replaces, and is
 // refused unless that is the last. A waiting export is decided, by the list under "Deciding an
 // export" and at that later time, when the trustees set the cap again or trade the other way makes
-// room. It can be cancelled meanwhile. Control records never wait. From level 3, each step of a
+// room. It can be cancelled meanwhile. Control records never wait. Each step of a
 // release names the sources that it may let in, and the leader leaves out any whose control is still coming.
 //
 // From level 4, an entry may say that an archived slice is lost. A release then refuses what waits in it, as
@@ -347,15 +347,13 @@
 // begins all those counts afresh. An order for a cap of zero returns a pair to it.
 //
 // The reconciliation that lifts a fence must state the pairs' own caps, and every other peer gets
-// the charter's. It never loosens a cap that was ordered for its own generation. At level 1 it
-// states none. There, a restored region takes back any tighter cap from a forgotten statement of
-// its own, if the trustees' signed order comes with it.
+// the charter's. It never loosens a cap that was ordered for its own generation.
 //
 // A lost history may have used all the room under a cap. So a pair's own cap counts as full after a
 // restart that follows a restore or a fork, and after a reconciliation that states it. Until the
 // cap is set again, delivering a stranded export makes no room, since the lost history may have
 // counted it. Other deliveries do. A count under the charter's cap stays as the books have it.
-// From level 3 that cap has no room until the pair is reconciled or the cap renewed, and what corrections
+// That cap has no room until the pair is reconciled or the cap renewed, and what corrections
 // credit meanwhile counts against it. From the switch to level 4, any correction that credits a payee or charges
 // a payer counts if its export was made since the count began, unless the cap counts as full. A pair that a lift returns to the charter's cap counts as full.
 //
@@ -413,11 +411,11 @@
 // The same founders name the same purse again. So if all were revoked there, loads come back until
 // the account has a new key.
 //
-// From level 3 the purses of one address share the ids of the orders that move money or cancel
+// The purses of one address share the ids of the orders that move money or cancel
 // an export. Each purse decides any other order anew. The current one may cancel what a
 // retired one sent, by a key that both have had.
 //
-// From level 3 a retired purse that home names again takes over a freeze or closure too. A freeze of
+// A retired purse that home names again takes over a freeze or closure too. A freeze of
 // a retired purse also freezes the current one, and a thaw of the current one also thaws the retired
 // ones. A thaw or closure of a retired purse concerns that one alone.
 //

@@ -24,10 +24,3 @@ func LimitAdmitted(t *testing.T, members uint64) (was uint64) {
 	t.Cleanup(func() { maxAdmitted = was })
 	return was
 }
-
-// LimitConfirmationLines lowers the limit on the lines read for one page until the test ends.
-func LimitConfirmationLines(t *testing.T, lines int) {
-	was := confirmationLines
-	confirmationLines = lines
-	t.Cleanup(func() { confirmationLines = was })
-}

@@ -21,9 +21,6 @@ func (needed NotActivated) Error() string {
 // Unwrap returns [order.ErrNewer].
 func (NotActivated) Unwrap() error { return order.ErrNewer }
 
-// ErrNotActivated is the rejection of what needs level 2.
-var ErrNotActivated error = NotActivated(charter.Level2)
-
 // Levels says which levels are in force here, and since when. Every entry is applied under
 // the level of its time. The steps to the level at which a network was founded are at zero.
 type Levels struct {
@@ -65,6 +62,17 @@ func (s *Step) code(c *coder) {
 	number(c, &s.Official, &s.Archived)
 }
 
+// stepsTo returns where the steps to a level are kept. Level 2 kept no history.
+func (v *Levels) stepsTo(level charter.Level) (activation, switched *Step, history *certificate.Hash) {
+	switch level {
+	case charter.Level4:
+		return &v.Activation4, &v.Switch4, &v.History4
+	case charter.Level3:
+		return &v.Activation3, &v.Switch3, &v.History3
+	}
+	return &v.Activation, &v.Switch, new(certificate.Hash)
+}
+
 // levelAfter returns the level to which the steps to levels 2, 3 and 4 have led.
 func levelAfter(second, third, fourth *Step) charter.Level {
 	switch {
@@ -91,12 +99,6 @@ func (l *Ledger) Level() charter.Level { return l.levels.region() }
 // Other regions may not have heard of the switch, so records of an older level can still arrive.
 func (l *Ledger) NetworkLevel() charter.Level { return l.levels.network() }
 
-// Activated reports whether [Ledger.Level] is 2 or later.
-func (l *Ledger) Activated() bool { return l.levels.Activation.Taken }
-
-// Switched reports whether [Ledger.NetworkLevel] is 2 or later.
-func (l *Ledger) Switched() bool { return l.levels.Switch.Taken }
-
 // Levels returns when the region activated each level, and when it heard of each switch.
 func (v View) Levels() (levels Levels) {
 	v.get(levelTable, key(0), &levels)
@@ -115,66 +117,38 @@ func (v View) NetworkLevel() charter.Level {
 	return levels.network()
 }
 
-// Activated is [Ledger.Activated].
-func (v View) Activated() bool { return v.Levels().Activation.Taken }
-
-// Switched is [Ledger.Switched].
-func (v View) Switched() bool { return v.Levels().Switch.Taken }
-
 // Activate turns on the local rules of every level up to one. From then on no older program opens the books.
+//
+// Below the floor it only takes the steps. Such books are those of a region that has yet to be added, and hold nothing.
 func (l *Ledger) Activate(now charter.Time, level charter.Level) {
 	l.now = now
-	if level >= charter.Level2 {
-		l.take(&l.levels.Activation)
-	}
-	if level >= charter.Level3 && l.Level() < charter.Level3 {
-		l.levels.History3 = l.summary.History
-		l.take(&l.levels.Activation3)
-		l.noteRivalledSales()
-	}
-	if level >= charter.Level4 && l.Level() < charter.Level4 {
-		l.levels.History4 = l.summary.History
-		l.take(&l.levels.Activation4)
+	for next := l.Level() + 1; next <= min(level, charter.NewestLevel); next++ {
+		activation, _, history := l.levels.stepsTo(next)
+		*history = l.summary.History
+		l.take(activation)
 	}
 }
 
 // followSwitch comes after each amendment, which may have switched the network.
 func (l *Ledger) followSwitch() {
-	if l.charter.Level >= charter.Level2 && l.take(&l.levels.Switch) {
-		l.announceSwitch()
-	}
-	if l.charter.Level >= charter.Level3 {
-		l.take(&l.levels.Switch3)
-	}
-	if l.charter.Level >= charter.Level4 {
-		l.take(&l.levels.Switch4)
+	for next := l.NetworkLevel() + 1; next <= l.charter.NetworkLevel(); next++ {
+		_, switched, _ := l.levels.stepsTo(next)
+		l.take(switched)
 	}
 }
 
 // beginLevels starts the books at the level at which the network was founded.
 func (l *Ledger) beginLevels(founding *charter.Charter) {
-	if founding.Level >= charter.Level2 {
-		l.take(&l.levels.Activation)
-		l.take(&l.levels.Switch)
-	}
-	if founding.Level >= charter.Level3 {
-		l.take(&l.levels.Activation3)
-		l.take(&l.levels.Switch3)
-	}
-	if founding.Level >= charter.Level4 {
-		l.take(&l.levels.Activation4)
-		l.take(&l.levels.Switch4)
+	for next := l.Level() + 1; next <= founding.NetworkLevel(); next++ {
+		activation, switched, _ := l.levels.stepsTo(next)
+		l.take(activation)
+		l.take(switched)
 	}
 }
 
-// take reports whether the step is new.
-func (l *Ledger) take(step *Step) bool {
-	if step.Taken {
-		return false
-	}
+func (l *Ledger) take(step *Step) {
 	*step = Step{Taken: true, Time: l.now, Official: l.summary.Official, Archived: l.summary.Archived}
 	l.put(levelTable, key(0), &l.levels)
-	return true
 }
 
 // checkLevel rejects what needs a level that the region has not activated.

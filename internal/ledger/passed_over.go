@@ -2,7 +2,7 @@ package ledger
 
 import "kestrelsound.coop/islandline/charter"
 
-// Exports that wait in a lost volume cannot be judged. From level 2, a step of Release may be told which
+// Exports that wait in a lost volume cannot be judged. A step of Release may be told which
 // archived slices are lost. It leaves those of their runs that have no tally waiting, as if they did not fit, and no longer counts
 // them as work. Nothing is guessed, so a proposer who is wrong about what is lost only delays them until Reconsider.
 

@@ -52,3 +52,9 @@ func (l *Ledger) purseFor(home charter.Address, anchor charter.Anchor) charter.A
 	}
 	return charter.Treasury
 }
+
+// mayHaveLoaded reports whether the account that was charged is one that can have a purse.
+// No ledger makes a load from any other, but a thief or a captured peer can describe one.
+func (l *Ledger) mayHaveLoaded(charged charter.AccountID, c order.ExportCorrection) bool {
+	return charged == c.Payer && l.Exists(charged) && !l.accounts.get(charged).Visitor()
+}

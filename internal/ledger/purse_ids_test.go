@@ -49,17 +49,19 @@ func (s *story) payUnder(purse ledgertest.Member, id order.ID, amount charter.Am
 
 func TestAnIDPaysOnceHoweverOftenThePurseIsReplaced(t *testing.T) {
 	const beforeActivation, purses = 3, 20
-	s := tellOf(t, ledgertest.NewAtLevel2(2))
+	s := tellOf(t, ledgertest.Saved("three purses have each paid under an id").Network)
 	var receipts []ledger.Receipt
-	for n := range purses {
-		if n == beforeActivation {
-			s.holm.Activate()
+	for _, event := range s.holm.Books.Events {
+		if event.Order != nil && event.Order.ID[0] == 7 {
+			receipts = append(receipts, event.Receipt)
 		}
+	}
+	for n := beforeActivation; n < purses; n++ {
 		purse := s.newPurse()
 		s.holm.Restart(s.holm.Books)
 		for earlier, want := range receipts {
 			// What a later purse used before level 3 is found only while there are few.
-			if n < beforeActivation || n >= 16 && 0 < earlier && earlier < beforeActivation {
+			if n >= 16 && 0 < earlier && earlier < beforeActivation {
 				continue
 			}
 			if got, err := s.payUnder(purse, order.ID{7, byte(earlier)}, 1); err != nil || got != want {
@@ -81,7 +83,7 @@ func TestAnIDPaysOnceHoweverOftenThePurseIsReplaced(t *testing.T) {
 }
 
 func TestAPurseCancelsWhatTheOneBeforeItSent(t *testing.T) {
-	s := tellOf(t, ledgertest.NewAtLevel2(3))
+	s := tellOf(t, ledgertest.New(3))
 	dan := s.Ledgers[2].Member("dan", 0)
 	s.accepted(s.ben.Order(order.AddKey{Key: s.ada.Secret.Key()}))
 	s.accepted(s.ben.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
@@ -89,9 +91,6 @@ func TestAPurseCancelsWhatTheOneBeforeItSent(t *testing.T) {
 	newest := s.outgrowDeed()
 	s.skerry.Sail(s.holm)
 	purse := s.ada.In(s.holm)
-	s.refused(purse.Order(cancel), ledger.UnknownExport)
-
-	s.holm.Activate()
 	s.refused(s.holm.Order(purse.Account, cancel, newest), ledger.UnknownExport)
 	s.refused(s.holm.Order(s.ben.In(s.holm).Account, cancel, s.ada.Secret), ledger.UnknownExport)
 	s.accepted(purse.Order(cancel))

@@ -187,11 +187,3 @@ func TestAPeerHearsOfAHaltThoughAForgottenStatementComesBackLater(t *testing.T) 
 	s.forgetTwoStatements()
 	s.bothHalt()
 }
-
-func TestAtLevel2TheNextChangeTellsOfAHiddenHalt(t *testing.T) {
-	s := tellOf(t, ledgertest.NewAtLevel2(2))
-	s.forgetTwoStatements()
-	restate(s.skerry, 1)
-	s.Settle()
-	s.bothHalt()
-}

@@ -15,27 +15,26 @@ import (
 )
 
 // refundTwoPayments has Ada pay one sale twice. Cai refunds each payment, and no boat takes the refunds.
-func (s *story) refundTwoPayments() []order.Cancel {
-	var cancels []order.Cancel
+func (s *story) refundTwoPayments() {
 	for try := range byte(2) {
 		s.accepted(s.paySale(s.ada, 1, try, 15))
 		s.skerry.Sail(s.holm)
-		index := s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: 15}))
-		cancels = append(cancels, order.Cancel{Destination: s.skerry.ID, Index: index})
+		s.accepted(s.cai.Order(order.Refund{Posting: lastLine(s.cai), Amount: 15}))
 	}
-	return cancels
 }
 
 func TestATraderWhoCancelsBothRefundsOfASaleKeepsItOnce(t *testing.T) {
-	for activatesAfter := range 2 {
-		t.Run(fmt.Sprint("level 3 comes after ", activatesAfter, " cancels"), func(t *testing.T) {
-			s := tellOf(t, ledgertest.NewAtLevel2(2))
-			cancels := s.refundTwoPayments()
-			for i, cancel := range cancels {
-				if i == activatesAfter {
-					s.holm.Activate()
-				}
-				s.cancelRefund(cancel)
+	fresh := tell(t)
+	fresh.refundTwoPayments()
+	for name, s := range map[string]*story{
+		"today":                     fresh,
+		"refunded at level 2":       tellOf(t, ledgertest.Saved("two payments of a sale are refunded, with 0 cancels").Network),
+		"cancelled once at level 2": tellOf(t, ledgertest.Saved("two payments of a sale are refunded, with 1 cancels").Network),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s.T = t
+			for _, refund := range slices.Collect(s.holm.View.Pending(s.cai.Account)) {
+				s.cancelRefund(order.Cancel{Destination: refund.Destination, Index: refund.Index})
 			}
 			s.Settle()
 			s.has(s.cai, 15)
@@ -91,16 +90,11 @@ func TestNoOrderOfRefundsAndCancelsLeavesATraderMoreThanThePrice(t *testing.T) {
 // The books follow the rule of level 2, and claim to have activated level 3 before the cancels.
 func TestTheDeepAuditFindsASaleThatWasKeptTwiceAtLevel3(t *testing.T) {
 	const levelTable = 60
-	s := tellOf(t, ledgertest.NewAtLevel2(2))
-	cancels := s.refundTwoPayments()
-	claimed := s.Open(s.holm.ID, s.holm.Books.Clone())
-	claimed.Activate()
-	for _, cancel := range cancels {
-		s.cancelRefund(cancel)
-	}
+	saved := ledgertest.Saved("two payments of a sale are refunded, with 2 cancels")
+	s := tellOf(t, saved.Network)
 	s.has(s.cai, 30)
 	s.passesTheDeepAudit()
-	for key, row := range claimed.Books.Scan(levelTable, nil, nil) {
+	for key, row := range saved.Backups[0].Scan(levelTable, nil, nil) {
 		s.holm.Books.Put(levelTable, key, row)
 	}
 	report, _ := audit.Deep(t.Context(), s.Founding, s.holm.Books)

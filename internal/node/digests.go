@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -78,9 +77,9 @@ func (n *Node) swapDigests(peer consensus.NodeID) {
 func (n *Node) swapOnce(peer consensus.NodeID, index uint64) (answered bool) {
 	ctx, cancel := context.WithTimeout(n.life, swapTimeout)
 	defer cancel()
-	replied, err := n.tryAsk(ctx, peer, peerRequest{Applied: index, Digests: true, Compare: n.Agreement.Report(nil)})
-	report := cmp.Or(replied.Compare, &agreement.Report{Digests: replied.Digests})
-	if gaveUp := index > 0 && report.Digests == nil; err != nil || gaveUp {
+	replied, err := n.tryAsk(ctx, peer, peerRequest{Applied: index, Compare: n.Agreement.Report(nil)})
+	report := replied.Compare
+	if err != nil || report == nil || index > 0 && report.Digests == nil { // The last has given up waiting.
 		return false
 	}
 	n.hearDigests(peer, *report)
@@ -118,7 +117,7 @@ func (n *Node) judge() {
 
 // restrain needs comparing.mu.
 func (n *Node) restrain() {
-	if next := n.Restraint(); !next.Equal(n.comparing.restraint) {
+	if next := n.Restraint(); next != n.comparing.restraint {
 		n.comparing.restraint = next
 		n.runner.Restrain(next)
 		n.NotifyChanged()

@@ -18,7 +18,7 @@ func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	if statement, _ := n.Unsigned(); statement != nil {
 		notes = append(notes, statement)
 	}
-	for _, seed := range []peerRequest{n.signingRequest(notes), {Digests: true}} {
+	for _, seed := range []peerRequest{n.signingRequest(notes), {Compare: n.Agreement.Report(nil)}} {
 		request, _ := json.Marshal(seed)
 		f.Add(request, []byte(nil))
 	}

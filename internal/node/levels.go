@@ -122,11 +122,7 @@ func (n *Node) reportLevels(status *Status) {
 		}
 	}
 	n.mix.Load().report(time.Now(), ownProgram(), into(&status.Warnings), into(&status.Alarms))
-	if n.Level() == charter.Level1 { // Installing the program must leave a healthy region healthy.
-		n.reportUncapped(into(&status.Warnings))
-	} else {
-		n.reportUncapped(into(&status.Alarms))
-	}
+	n.reportUncapped(into(&status.Alarms))
 }
 
 func (n *Node) reportUncapped(raise func(code, format string, args ...any)) {

@@ -20,9 +20,7 @@ type peerRequest struct {
 	// Applied is how far the other node must follow the log before it replies.
 	Applied uint64     `json:"applied,omitempty"`
 	Sign    []signable `json:"sign,omitempty"`
-	// Digests asks for the other node's recent digests of its state.
-	Digests bool `json:"digests,omitempty"`
-	// Compare tells of this node's state, and asks for the same. A node that knows it ignores Digests.
+	// Compare tells of this node's state, and asks for the same.
 	Compare *agreement.Report `json:"compare,omitempty"`
 	// Inventory asks which closed volumes the other node has.
 	Inventory bool `json:"stock,omitempty"`
@@ -48,7 +46,6 @@ type peerReply struct {
 	Health     repair.Health           `json:"health,omitzero"`
 	Program    Program                 `json:"program,omitzero"`
 	Compare    *agreement.Report       `json:"compare,omitempty"`
-	Digests    []agreement.Digest      `json:"digests,omitempty"`
 	Inventory  *replica.Inventory      `json:"stock,omitempty"`
 
 	BackupNotes *backupNotes `json:"backup_notes,omitempty"`
@@ -61,7 +58,7 @@ func (n *Node) signingRequest(notes []certificate.Note) peerRequest {
 		case certificate.Checkpoint:
 			asked.Sign[i].Checkpoint, _ = note.AppendBinary(nil)
 		case *certificate.Confirmation:
-			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First, Line: note.Line, Partial: note.Partial}
+			asked.Sign[i].Page = &ledger.Page{Peer: note.Peer, Outward: note.Outward, First: note.Covers.First, Partial: note.Partial}
 		case certificate.VolumeSeal:
 			asked.Sign[i].Seal = &note
 		default:
@@ -145,8 +142,6 @@ func (n *Node) reply(ctx context.Context, asked peerRequest) (replied peerReply)
 	}
 	if asked.Compare != nil {
 		replied.Compare = n.Agreement.Report(asked.Compare.Digests)
-	} else if asked.Digests {
-		replied.Digests = n.Agreement.Recent()
 	}
 	return replied
 }

@@ -169,7 +169,7 @@ func TestARowThatCameBackIsDueUnaskedOnlyIfNobodyChoseThat(t *testing.T) {
 
 func TestAPayrollThatLevel2HalfPaidIsFinishedOnce(t *testing.T) {
 	for _, label := range []string{"", " [2031-05]"} {
-		o := newOffice(t, ledgertest.NewAtLevel2(2))
+		o := afterLevel2(t, "Bo had his wages 110 days ago, and Ann hers 20 days ago"+label)
 		skerry := o.payer.Region
 		payAsLevel2 := func(payee string, amount charter.Amount, memo string) ledger.Refusal {
 			part := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members[payee].Account, Amount: amount, Memo: memo}}}).Order
@@ -178,14 +178,6 @@ func TestAPayrollThatLevel2HalfPaidIsFinishedOnce(t *testing.T) {
 			receipt, _, _ := skerry.Submit(signed)
 			return receipt.Refusal
 		}
-		payAsLevel2("bo", 20_00, "Wages [2031-02]")
-		o.network.Now += 90 * day
-		payAsLevel2("ann", 10_00, "Wages"+label)
-		if _, _, err := o.try("2031-05", wages, payroll.Payer{}); !errors.Is(err, payroll.ErrNoRuns) {
-			t.Errorf("at level 2, planning gives %v", err)
-		}
-		o.network.Now += 20 * day
-		skerry.Activate()
 		o.pay("2031-05", wages, "", similar, due, due)
 		o.pay("2031-05", "ann,11,Wages bo,20,Wages", "", similar, due)
 		o.pay("2031-05", "ann,10,Pay bo,20,Pay", "", similar, due)
@@ -363,26 +355,16 @@ func TestAPursePaysARunOnceAtLevel3(t *testing.T) {
 }
 
 func TestAnOldSavedPayrollIsNotPaidAfterItsRun(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	o := afterLevel2(t, "nothing is paid")
 	skerry := o.payer.Region
 	saved := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wages"}}}, o.payer.Secret)
-	skerry.Activate()
 	o.pay("May", wages, "")
 	skerry.Submit(saved)
 	o.hasPaid(10, 20, 30)
 }
 
 func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	skerry := o.payer.Region
-	for i, share := range []order.Share{{To: o.members["ann"].Account, Amount: 10_00, Memo: "Wagse"}, {To: o.members["bo"].Account, Amount: 7_00, Memo: "Bonus"}} {
-		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{share}}).Order
-		old.ID = order.ID{order.DraftBytes: byte(i + 1)}.AsPayroll()
-		signed, _ := old.Sign(o.payer.Secret)
-		skerry.Submit(signed)
-		o.network.Now += 4 * day
-	}
-	skerry.Activate()
+	o := afterLevel2(t, "Ann had misspelt wages 8 days ago, and Bo a bonus 4 days ago")
 	o.pay("May", wages, "", similar, similar, due)
 	o.hasPaid(10, 7, 0)
 	o.pay("May", "bo,20,Wages cai,30,Wages", payroll.PaySimilar)
@@ -390,14 +372,8 @@ func TestAnOldPayrollIsNotPaidAgainWithMostMemosCorrected(t *testing.T) {
 }
 
 func TestAnyPayrollWithNoNameHoldsItsPayeesForNinetyDays(t *testing.T) {
-	for id, memo := range map[order.ID]string{order.NewID().AsPayroll(): "Pay", order.NewID(): "Wages"} {
-		o := newOffice(t, ledgertest.NewAtLevel2(2))
-		skerry, ann := o.payer.Region, o.members["ann"].Account
-		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: ann, Amount: 9_00, Memo: memo}, {To: ann, Amount: 1_00}}}).Order
-		old.ID = id
-		signed, _ := old.Sign(o.payer.Secret)
-		skerry.Submit(signed)
-		skerry.Activate()
+	for _, name := range ledgertest.SavedNames("Ann had 9 and 1") {
+		o := afterLevel2(t, name)
 		o.network.Now += 10 * day
 		o.pay("Bonus", "ann,3,Bonus", payroll.PaySimilar)
 		o.network.Now += 79 * day

@@ -10,6 +10,13 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// afterLevel2 returns the office of a saved beginning, once it has activated the newest level.
+func afterLevel2(t *testing.T, name string) *office {
+	o := newOffice(t, ledgertest.Saved(name).Network)
+	o.payer.Region.Activate()
+	return o
+}
+
 // misspelt is what a program of level 2 made of a file's local rows under --id.
 func (o *office) misspelt() order.PayMany {
 	return order.PayMany{Shares: []order.Share{
@@ -18,24 +25,19 @@ func (o *office) misspelt() order.PayMany {
 }
 
 func TestAnOldPayrollWithNoMarkHoldsRowsWhoseAmountAndMemoAreCorrected(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	o.payer.Order(o.misspelt())
-	o.payer.Region.Activate()
+	o := afterLevel2(t, "Ann and Bo had misspelt wages, with no mark")
 	o.network.Now += 80 * day
 	o.pay("May", wages, "", similar, similar, due)
 	o.hasPaid(9, 19, 0)
 }
 
-func TestAnOldPayrollWithNoMarkHoldsRowsThoughItsRegionHasNoRuns(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	purse := o.travel()
-	o.payer.Order(o.misspelt())
-	purse.payer.Region.Activate()
+func TestAnOldPayrollWithNoMarkHoldsRowsOfHerPurse(t *testing.T) {
+	purse := newOffice(t, ledgertest.Saved("Ann and Bo had misspelt wages, with no mark").Network).travel()
 	purse.plan("May", wages, "", similar, similar, due)
 }
 
 func TestAnOldProposedRowAbroadHoldsItsPayee(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
+	o := afterLevel2(t, "nothing is paid")
 	skerry, officers := o.payer.Region, o.network.Regions[1]
 	o.payer.Pay(skerry.Treasury(), 1000_00)
 	o.payer = skerry.Treasury()
@@ -43,7 +45,6 @@ func TestAnOldProposedRowAbroadHoldsItsPayee(t *testing.T) {
 	draft.ID, draft.NotAfter = order.NewDraftID(order.KindPay), o.network.Now+7*day
 	approval, _ := draft.Sign(officers.Treasurer, officers.Registrars[0])
 	o.waiting = []*order.Signed{approval}
-	skerry.Activate()
 	o.plan("May", wages, "", due, due, similar)
 
 	o.network.Now += 6 * day
@@ -55,8 +56,7 @@ func TestAnOldProposedRowAbroadHoldsItsPayee(t *testing.T) {
 }
 
 func TestABatchLongAfterTheUpgradeIsNoPayroll(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	o.payer.Region.Activate()
+	o := afterLevel2(t, "nothing is paid")
 	o.network.Now += 8 * day
 	o.payer.Order(o.misspelt())
 	o.pay("May", wages, "", due, due, due)
@@ -64,8 +64,7 @@ func TestABatchLongAfterTheUpgradeIsNoPayroll(t *testing.T) {
 }
 
 func TestAnOldSavedPayrollIsNotPaidAfterARunThatCorrectedEverySum(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	o.payer.Region.Activate()
+	o := afterLevel2(t, "nothing is paid")
 	o.pay("May", "ann,10,Wages", "")
 	o.network.Now += day / 12
 	if refusal := o.payer.Order(o.misspelt()).Refusal; refusal != ledger.NeedsRun {
@@ -79,10 +78,7 @@ func TestAnOldSavedPayrollIsNotPaidAfterARunThatCorrectedEverySum(t *testing.T) 
 }
 
 func TestAnOldPayrollOfOneRowHoldsItsPayeeThoughItsAmountAndMemoAreCorrected(t *testing.T) {
-	o := newOffice(t, ledgertest.NewAtLevel2(2))
-	o.payer.Order(order.PayMany{Shares: o.misspelt().Shares[:1]})
-	o.payer.Order(order.Pay{To: o.members["cai"].Address(), Amount: 29_00, Memo: "Wagse"})
-	o.payer.Region.Activate()
+	o := afterLevel2(t, "Ann and Cai had misspelt wages, with no mark")
 	o.network.Now += 80 * day
 	o.pay("May", wages, "", similar, due, similar)
 	o.hasPaid(9, 0, 29)
@@ -94,13 +90,7 @@ func TestAnOldPayrollWhoseOwnMemosEndInBracketsHoldsItsPayees(t *testing.T) {
 		memo  string
 		want  payroll.State
 	}{{30 * day, "Wages[net]", similar}, {day, "Wages", similar}, {7 * day, "Wages", similar}, {91 * day, "Wages", due}} {
-		o := newOffice(t, ledgertest.NewAtLevel2(2))
-		skerry := o.payer.Region
-		old := skerry.Sign(o.payer.Account, order.PayMany{Shares: []order.Share{{To: o.members["ann"].Account, Amount: 9_00, Memo: "Wagse[net]"}}}).Order
-		old.ID = old.ID.AsPayroll()
-		signed, _ := old.Sign(o.payer.Secret)
-		skerry.Submit(signed)
-		skerry.Activate()
+		o := afterLevel2(t, "Ann had 9 as Wagse[net]")
 		o.network.Now += story.later
 		o.plan("May", "ann,10,"+story.memo+" bo,20,"+story.memo, "", story.want, due)
 	}

@@ -201,7 +201,7 @@ func (r *Replica) prepareOrders(work *preparation, now charter.Time, batch []byt
 	work.orders = append(work.orders, orders...)
 	return func(l *ledger.Ledger) any {
 		if slices.ContainsFunc(orders, func(signed *order.Signed) bool { return signed.Level() > l.Level() }) {
-			return Meaningless{ledger.ErrNotActivated} // An older node reads none of the batch.
+			return Meaningless{ledger.NotActivated(l.Level() + 1)} // An older node reads none of the batch.
 		}
 		l.Expect(orders)
 		answers := make([]Answer, len(orders))

@@ -13,7 +13,7 @@ func (r *Replica) Digest() agreement.Digest {
 // Restraint returns what consensus must keep to, by what the replica knows of the others' states.
 func (r *Replica) Restraint() consensus.Restraint {
 	verdict := r.Agreement.Verdict()
-	return consensus.Restraint{Barred: verdict.Stopped(), Frozen: verdict.State == agreement.Copying, Shunned: r.Agreement.Shunned()}
+	return consensus.Restraint{Barred: verdict.Stopped(), Frozen: verdict.State == agreement.Copying}
 }
 
 // Disputed reports whether the replica may not answer, sign or lead, since it differs from

@@ -23,8 +23,8 @@ const (
 	kindCloseVolume  = 10 // the volume's number
 	kindSeal         = 11 // a volume's seal
 	kindReopen       = 12 // the elapsed time at which the hold that is to end began
-	kindNoteCancels  = 16 // a slice of control records, some of which cannot be answered yet; from level 2
-	kindFollower     = 20 // the note of the backup follower as it was, and as it is to be; from level 3
+	kindNoteCancels  = 16 // a slice of control records, some of which cannot be answered yet
+	kindFollower     = 20 // the note of the backup follower as it was, and as it is to be
 	kindNameFollower = 21 // the backup follower as it was, and as it is to be, in JSON; from level 4
 )
 

@@ -54,7 +54,7 @@ var attacks = map[string]func(*victim){
 func TestNoEntryCostsMuchMoreThanItsSizeWhateverCameBefore(t *testing.T) {
 	var seen kindsSeen
 	ran := 0
-	levels := []charter.Level{charter.Level1, charter.Level2}
+	levels := []charter.Level{charter.Floor, charter.NewestLevel}
 	for name, attack := range attacks {
 		for _, level := range levels {
 			t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
@@ -269,9 +269,14 @@ func namePurses(v *victim) {
 		purses = append(purses, certificate.PurseNumber{Account: account + 1, Home: charter.Address{Region: home, Account: account + 1}, Anchor: v.bareWord(account + 1).Anchor})
 		changes = append(changes, v.bareWord(account+1))
 	}
+	others := slices.Clone(purses) // Every second outcome names purses of level 1.
+	for i := range others {
+		others[i].Anchor = charter.Anchor{}
+	}
 	for first := uint64(0); first < exports; first += certificate.MaxJudged {
 		runs := []certificate.Run{{First: first, Count: certificate.MaxJudged}}
 		outcomes = append(outcomes, certificate.Outcome{Judged: v.head(abroad, exports), Runs: runs, Purses: purses})
+		purses, others = others, purses
 	}
 	v.allow(costOfAStep, func() {
 		v.sendControls(abroad, outcomes...)

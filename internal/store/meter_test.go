@@ -87,9 +87,7 @@ func (m meteredBooks) Scan(table ledger.Table, from, to []byte) iter.Seq2[[]byte
 // newVictim has two members, with plenty of money.
 func newVictim(t *testing.T, level charter.Level, seen *kindsSeen) *victim {
 	v := &victim{T: t, network: rehearsal("costs", 40), seen: seen, sources: map[certificate.Stream]*certificatetest.Source{}}
-	if level == charter.Level1 {
-		v.network.AtLevel1()
-	}
+	v.network.Charter.Level = level
 	v.store = check(Open(Config{FS: vfs.NewMem(), Dir: "store", Charter: v.network.Charter, Region: home, Memory: Tiny}))
 	t.Cleanup(func() {
 		v.store.Close()

@@ -32,8 +32,6 @@
 //     more connections for 12 s, and gives up none of them. A hedge that is turned away is followed
 //     by another, after a backoff. After two resets, a read with one copy left also waits as long
 //     again as that has waited. An order waits half as long.
-//   - During an upgrade, while any node runs a program of level 1, each step takes a second, a scan
-//     has twice the attempts, and a till keeps no standbys. Those nodes cannot bear more.
 //   - A good node is remembered for five minutes, across pages. The device then returns to the
 //     region's hostname, so that phones stay spread over the nodes.
 //   - A busy node is asked twice more on the same connection before the page tries another. Up to

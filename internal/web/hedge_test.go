@@ -279,33 +279,16 @@ func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
 	phone.expect("one quick answer does not undo that", slowly+` === 1`)
 }
 
-func TestAPhoneDoesNotHedgeQuicklyWhileItsRegionMayHaveANodeOfLevel1(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	copies := func(memory string) string {
-		return `(localStorage["doors/skerry"] = JSON.stringify(` + memory + `), await scan((_, options) => after(900, options))).length`
-	}
-	phone.expect("it waits, with only what an old page remembered", copies(`{ waits: [] }`)+` === 1`)
-	phone.expect("it hedges once all are upgraded", copies(`{ waits: [], isUpgraded: true }`)+` > 1`)
-}
-
-func TestAScanBearsTwiceTheResetsWhileItsRegionMayHaveANodeOfLevel1(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`(await import("/lib/backoff.js")).Backoff.prototype.after = () => 0;
-		performance.now = () => 0;
-		return (localStorage["doors/skerry"] = JSON.stringify({ waits: [] }))`)
-	phone.expect("it made twelve attempts", `(await scan(reset)).length === 12`)
-}
-
-func TestATillKeepsNoStandbysWhileItsRegionHasANodeOfLevel1(t *testing.T) {
+func TestATillKeepsTwoStandbys(t *testing.T) {
 	till := calm(t).pretendNodes(t)
 	till.await(`const { keepStandbys } = await import("/lib/standbys.js");
-		return (window.standbysIf = (isUpgraded) => {
-			const region = { nodes: [{ id: 1 }, { id: 2 }, { id: 3 }], doors: [0, 1, 2, 3].map((n) => "https://node" + n + ".test"), isUpgraded };
+		return (window.standbys = () => {
+			const region = { nodes: [{ id: 1 }, { id: 2 }, { id: 3 }], doors: [0, 1, 2, 3].map((n) => "https://node" + n + ".test") };
 			const screen = new AbortController();
 			let opened = 0;
 			keepStandbys(region, screen.signal, () => 1, async () => opened++);
 			screen.abort();
 			return opened;
 		})`)
-	till.expect("it keeps two only afterwards", `standbysIf(false) === 0 && standbysIf(true) === 2`)
+	till.expect("it keeps two", `standbys() === 2`)
 }

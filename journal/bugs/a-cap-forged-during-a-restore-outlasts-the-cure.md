@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestACapThatWasForgedDuringARestoreEndsWithTheCure`, `audit.TestACapComesBackOnlyByTheTrusteesOwnOrderForIt`, `audit.TestAThiefCannotBringBackACapThatTheBackupHasLeftBehind`
+- Test: `audit.TestACapThatWasForgedDuringARestoreEndsWithTheCure`, `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`
 
 ## How it showed
 
@@ -38,3 +38,5 @@ By our reading of the code that trips no alarm, since none looks at a statement'
 What travels by link in a statement can come that much later: word that an export is held, acknowledgements through a relay, the limit on retired keys, and a new cap's copy in other regions.
 
 A thief [can still bring back](a-thief-can-revive-a-cap-during-a-restore.md) a cap that the trustees signed after the backup, and later loosened. So can any honest region that has missed the later statement. The runbook has every cap set again after a restore.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

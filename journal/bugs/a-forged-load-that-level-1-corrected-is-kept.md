@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `losses.TestAForgedLoadThatWentHomeIsCollectedThoughLevel1CorrectedIt`
+- Test: `audit.TestLossesFromBeforeTheSwitchEndAsTheyDidUnderTheRelease`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `losses.TestAForgedLoadThatLevel1SparedIsCollectedAfterARestoreToo`
+- Test: `audit.TestLossesFromBeforeTheSwitchEndAsTheyDidUnderTheRelease`
 
 ## How it showed
 

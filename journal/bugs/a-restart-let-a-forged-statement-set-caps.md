@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestARestartLongAfterARestoreTakesNoCapFromAForgedStatement`, `audit.TestATrueCapComesBackWhateverRestoresAndRestartsSurroundIt`
+- Test: `audit.TestARestartLongAfterARestoreTakesNoCapFromAForgedStatement`, `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`
 
 ## How it showed
 
@@ -24,3 +24,5 @@ Only a statement from before the generation that the last restore began can have
 ## What it cost
 
 No speed, and no format. The restart that ends a fork no longer brings back a cap of the other history's in a region that was once restored. It never did in any other, and the runbook has the trustees set every cap again.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestACapSetSinceTheBackupStillHolds`, `audit.TestARestoredRegionTakesBackOnlyATighterCapThatItHasNotSetAgain`, `audit.TestACapThatWasLiftedAfterARollbackStaysLifted`, `audit.TestACapThatIsTakenBackMakesNoNewRoom`, `audit.TestACapThatComesBackBeforeTheRestartHoldsUnlessItsKeysWereStolen`
+- Test: `audit.TestACapSetSinceTheBackupStillHolds`, `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`, `audit.TestACapThatWasLiftedAfterARollbackStaysLifted`
 
 ## How it showed
 
@@ -21,3 +21,5 @@ honest region can bring it, so a captured one gains nothing by holding it back. 
 ## What it cost
 
 The formats of statements and of the store. Caps are no longer private: whoever reads a statement sees them.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `losses.TestSearchAfterLevel1GaveASaleBack`, `losses.TestStoriesThatOnceWentWrongEndWell`
+- Test: `audit.TestLossesFromBeforeTheSwitchEndAsTheyDidUnderTheRelease`, `losses.TestStoriesThatOnceWentWrongEndWell`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `level1.TestATheftFromAVeryLongPurseIsRepaid`
+- Test: `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`
 
 ## How it showed
 
@@ -23,3 +23,5 @@ No page reads more than before, so [a thief still cannot keep one from being sig
 
 Two fields in confirmations, and a parameter of their route. `confirm` takes a page more for every 65,536 lines that such a purse had by the cure; `--skip-long-purses` leaves those for later.
 The repayment of a long purse always needs `--unproved`. If the purse has refunded a forged payment, or has a payment at sea, it takes a second round, and any forged money stays in it until then.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `audit.TestTrusteesWhoWereDismissedBeforeTheBackupSetNoCap`, `audit.TestAThiefCannotBringBackACapThatARollbackLostAndTheTrusteesReplaced`, `audit.TestACapComesBackThoughItsTrusteesHaveLeftSinceTheBackup`, `audit.TestTrusteesWhoWereDismissedBeforeAStrayFenceSetNoCap`
+- Test: `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`
 
 ## How it showed
 
@@ -24,3 +24,5 @@ Whatever puts up a fence notes which charter the books had, and no earlier trust
 ## What it cost
 
 One row in the books, within format 12 of the store.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

@@ -2,7 +2,7 @@
 
 - Kind: load
 - State: fixed
-- Test: `web.TestAPhoneDoesNotHedgeQuicklyWhileItsRegionMayHaveANodeOfLevel1`
+- Test: `cli.TestDataOfLevel1ComesOverTheFloor`
 
 ## How it showed
 
@@ -19,3 +19,5 @@ Answers say whether such a node remains. Meanwhile pages hedge a second apart, t
 ## What it cost
 
 During an upgrade, a hung node delays its members by a second or more.
+
+The fix and its own tests are in 82d4b407, which is bundled, and serves the pages wherever such a node can remain. See [one rule set](../one-rule-set.md).

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `client.TestANodeOfLevel1IsBelievedOnlyIfItMayBeTheRestoredRegion`
+- Test: `client.TestANodeThatNamesNoGenerationIsNotTakenForARestoredRegion`
 
 ## How it showed
 

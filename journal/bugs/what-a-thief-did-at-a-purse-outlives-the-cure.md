@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `audit.TestAThiefsRevocationIsUndoneWhicheverRecordComesFirst`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
+- Test: `released.TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease`, `audit.TestNoCureBringsBackAKeyThatItsOwnerRevokedAtAPurse`
 
 ## How it showed
 
@@ -22,3 +22,5 @@ since he could have sent one sum round many times, or if home has ever lost part
 ## What it cost
 
 A new control record, and two new remedies. The cooperative bears what the thief spent.
+
+The rule of level 1 and its own tests are in 82d4b407, which is bundled. Today only the books that it left are tested. See [one rule set](../one-rule-set.md).

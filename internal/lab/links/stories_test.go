@@ -47,10 +47,10 @@ func TestAllCargoSettlesOnceFaultsEnd(t *testing.T) {
 	})
 }
 
-// The relay is only being tried, so it gets a sample. Below level 3, no label names the cancels.
+// The relay is only being tried, so it gets a sample.
 func TestMoreCancelsThanASampleAllWinThroughARelay(t *testing.T) {
 	tellStories(t, 1, func(t *testing.T, dice *rand.Rand) {
-		w := newWorld(t, dice, 3, charter.Level2, 2_000_000)
+		w := newWorld(t, dice, 3, charter.Floor, 2_000_000)
 		w.payAndCancel(w.islands[0], w.islands[2], 5*certificate.MaxRecords+1+dice.Uint64N(500))
 		w.settle(w.byTurns(2 * hop))
 	})

@@ -38,9 +38,7 @@ func (w *world) goBack(r *ledgertest.Region, to *backup) {
 	r.Restart(to.books.Clone())
 	w.fate(r.ID).setbacks++
 	w.fate(r.ID).lastSetback = w.step
-	if w.Charter.Switched() {
-		r.Activate() // The backup may be older than that.
-	}
+	r.Activate() // The backup may be older than that.
 	if r.ID != holder {
 		return
 	}
@@ -70,7 +68,6 @@ func (w *world) restoreFrom(r *ledgertest.Region, from *backup) bool {
 
 // restart begins a generation, as the trustees do after a restore or a fork.
 func (w *world) restart(r *ledgertest.Region) bool {
-	w.restartedAtLevel1 = w.restartedAtLevel1 || !w.Charter.Switched()
 	w.announce(r, w.NewGeneration(r.ID))
 	w.fate(r.ID).lost, w.fate(r.ID).forked = true, false
 	return true
@@ -114,12 +111,7 @@ func (w *world) cure(r *ledgertest.Region) bool {
 	if f.forked {
 		w.restart(r)
 	}
-	var since charter.Time // Level 1 cannot date a theft.
-	if w.Charter.Switched() {
-		since = cmp.Or(f.robbedSince, w.Now)
-	}
-	w.restartedAtLevel1 = w.restartedAtLevel1 || !w.Charter.Switched()
-	w.announce(r, w.CureSince(r.ID, since))
+	w.announce(r, w.CureSince(r.ID, cmp.Or(f.robbedSince, w.Now)))
 	f.robbed, f.robbedSince = true, 0
 	if r.ID == home {
 		w.told = append(w.told, told{verb: "cure", step: w.step})

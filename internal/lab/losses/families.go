@@ -207,22 +207,12 @@ var families = []*family{
 		more: "pay pay purse part whole load withdraw cancel spend:1 cure:1" + twoForks + twoLosses,
 	},
 	{
-		name: "switch", found: ledgertest.NewAtLevel1, regions: 2, opening: abroad + " split switch",
+		name: "switch", found: ledgertest.NewAtLevel3, regions: 2, opening: abroad + " split switch",
 		few:  "hear:1 hear:2 ask load purse control:1 exports:1 backup reopened:1 reopened:2",
 		more: "hear:1 hear:2 ask load pay part whole spend:1 spend:2 swap freeze thaw allow" + twoForks + twoLosses,
 	},
 	{
-		name: "legacy", found: ledgertest.NewAtLevel1, regions: 2, opening: abroad + " pay exports:1", // The last release corrects first.
-		few:  "purse part whole exports:2 settle backup reopened:1 reopened:2 thief:1 runbook",
-		more: "pay pay purse part whole cancel home ask load spend:1 exports:1 settle runbook runbook switch" + twoForks + twoLosses,
-	},
-	{
-		name: "returned", found: ledgertest.NewAtLevel1, regions: 2, opening: abroad + " pay settle rollback:2 purse runbook",
-		few:  "part whole home switch runbook thief:1 reopened:1",
-		more: "pay purse ask load spend:2 settle settle runbook thief:1 thief:1 thief:1 backup reopened:2 rollback:1 correct:1 correct:2 half:2",
-	},
-	{
-		name: "upgrade", found: ledgertest.NewAtLevel1, regions: 3, opening: abroad, // Losses come before the switch too.
+		name: "upgrade", found: ledgertest.NewAtLevel3, regions: 3, opening: abroad, // Losses come before the switch too.
 		few:  "pay purse whole ask load settle backup reopened:1 reopened:2 reopened:3",
 		more: "activate:1 activate:2 switch switch split hear:1 hear:2 hear:3 pay purse part spend:3 swap allow" + twoForks + threeLosses,
 	},

@@ -82,13 +82,6 @@ func (w *world) judgeMoney() {
 	windfall := earned - spent
 	waived := w.thief.waived && windfall > 0 && windfall <= w.thief.minted && windfall%forgedLoad == 0
 	honoured := (w.honours || w.spares) && windfall > 0 && windfall <= w.kept()
-	// Level 1 repays what a thief spent of a purse, lets his payee keep it, and books it as held twice.
-	var heldTwice charter.Amount
-	for _, amends := range w.region(holder).View.Indexes().Amends {
-		heldTwice += amends.Repaid
-	}
-	demand(heldTwice <= w.spentByThiefsKeys(), "money: more is repaid than a thief's keys spent", heldTwice)
-	windfall -= heldTwice
 	demand(windfall == 0 || waived || honoured, "money: the traders have not gained what Ada has lost", earned, spent)
 
 	// Home pays her purse's debts, unless she spent a load of which it has no record: one that was forged, or that both ends forgot.
@@ -103,7 +96,7 @@ func (w *world) judgeMoney() {
 
 	loss := w.judgeSupply()
 	if owed == 0 && !w.ever("rob") && !w.thief.waived {
-		demand(loss == -heldTwice, "money: some is booked as lost, or as held twice", loss)
+		demand(loss == 0, "money: some is booked as lost, or as held twice", loss)
 		for _, r := range w.Ledgers {
 			bears := charter.Amount(0)
 			if r.ID == w.cai.Region {
@@ -112,18 +105,6 @@ func (w *world) judgeMoney() {
 			demand(r.Treasury().Balance() == treasuryFunds-bears, "money: a treasury is not whole", r.ID, r.Treasury().Balance())
 		}
 	}
-}
-
-// spentByThiefsKeys sums what the purse paid under keys that a thief's copy of home had added.
-func (w *world) spentByThiefsKeys() (sum charter.Amount) {
-	for _, added := range w.all("add") {
-		for _, t := range w.all("sale", "spend") {
-			if added.byThief && t.signed.Region == holder && t.signed.Keys()[0] == added.signed.Body.(order.AddKey).Key {
-				sum += t.amount
-			}
-		}
-	}
-	return sum
 }
 
 // splurged reports whether she ever spent a whole load at once.
@@ -246,8 +227,7 @@ func (w *world) judgeSpending() {
 func (w *world) judgePurse() {
 	asks := w.all("ask")
 	everAsked := lastStep(asks)
-	// Level 1 loses some recalls in a restart, and must go on doing so.
-	asked := lastStep(slices.DeleteFunc(asks, func(t told) bool { return !w.remembers(t) || t.level1 && w.restartedAtLevel1 }))
+	asked := lastStep(slices.DeleteFunc(asks, func(t told) bool { return !w.remembers(t) }))
 	least, most := sumOf(w.givenSinceLoaded()), w.given()
 	for _, t := range w.all("load", "allow") {
 		if t.step > asked {
@@ -271,8 +251,8 @@ func (w *world) judgePurse() {
 		if t.signed.Region == holder {
 			least -= t.amount
 		}
-		if t.signed.Region == holder && t.verb == "sale" && (asked > 0 || t.level1 && len(w.all("sale")) > 1) {
-			most += t.amount // It may have been given back since. Level 1 gives the purse home's payment of the sale too.
+		if t.signed.Region == holder && t.verb == "sale" && asked > 0 {
+			most += t.amount // It may have been given back since.
 		}
 	}
 	most -= w.position(w.stalls...)
@@ -282,8 +262,8 @@ func (w *world) judgePurse() {
 	purses, _ := w.purses()
 	holds := w.position(purses...)
 	demand(holds <= most || w.thief.waived, "purse: it holds money that was recalled, or never given", holds, most)
-	// A change of keys or of level, or a thief's word, may retire the purse. Its money is then safe at home.
-	mayBeHome := w.ever("home", "add", "drop", "recover") || w.thief.forgeries > 0 || !w.Founding.Switched()
+	// A change of keys, or a thief's word, may retire the purse. Its money is then safe at home.
+	mayBeHome := w.ever("home", "add", "drop", "recover") || w.thief.forgeries > 0
 	demand(holds >= least || mayBeHome || w.wentHomeTwice() && !w.sentHomeLoadsAfter(everAsked), "purse: a load went home that no recall asked for", holds, least)
 }
 

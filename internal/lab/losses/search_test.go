@@ -36,36 +36,34 @@ func search(t *testing.T, name string) {
 	}
 }
 
-func TestSearchRecalls(t *testing.T)                     { search(t, "recall") }
-func TestSearchRecalledPurses(t *testing.T)              { search(t, "recalled") }
-func TestSearchPursesLoadedSinceARecall(t *testing.T)    { search(t, "reloaded") }
-func TestSearchSalesBetweenTwoRegions(t *testing.T)      { search(t, "sale2") }
-func TestSearchSalesAmongThreeRegions(t *testing.T)      { search(t, "sale3") }
-func TestSearchRefunds(t *testing.T)                     { search(t, "refund") }
-func TestSearchAfterAForgedSale(t *testing.T)            { search(t, "forged") }
-func TestSearchAfterASalePaidTwice(t *testing.T)         { search(t, "twice") }
-func TestSearchAfterAPurseWentHomeInDebt(t *testing.T)   { search(t, "debt") }
-func TestSearchAfterALoadSpentTwice(t *testing.T)        { search(t, "spent") }
-func TestSearchWaivedRefunds(t *testing.T)               { search(t, "spared") }
-func TestSearchRefundsMadeAgain(t *testing.T)            { search(t, "again") }
-func TestSearchKeysAndFreezes(t *testing.T)              { search(t, "keys") }
-func TestSearchWhatARevivedKeyDoes(t *testing.T)         { search(t, "revived") }
-func TestSearchFreezesOfReplacedPurses(t *testing.T)     { search(t, "barred") }
-func TestSearchPursesNewerThanTheBackup(t *testing.T)    { search(t, "newcomer") }
-func TestSearchAllowances(t *testing.T)                  { search(t, "allowance") }
-func TestSearchCaps(t *testing.T)                        { search(t, "caps") }
-func TestSearchTheChartersCap(t *testing.T)              { search(t, "inflow") }
-func TestSearchImportsHeldAfterALoss(t *testing.T)       { search(t, "held") }
-func TestSearchLateAmendments(t *testing.T)              { search(t, "late") }
-func TestSearchTheftsFromPurses(t *testing.T)            { search(t, "theft") }
-func TestSearchAThiefWhoComesFirst(t *testing.T)         { search(t, "ambush") }
-func TestSearchHonouredForgeries(t *testing.T)           { search(t, "honour") }
-func TestSearchPaymentsIntoAPurse(t *testing.T)          { search(t, "gifts") }
-func TestSearchLyingPeers(t *testing.T)                  { search(t, "lies") }
-func TestSearchRegionsThatSwitchApart(t *testing.T)      { search(t, "switch") }
-func TestSearchCorrectionsOfTheLastRelease(t *testing.T) { search(t, "legacy") }
-func TestSearchAfterLevel1GaveASaleBack(t *testing.T)    { search(t, "returned") }
-func TestSearchLossesBeforeTheSwitch(t *testing.T)       { search(t, "upgrade") }
+func TestSearchRecalls(t *testing.T)                   { search(t, "recall") }
+func TestSearchRecalledPurses(t *testing.T)            { search(t, "recalled") }
+func TestSearchPursesLoadedSinceARecall(t *testing.T)  { search(t, "reloaded") }
+func TestSearchSalesBetweenTwoRegions(t *testing.T)    { search(t, "sale2") }
+func TestSearchSalesAmongThreeRegions(t *testing.T)    { search(t, "sale3") }
+func TestSearchRefunds(t *testing.T)                   { search(t, "refund") }
+func TestSearchAfterAForgedSale(t *testing.T)          { search(t, "forged") }
+func TestSearchAfterASalePaidTwice(t *testing.T)       { search(t, "twice") }
+func TestSearchAfterAPurseWentHomeInDebt(t *testing.T) { search(t, "debt") }
+func TestSearchAfterALoadSpentTwice(t *testing.T)      { search(t, "spent") }
+func TestSearchWaivedRefunds(t *testing.T)             { search(t, "spared") }
+func TestSearchRefundsMadeAgain(t *testing.T)          { search(t, "again") }
+func TestSearchKeysAndFreezes(t *testing.T)            { search(t, "keys") }
+func TestSearchWhatARevivedKeyDoes(t *testing.T)       { search(t, "revived") }
+func TestSearchFreezesOfReplacedPurses(t *testing.T)   { search(t, "barred") }
+func TestSearchPursesNewerThanTheBackup(t *testing.T)  { search(t, "newcomer") }
+func TestSearchAllowances(t *testing.T)                { search(t, "allowance") }
+func TestSearchCaps(t *testing.T)                      { search(t, "caps") }
+func TestSearchTheChartersCap(t *testing.T)            { search(t, "inflow") }
+func TestSearchImportsHeldAfterALoss(t *testing.T)     { search(t, "held") }
+func TestSearchLateAmendments(t *testing.T)            { search(t, "late") }
+func TestSearchTheftsFromPurses(t *testing.T)          { search(t, "theft") }
+func TestSearchAThiefWhoComesFirst(t *testing.T)       { search(t, "ambush") }
+func TestSearchHonouredForgeries(t *testing.T)         { search(t, "honour") }
+func TestSearchPaymentsIntoAPurse(t *testing.T)        { search(t, "gifts") }
+func TestSearchLyingPeers(t *testing.T)                { search(t, "lies") }
+func TestSearchRegionsThatSwitchApart(t *testing.T)    { search(t, "switch") }
+func TestSearchLossesBeforeTheSwitch(t *testing.T)     { search(t, "upgrade") }
 
 func TestStoriesThatOnceWentWrongEndWell(t *testing.T) {
 	if *story != "" {

@@ -20,16 +20,6 @@ func TestHomePaysNoDebtOfAThiefsPurseWhoseLoadItOnceBooked(t *testing.T) {
 	endsWell(t, "ambush mint:own-purse restart:1 correct:1 mint:own-purse rob:3", nil)
 }
 
-func TestAForgedLoadThatWentHomeIsCollectedThoughLevel1CorrectedIt(t *testing.T) {
-	endsWell(t, "legacy load rollback:2 settle ask runbook thief:1 runbook", nil)
-}
-
-func TestAForgedLoadThatLevel1SparedIsCollectedAfterARestoreToo(t *testing.T) {
-	endsWell(t, "legacy ask load settle reopened:2 runbook spend:1 thief:1 runbook", nil)
-	endsWell(t, "legacy ask load settle reopened:2 runbook spend:2 thief:1 runbook", nil)       // Only a correction shows what went home.
-	endsWell(t, "legacy load settle reopened:2 runbook splurge:1 spend:1 thief:1 runbook", nil) // Nothing went home, but her payments came back.
-}
-
 func TestARefundThatWasMadeAgainAndNoLongerFitsGoesBackWhole(t *testing.T) {
 	endsWell(t, "again settle backup older:1 older:2 most settle reopened:2", nil)
 	endsWell(t, "again settle reopened:2 most", nil)
@@ -96,25 +86,4 @@ func TestAPhoneThatARevivedKeyAddedSpendsThePurseOrNothing(t *testing.T) {
 	endsWell(t, "theft forge:registrar runbook backup forge-revocation older:1 runbook older:1 add", nil)
 	endsWell(t, "revived reopened:1 add-by-oldest", nil)
 	endsWell(t, "revived rollback:1 add-by-oldest revoke", nil) // She revokes it again herself, so there is no stop.
-}
-
-// The oracle would have her owe it, as she does if the trustees switch before they correct.
-func TestForgedMoneyThatWasSpentStaysForgivenIfLevel1CorrectedIt(t *testing.T) {
-	const story = "load settle splurge:2 spend:2 thief:1"
-	endsWell(t, "legacy "+story, nil)
-
-	a := attack{T: t, world: familyNamed("legacy").begin()}
-	a.play(story + " runbook")
-	for _, then := range []func(){func() {}, a.finish} { // The switch and its round change nothing.
-		then()
-		a.adaHas(adasFunds - firstLoad)
-		a.has("Dee", firstLoad+snack, a.stalls...)
-		for _, r := range a.Ledgers {
-			a.has("a treasury", treasuryFunds, a.treasury(r.ID))
-		}
-		if loss := a.judgeSupply(); loss != -snack {
-			t.Errorf("%d is booked as held twice, want %d", -loss, snack)
-		}
-		a.judgeBooks()
-	}
 }

@@ -42,7 +42,7 @@ func (w *world) liftFence(r *ledgertest.Region) bool {
 		return false
 	}
 	w.book(r, order.Reconcile{Fence: r.Fence().Number})
-	if peer, found := r.View.Peer(home + holder - r.ID); found && r.Switched() {
+	if peer, found := r.View.Peer(home + holder - r.ID); found {
 		demand(r.View.OwnCap(peer) == w.fate(r.ID).cap, "caps: a restored region has another than the trustees set", r.ID, peer.Cap)
 	}
 	return true
@@ -59,14 +59,14 @@ func (w *world) dismissRegistrars() bool {
 }
 
 func (w *world) activate(r *ledgertest.Region) bool {
-	was := r.Activated()
+	was := r.Level()
 	r.Activate()
-	return !was
+	return r.Level() != was
 }
 
-// signSwitch makes the amendment that switches the network to level 2, and gives it to no region.
+// signSwitch makes the amendment that switches the network to the newest level, and gives it to no region.
 func (w *world) signSwitch() bool {
-	if w.Charter.Switched() {
+	if w.Charter.NetworkLevel() == charter.NewestLevel {
 		return false
 	}
 	for _, r := range w.Ledgers {
@@ -123,9 +123,6 @@ func (w *world) draft(r *ledgertest.Region, confirmations []byte, decide policy)
 
 // correct books one round for a region. If it is left half done, that is the first half of its corrections.
 func (w *world) correct(r *ledgertest.Region, half bool) bool {
-	if !w.Charter.Switched() {
-		return !half && w.correctAtLevel1(r)
-	}
 	if !half {
 		return len(w.bookRound(r, w.honestly).Orders("")) > 0
 	}
@@ -160,15 +157,9 @@ func (w *world) judgeCollections(r *ledgertest.Region, confirmations []byte, dra
 	}
 }
 
-// recoverNow follows the runbook of the network's level in the middle of a story.
+// recoverNow follows the runbook in the middle of a story.
 func (w *world) recoverNow() bool {
-	switch {
-	case !w.troubled():
-		return false
-	case !w.Charter.Switched():
-		return w.runbookAtLevel1()
-	}
-	return w.runbook(w.honestly)
+	return w.troubled() && w.runbook(w.honestly)
 }
 
 // runbook is all that the trustees are told to do. It ends when every region's round is final.
@@ -194,7 +185,6 @@ func (w *world) amendForLosses() {
 
 // rounds follows the runbook for as long as that changes anything. If it does not end, it says what is left.
 func (w *world) rounds(decide policy) (final bool, left []any) {
-	w.signSwitch()
 	w.amendForLosses()
 	for round := 0; ; round++ {
 		demand(round < mostRounds, "the runbook comes to no end")

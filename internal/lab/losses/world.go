@@ -49,12 +49,11 @@ type world struct {
 	split      bool // An amendment reaches only the region that it is about.
 	boat       []parcel
 
-	honours           bool // The trustees make good each forged payment.
-	spares            bool // Cai, if he disowns a refund that nothing proves
-	thief             thief
-	liars             bool // Each draft is also made from false confirmations.
-	restartedAtLevel1 bool
-	mostRounds        int // that the runbook has taken
+	honours    bool // The trustees make good each forged payment.
+	spares     bool // Cai, if he disowns a refund that nothing proves
+	thief      thief
+	liars      bool // Each draft is also made from false confirmations.
+	mostRounds int  // that the runbook has taken
 }
 
 // A fate is what has befallen a region.
@@ -80,7 +79,6 @@ type told struct {
 	signed  *order.Signed
 	amount  charter.Amount
 	byThief bool // It was given to a thief's copy of the region.
-	level1  bool // Its region had not switched.
 	// heard is set if cargo has flowed freely from home to the purse after it, in the holder's present history.
 	heard bool
 	// afterLoad is, for a gift, the step of the last load that had been seen to arrive.
@@ -194,7 +192,7 @@ func (w *world) submit(signed *order.Signed) bool {
 func (w *world) tell(verb string, amount charter.Amount, signed *order.Signed) bool {
 	done := w.submit(signed)
 	if done {
-		w.told = append(w.told, told{verb: verb, step: w.step, signed: signed, amount: amount, level1: !w.region(signed.Region).Switched()})
+		w.told = append(w.told, told{verb: verb, step: w.step, signed: signed, amount: amount})
 	}
 	return done
 }

@@ -113,35 +113,6 @@ func (c *command) carryOut(rows []payroll.Row, plan payroll.Plan) bool {
 	return true
 }
 
-// oldPayroll pays as the release of level 2 did: the local rows in one order, and each row abroad in its own.
-func (c *command) oldPayroll() {
-	var local order.PayMany
-	var parts []order.Body
-	for _, line := range c.file {
-		if to := c.payees[line.payee].Address(); to.Region == c.here.ID {
-			local.Shares = append(local.Shares, order.Share{To: to.Account, Amount: line.amount, Memo: c.labelled(line.memo)})
-		} else {
-			parts = append(parts, order.Pay{To: to, Amount: line.amount, Memo: c.labelled(line.memo)})
-		}
-	}
-	for shares := range slices.Chunk(local.Shares, order.MaxList) {
-		parts = slices.Insert(parts, 0, order.Body(order.PayMany{Shares: shares}))
-	}
-	if c.from.Account == charter.Treasury && c.oneIn(2) {
-		var proposal order.Propose
-		for _, part := range parts {
-			proposal.Orders = c.sign(part, asDraft).Append(proposal.Orders)
-		}
-		c.send(c.sign(proposal, nil))
-		return
-	}
-	for _, part := range parts {
-		if !c.send(c.sign(part, func(_ *world, o *order.Order) { o.ID = o.ID.AsPayroll() })) {
-			return
-		}
-	}
-}
-
 func asDraft(w *world, o *order.Order) {
 	o.ID, o.Era, o.NotAfter = o.ID.AsDraft(o.Body.Kind()), w.era(), w.Now+7*day
 }
@@ -166,7 +137,7 @@ func (c *command) send(signed *order.Signed) bool {
 	if c.pause() != nil {
 		return false
 	}
-	if c.isOld || !c.oneIn(8) {
+	if !c.oneIn(8) {
 		return c.submit(signed)
 	}
 	if c.oneIn(2) { // Otherwise it is still on its way.

@@ -118,7 +118,7 @@ func (w *world) newPeriod() {
 // correctAll gives every wage of a payroll a new sum and memo, and a clerk pays that file at once under a new name.
 func (w *world) correctAll() {
 	p := pickRecent(w, w.periods)
-	if w.here.Level() < charter.Level3 || len(p.files[0]) > order.MaxList {
+	if len(p.files[0]) > order.MaxList {
 		return
 	}
 	f := slices.Clone(pickRecent(w, p.files))

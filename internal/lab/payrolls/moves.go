@@ -36,7 +36,6 @@ func (w *world) move() {
 	}
 }
 
-// begin gives the old program only untouched periods, since its own guesses are not on trial.
 func (w *world) begin() {
 	if w.oneIn(10) {
 		w.correctAll()
@@ -44,21 +43,15 @@ func (w *world) begin() {
 	}
 	p := pickRecent(w, w.periods)
 	c := w.newCommand(p, pickRecent(w, p.files), p.name())
-	run := c.payroll
 	switch {
-	case w.here.Level() >= charter.Level3 && w.oneIn(8):
+	case w.oneIn(8):
 		c.name = p.otherName()
-	case w.here.Level() >= charter.Level3 && w.oneIn(8):
+	case w.oneIn(8):
 		c.name = p.nearName()
-	case w.here.Level() >= charter.Level3:
-	case p.isBegun:
-		return
-	default:
-		c.name, c.isOld, run = pick(w, []string{"", c.name}), true, c.oldPayroll
 	}
 	p.isBegun = true
 	w.tell("clerk %d begins period %d as %q, at level %d: %v", c.clerk, p.number, c.name, w.here.Level(), c.file)
-	c.start(run)
+	c.start(c.payroll)
 }
 
 func (w *world) wake() {
@@ -227,7 +220,7 @@ func (w *world) restore() {
 // activate leaves most purses at level 3, the last at which they pay runs.
 func (w *world) activate() {
 	level := w.here.Level()
-	if level < charter.Level3 || level == charter.Level3 && w.oneIn(8) {
+	if level < charter.NewestLevel && w.oneIn(8) {
 		w.tell("level %d is activated", level+1)
 		w.here.Ledger.Activate(w.Now, level+1)
 		w.here.Flush()

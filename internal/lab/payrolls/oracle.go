@@ -51,7 +51,7 @@ func (w *world) judgePayments(made []*payment) {
 // isSeenAsCorrected reports whether a wage is still enough like its earlier payment that the manual has it held.
 func isSeenAsCorrected(earlier, p *payment) bool {
 	if earlier.payee != p.payee {
-		return earlier.amount == p.amount && earlier.by.name == p.by.name && earlier.isRemembered && !earlier.by.isOld && !p.by.isOld
+		return earlier.amount == p.amount && earlier.by.name == p.by.name && earlier.isRemembered
 	}
 	if earlier.by.name != "" { // Any run's payment to her holds the row, whatever its sum and memo.
 		return true
@@ -71,7 +71,7 @@ func (w *world) beginningOf(run *intent) charter.Time {
 	return w.Now
 }
 
-func (in *intent) isOfRun(other *intent) bool { return other.name == in.name && !other.isOld }
+func (in *intent) isOfRun(other *intent) bool { return other.name == in.name }
 
 // excuseTheOld passes over what the manual says is too long ago to be seen, by the region's clocks.
 func (c *command) excuseTheOld() {
@@ -85,7 +85,7 @@ func (c *command) excuseTheOld() {
 		case c.isOfRun(p.by):
 		case p.by.name == c.name || p.by.name == "" && c.file.has(p.row):
 			isTooOld = min(began, c.Now)-p.time > 90*day
-		case !p.by.isOld && areNear(p.by.name, c.name):
+		case areNear(p.by.name, c.name):
 			isTooOld = c.Now-c.beginningOf(p.by) > 90*day && began-p.time >= 6*day
 		default:
 			isTooOld = began-p.time >= 6*day

@@ -2,7 +2,6 @@ package payrolls
 
 import (
 	"fmt"
-	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -14,19 +13,11 @@ type intent struct {
 	clerk  int
 	period *period
 	file   file
-	// name is the run's, or the old program's period. It is empty if there was neither.
-	name            string
-	isOld, proposes bool
+	// name is the run's. It is empty if there was none.
+	name     string
+	proposes bool
 	// excused are the payments that the command may repeat without breaking a promise.
 	excused map[paymentKey]bool
-}
-
-// labelled returns a memo as it is sent. The old program added the period to it.
-func (in *intent) labelled(memo string) string {
-	if !in.isOld || in.name == "" {
-		return memo
-	}
-	return strings.TrimSpace(fmt.Sprintf("%s [%s]", memo, in.name))
 }
 
 // A paymentKey names what one order pays to one payee, even before it is approved.
@@ -71,7 +62,7 @@ func (w *world) record(signed *order.Signed, after uint64) (made []*payment) {
 	}
 	by, wages := w.intents[signed.ID], map[order.RunRow]wage{}
 	for _, line := range by.file {
-		wages[order.RunRow{To: w.payees[line.payee].Address(), Amount: line.amount, Memo: by.labelled(line.memo)}] = line
+		wages[order.RunRow{To: w.payees[line.payee].Address(), Amount: line.amount, Memo: line.memo}] = line
 	}
 	for _, debit := range w.here.Books.Postings(signed.Account)[after:] {
 		line, isInFile := wages[order.RunRow{To: debit.Counterparty, Amount: -debit.Amount, Memo: debit.Memo}]
@@ -98,7 +89,7 @@ func (w *world) follow() {
 	byLine, byIndex, byRefund := map[line]*payment{}, map[uint64]*payment{}, map[string]*payment{}
 	for _, p := range w.payments {
 		p.fate = fate{}
-		byLine[line{p.key, p.amount, p.by.labelled(p.memo)}], byRefund[p.refundMemo] = p, p
+		byLine[line{p.key, p.amount, p.memo}], byRefund[p.refundMemo] = p, p
 		if p.isAbroad {
 			byIndex[p.index] = p
 		}

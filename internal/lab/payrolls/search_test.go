@@ -16,7 +16,7 @@ var (
 
 // mustSee is what a search of the usual length comes upon, unless its moves have stopped working.
 var mustSee = []string{
-	"pay_run accepted", "pay_run already_run", "pay_run needs_approval", "propose accepted", "pay_many accepted", "pay_many needs_run",
+	"pay_run accepted", "pay_run already_run", "pay_run needs_approval", "propose accepted",
 	"a row paid", "a row on_its_way", "a row waiting", "a row returned", "a row refunded", "a row similar", "a row skipped",
 	"a payroll in parts", "a replaced purse", "doubt after a restore",
 	"a lost answer", "a payroll corrected under a new name", "pay_run not_for_visitors",

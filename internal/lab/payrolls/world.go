@@ -79,7 +79,7 @@ func Play(seed uint64) (Tally, error) {
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), intents: map[order.ID]*intent{}, seen: Tally{}}
-	w.Network = pick(w, []func(int) *ledgertest.Network{ledgertest.NewAtLevel2, ledgertest.NewAtLevel3, ledgertest.New})(2)
+	w.Network = pick(w, []func(int) *ledgertest.Network{ledgertest.NewAtLevel3, ledgertest.New})(2)
 	w.here, w.abroad = w.Ledgers[0], w.Ledgers[1]
 	for i, region := range []*ledgertest.Region{w.here, w.here, w.here, w.abroad, w.abroad, w.abroad} {
 		w.payees = append(w.payees, region.Member(payeeNames[i], 0))
@@ -112,9 +112,6 @@ func (w *world) loadPurse() {
 
 // finish sends all that is left, and then one clerk completes each payroll undisturbed.
 func (w *world) finish() {
-	if w.here.Level() < charter.Level3 {
-		w.activate()
-	}
 	for _, signed := range w.saved {
 		w.submit(signed)
 	}

@@ -2,7 +2,7 @@
 //
 // Each folder of testdata was made by the release whose commit it names, and is never made again to let a change pass:
 //
-//	logs.gob.zst  logs of many regions, with the answer and the digest after each entry
+//	logs.gob.zst  logs of many regions, with the answer and the digest after each entry; only from the floor on
 //	books.gob.zst stories that began at level 1 or 2: a backup made at the switch to level 3, and the log from there
 //	network.zip   two stopped regions' data directories, a backup and a drive
 //

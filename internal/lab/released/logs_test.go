@@ -38,7 +38,8 @@ func sameLines(t *testing.T, what string, got, want []string) {
 }
 
 func TestEachRecordedLogGivesTheAnswersAndDigestsThatItGaveTheRelease(t *testing.T) {
-	eachRelease(t, func(t *testing.T, release string) { replay(t, recorded(t, release, "logs")) })
+	t.Parallel()
+	replay(t, recorded(t, ofLevel3, "logs"))
 }
 
 func TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease(t *testing.T) {
@@ -72,11 +73,10 @@ func numbered(kind string, first, last int) (kinds []string) {
 }
 
 // The numbers are all that the release had.
-func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) { eachRelease(t, countKinds) }
-
-func countKinds(t *testing.T, release string) {
+func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) {
+	t.Parallel()
 	held := map[string]bool{}
-	for _, log := range recorded(t, release, "logs") {
+	for _, log := range recorded(t, ofLevel3, "logs") {
 		maps.Copy(held, log.Kinds())
 	}
 	wanted := slices.Concat(
@@ -84,20 +84,8 @@ func countKinds(t *testing.T, release string) {
 		numbered("remedy", 1, 5), numbered("purpose", 0, 4), numbered("control", 1, 11), numbered("verdict", 0, 10),
 		[]string{"restore", "outage", "time put back", "statement", "amendment", "relayed payment", "fence lifted", "sums booked", "stop"},
 	)
-	onlyAtLevel1 := append(numbered("remedy", 6, 9), "correction with a spent part")
-	fromLevel2 := slices.Concat([]string{"proposal 16"}, numbered("order", 12, 13), numbered("order", 40, 42))
-	refusal, lastRefusal := ledger.Accepted, ledger.AlreadyPaid
-	switch release {
-	case ofLevel1:
-		wanted = slices.Concat(wanted, onlyAtLevel1)
-	case ofLevel2:
-		wanted = slices.Concat(wanted, onlyAtLevel1, fromLevel2, []string{"proposal 0"})
-		refusal, lastRefusal = ledger.OverDailyLimit, ledger.OnlyForTreasury // The next takes a thousand proposals.
-	case ofLevel3:
-		wanted = slices.Concat(wanted, fromLevel2, numbered("order", 14, 15), numbered("control", 12, 14), []string{"purpose 5"})
-		refusal, lastRefusal = ledger.OverDailyLimit, ledger.NeedsLimit
-	}
-	for ; refusal <= lastRefusal; refusal++ {
+	wanted = slices.Concat(wanted, []string{"proposal 16", "purpose 5"}, numbered("order", 12, 15), numbered("order", 40, 42), numbered("control", 12, 14))
+	for refusal := ledger.OverDailyLimit; refusal <= ledger.NeedsLimit; refusal++ {
 		wanted = append(wanted, "answer "+refusal.Code())
 	}
 	for _, kind := range wanted {

@@ -27,7 +27,7 @@ func (m *member) compareDigests(b *boot) {
 		if m.astray {
 			m.verdict = *verdict
 		}
-		if next := b.Restraint(); !next.Equal(restraint) {
+		if next := b.Restraint(); next != restraint {
 			restraint = next
 			b.core.Restrain(next)
 		}

@@ -61,7 +61,7 @@ func (r *rules) followCap(view *store.View, set order.SetCap) {
 
 // stateCaps has a lift state the caps that the books have, as the command line does.
 func stateCaps(view *store.View, lift *order.Reconcile) {
-	lift.StatesCaps = lift.Fence != 0 && view.Switched()
+	lift.StatesCaps = lift.Fence != 0
 	for _, peer := range view.Peers() {
 		if own := view.OwnCap(peer); lift.StatesCaps && own != 0 {
 			lift.Caps = append(lift.Caps, order.Cap{Source: peer.Region, Cap: own})

@@ -108,7 +108,7 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 func (r *rules) followSharedThaw(view *store.View, line ledger.Posting) {
 	thaw, isFreeze := r.lastOrder.(order.Freeze)
 	current, _ := view.Visitor(r.purseHomes[line.Account])
-	if !isFreeze || thaw.Frozen || thaw.Account != current || line.Index != uint64(current) || view.Level() < charter.Level3 {
+	if !isFreeze || thaw.Frozen || thaw.Account != current || line.Index != uint64(current) {
 		r.fail("in r%d, a purse is thawed by no order: %+v", r.id, line)
 	}
 	r.frozen[line.Account] = false

@@ -110,7 +110,7 @@ func (w wisher) refund() {
 		line, most = recent[i].Seq, recent[i].Amount
 	}
 	var received charter.Time
-	if i := slices.IndexFunc(recent, func(paid ledger.Posting) bool { return paid.Seq == line }); i >= 0 && w.view.Level() >= charter.Level3 {
+	if i := slices.IndexFunc(recent, func(paid ledger.Posting) bool { return paid.Seq == line }); i >= 0 {
 		received = recent[i].Time
 	}
 	for range 2 {

@@ -42,7 +42,7 @@ func (r *Region) minuteCap(body order.Body) {
 // statingCaps has a lift state the caps in the minutes, unless it states its own.
 func (r *Region) statingCaps(body order.Body) order.Body {
 	lift, ok := body.(order.Reconcile)
-	if !ok || lift.Fence == 0 || lift.StatesCaps || !r.Switched() {
+	if !ok || lift.Fence == 0 || lift.StatesCaps {
 		return body
 	}
 	lift.StatesCaps = true

@@ -149,22 +149,8 @@ func (r *Region) Confirm(peer *Region) (file []byte) {
 				break
 			}
 			file = append(file, confirmation.Seal(r.network.Quorum(r.ID, confirmation), proofs)...)
-			file = r.appendStretches(file, confirmation)
 			page.First = confirmation.Covers.End
 		}
-	}
-	return file
-}
-
-func (r *Region) appendStretches(file []byte, after *certificate.Confirmation) []byte {
-	for _, page := range ledger.StretchesAfter(after) {
-		page.Partial = true
-		stretch, _, err := r.View.Confirm(r.Charter(), page)
-		if err != nil {
-			panic(err)
-		}
-		file = append(file, stretch.Seal(r.network.Quorum(r.ID, stretch), nil)...)
-		file = r.appendStretches(file, stretch)
 	}
 	return file
 }

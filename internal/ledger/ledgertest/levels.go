@@ -5,23 +5,10 @@ import (
 	"kestrelsound.coop/islandline/charter/chartertest"
 )
 
-// NewAtLevel1 is New for a network that has yet to activate level 2.
-func NewAtLevel1(regions int) *Network {
-	founders := chartertest.New("ledger", regions)
-	founders.AtLevel1()
-	founders.Charter.NumberedInOrder = charter.MaxAccounts
-	return Found(founders)
-}
-
-// NewAtLevel2 is New for a network that has yet to activate level 3.
-func NewAtLevel2(regions int) *Network { return newAt(charter.Level2, regions) }
-
 // NewAtLevel3 is New for a network that has yet to activate level 4.
-func NewAtLevel3(regions int) *Network { return newAt(charter.Level3, regions) }
-
-func newAt(level charter.Level, regions int) *Network {
+func NewAtLevel3(regions int) *Network {
 	founders := chartertest.New("ledger", regions)
-	founders.Charter.Level = level
+	founders.Charter.Level = charter.Level3
 	founders.Charter.NumberedInOrder = charter.MaxAccounts
 	return Found(founders)
 }

@@ -57,8 +57,6 @@ type Signer struct {
 	Times int
 	// Pooled is set if a budget in [Peers] bounds it too. It then shrinks nobody else's.
 	Pooled bool
-	// Level1 is set until the region activates level 2. Nodes of level 1 could not read the count of a crowd.
-	Level1 bool
 }
 
 // A Meter keeps every account's budget. Advance and Charge must be called by one

@@ -41,7 +41,7 @@ type crowd struct {
 }
 
 // inCrowd leaves out officers, who must be able to deal with a crowd, and purses, which [Peers] bounds.
-func (s Signer) inCrowd() bool { return s.Account != charter.Treasury && !s.Pooled && !s.Level1 }
+func (s Signer) inCrowd() bool { return s.Account != charter.Treasury && !s.Pooled }
 
 func (m *Meter) chargeCrowd(signer Signer, bytes uint64) {
 	if !signer.inCrowd() {

@@ -9,8 +9,8 @@ import (
 const paymentBytes = 650
 
 // crowdWrites has each of so many accounts write all that it may, up to its small spending.
-func crowdWrites(m *Meter, disk *disk, accounts charter.AccountID, orderBytes uint64, level1 bool) {
-	for writer := (Signer{Account: 100, Times: 1, Level1: level1}); writer.Account < 100+accounts; writer.Account++ {
+func crowdWrites(m *Meter, disk *disk, accounts charter.AccountID, orderBytes uint64) {
+	for writer := (Signer{Account: 100, Times: 1}); writer.Account < 100+accounts; writer.Account++ {
 		for spent := uint64(0); spent < 1<<20 && m.Wait(writer, Accepted) == 0; spent += orderBytes {
 			m.Charge(writer, Accepted, orderBytes)
 			disk.written += orderBytes
@@ -25,7 +25,7 @@ func TestACrowdCannotBringADiskLowInThreeWeeksNorHoldUpAShopper(t *testing.T) {
 		for minute := int64(0); minute < 21*minutesInADay; minute += 90 {
 			m.SetRoom(disk.room())
 			m.Advance(minute * 60_000)
-			crowdWrites(m, &disk, accounts, 128<<10, false)
+			crowdWrites(m, &disk, accounts, 128<<10)
 			if disk.room().Low {
 				t.Fatalf("%d accounts bring the disk low on day %d", accounts, 1+minute/minutesInADay)
 			}
@@ -44,7 +44,7 @@ func TestACrowdCannotBringADiskLowInThreeWeeksNorHoldUpAShopper(t *testing.T) {
 
 func TestACrowdIsRememberedAfterARestartAndLetGoWhenRoomIsMade(t *testing.T) {
 	before, disk := NewMeter(DefaultShareBytes), disk{bytes: 10e9}
-	crowdWrites(before, &disk, 5000, 1<<20, false)
+	crowdWrites(before, &disk, 5000, 1<<20)
 	before.Advance(1000)
 	m := NewMeter(DefaultShareBytes)
 	before.Save(func(key, record []byte) {
@@ -54,7 +54,7 @@ func TestACrowdIsRememberedAfterARestartAndLetGoWhenRoomIsMade(t *testing.T) {
 	})
 	m.SetRoom(disk.room())
 	m.Advance(2000)
-	crowdWrites(m, &disk, 500, 128<<10, false)
+	crowdWrites(m, &disk, 500, 128<<10)
 	writer := Signer{Account: 100, Times: 1}
 	if m.Wait(writer, Accepted) == 0 {
 		t.Error("the crowd was forgotten")
@@ -62,11 +62,4 @@ func TestACrowdIsRememberedAfterARestartAndLetGoWhenRoomIsMade(t *testing.T) {
 	if m.SetRoom(Room{SpareBytes: 1e12}); m.Wait(writer, Accepted) > 0 {
 		t.Error("it waits though there is room")
 	}
-}
-
-func TestLevel1SavesNothingOfACrowd(t *testing.T) {
-	m := NewMeter(DefaultShareBytes)
-	crowdWrites(m, &disk{}, 100, 1<<20, true)
-	m.Advance(1000)
-	m.Save(func(key, _ []byte) { t.Errorf("it saved %q", key) })
 }

@@ -2,11 +2,8 @@ package datadir
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/durable"
@@ -31,9 +28,7 @@ func (d Dir) MarkedUnread() bool {
 // UnmarkUnread records that the whole store has since been read without fault.
 func (d Dir) UnmarkUnread() error { return os.Remove(d.file(unreadFile)) }
 
-// A node that differs during an upgrade is likely to be put back on the program of level 1. That knows of no
-// verdict, and would answer from the disputed ledger. But it quarantines a store that is marked corrupt, and catches
-// up afresh. So a disputed store is marked corrupt with a text that only this program reads, and passes over.
+// disputedText is no mark of corruption. Earlier releases wrote it to keep the program of level 1 from a disputed store.
 const disputedText = "disputed\n"
 
 // MarkedCorrupt reports whether the last run found the store corrupt.
@@ -41,25 +36,6 @@ func (d Dir) MarkedCorrupt() bool {
 	words, _ := os.ReadFile(d.file(corruptFile))
 	_, err := os.Stat(d.file(corruptFile))
 	return err == nil && string(words) != disputedText
-}
-
-// MarkDisputed keeps the program of level 1 from using the store.
-func (d Dir) MarkDisputed() error {
-	if d.MarkedCorrupt() {
-		return nil
-	}
-	return durable.WriteFile(d.file(corruptFile), []byte(disputedText), 0o600)
-}
-
-// UnmarkDisputed undoes MarkDisputed.
-func (d Dir) UnmarkDisputed() error {
-	if d.MarkedCorrupt() {
-		return nil
-	}
-	if err := durable.Remove(vfs.Default, d.file(corruptFile)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 // MarkAboveFloor records that a release after 0.3 runs the node.

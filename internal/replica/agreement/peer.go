@@ -2,13 +2,11 @@ package agreement
 
 // A Report is what one replica tells another of itself.
 type Report struct {
-	// Build is empty only for a node of the first release, which does not stop itself.
 	Build   string   `json:"build"`
 	Digests []Digest `json:"digests,omitempty"`
 	// Donors are the replicas from which this one is to take a copy.
 	Donors []NodeID `json:"donors,omitempty"`
 	// Mixed are the replicas that differ from this one, and have run another build meanwhile.
-	// One of the first release keeps no verdict, so it learns that only here, once it is upgraded.
 	Mixed []NodeID `json:"mixed,omitempty"`
 	// Independent is set if this replica may second another by itself. Releases before level 3 never set it.
 	Independent bool `json:"independent,omitempty"`

@@ -18,13 +18,11 @@ type region struct {
 	mayCopy bool
 }
 
-// newRegion takes a letter for each node's build, and '-' for the first release.
+// newRegion takes a letter for each node's build.
 func newRegion(t *testing.T, builds string) *region {
 	r := &region{t: t, tallies: map[NodeID]*Tally{}, mayCopy: true}
 	for i, id := range members {
-		if r.tallies[id] = New(id, builds[i:i+1]); builds[i] == '-' {
-			r.tallies[id] = New(id, "")
-		}
+		r.tallies[id] = New(id, builds[i:i+1])
 	}
 	return r
 }
@@ -187,43 +185,4 @@ func TestBusyReplicasThatAreFarApartAreStillCompared(t *testing.T) {
 	}
 	r.judge(1)
 	r.want(Outvoted)
-}
-
-func TestAReplicaThatStaysBehindTheFirstReleaseIsStillCompared(t *testing.T) {
-	r := newRegion(t, "x----")
-	for index := uint64(1); index < 2000; index++ {
-		r.tallies[1].Applied(digestOf(index, 'b'))
-		r.tallies[2].Applied(digestOf(index+4*level1Digests, 'a'))
-		if index%100 == 0 {
-			r.tallies[1].Hear(2, Report{Digests: r.tallies[2].Recent()})
-		}
-	}
-	if r.judge(1); !slices.Equal(r.tallies[1].Dissenters(), []NodeID{2}) {
-		t.Error("the difference was not found")
-	}
-}
-
-func TestANodeOfTheFirstReleaseIsShunnedUnlessItIsOneOfThree(t *testing.T) {
-	for _, test := range []struct {
-		builds, letters string
-		shunned         []NodeID
-	}{
-		{"xxx--", "aaabb", []NodeID{4, 5}},
-		{"xx---", "aab--", []NodeID{3}},
-		{"xx---", "aabbb", nil},
-		{"xxxyy", "aaabb", nil},
-		{"x----", "aaaab", nil},
-	} {
-		r := newRegion(t, test.builds)
-		r.run(700, test.letters)
-		if got := r.tallies[1].Shunned(); !slices.Equal(got, test.shunned) {
-			t.Errorf("%+v: node 1 shuns %v", test, got)
-		}
-		for _, id := range test.shunned {
-			r.tallies[1].Hear(id, Report{})
-		}
-		if got := r.tallies[1].Shunned(); got != nil {
-			t.Errorf("%+v: node 1 shuns %v though they have been emptied", test, got)
-		}
-	}
 }

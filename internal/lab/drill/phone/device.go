@@ -69,7 +69,7 @@ func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, front 
 		witness: witness,
 		secret:  secret,
 		account: s.charter.FormatAddress(account),
-		doors:   newDoorQueue(s.doors(front), s.waits, s.isUpgraded),
+		doors:   newDoorQueue(s.doors(front), s.waits),
 	}
 }
 
@@ -106,22 +106,18 @@ func (d *Device) read(ctx context.Context, r *Request, b blanks, into any) error
 	reading := Reading{Request: r, Seq: b.cursor.Seq, Sent: time.Now(), Decoded: into}
 	var retries backoff
 	lasts, patience := retryFor, doorPatience
-	most := scanAttempts
-	if !d.doors.isUpgraded.Load() {
-		most *= 2
-	}
 	for attempts, lostPlace := 1, false; ; attempts++ {
 		began := time.Now()
 		if r.Manner == Patient {
 			lasts, patience = scanLasts, min(stallPatience, scanLasts-time.Since(reading.Sent))
 		}
 		reading.Err = d.attempt(ctx, patience, r, d.path(r, b), nil, &retries, answer, into)
-		if reading.Err == nil || client.Declined(reading.Err) || r.Manner == Patient && attempts == most {
+		if reading.Err == nil || client.Declined(reading.Err) || r.Manner == Patient && attempts == scanAttempts {
 			break
 		}
 		lostPlace = lostPlace || !didNothing(reading.Err) && time.Since(began) >= atOnce
 		pause := retries.after(reading.Err)
-		if r.Manner == Patient && attempts == most-1 {
+		if r.Manner == Patient && attempts == scanAttempts-1 {
 			pause = d.planLastAttempt(pause, lostPlace, reading.Sent.Add(scanLasts))
 		}
 		if r.Manner == Patient && attempts > 1 {
@@ -199,7 +195,6 @@ func (d *Device) openAt(ctx context.Context, at *door, r *Request, path string, 
 	}
 	if response.StatusCode/100 == 2 {
 		d.amended.Store(charterVersion(response) != d.site.version)
-		d.doors.isUpgraded.Store(isUpgraded(response))
 		return response, node, nil
 	}
 	defer response.Body.Close()
@@ -226,11 +221,6 @@ func charterVersion(response *http.Response) string {
 	_, rest, _ := strings.Cut(response.Header.Get(client.NodeHeader), " ")
 	version, _, _ := strings.Cut(rest, " ")
 	return version
-}
-
-func isUpgraded(response *http.Response) bool {
-	level, _ := strconv.Atoi(response.Header.Get(client.MaxLevelHeader)) // A node of level 1 sends none.
-	return level > int(charter.Level1)
 }
 
 func discard(response *http.Response) {

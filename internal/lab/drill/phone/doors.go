@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/client"
@@ -16,8 +15,6 @@ import (
 type doorQueue struct {
 	// all is the front door, and then each node's.
 	all []door
-	// isUpgraded is whether the region last said that none of its nodes runs a program of level 1.
-	isUpgraded atomic.Bool
 
 	mu sync.Mutex // guards the rest
 	// queue has the most promising first.
@@ -33,9 +30,8 @@ type doorQueue struct {
 	busyAnswers int
 }
 
-func newDoorQueue(all []door, waits []time.Duration, isUpgraded bool) *doorQueue {
+func newDoorQueue(all []door, waits []time.Duration) *doorQueue {
 	q := &doorQueue{all: all, queue: []*door{&all[0]}}
-	q.isUpgraded.Store(isUpgraded)
 	for _, visit := range rand.Perm(len(waits)) {
 		q.waits = append(q.waits, waits[visit])
 	}

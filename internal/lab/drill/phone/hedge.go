@@ -122,8 +122,6 @@ func (h *hedge) run(ctx context.Context) reply {
 // nextStep returns how long to leave before the next hedge, if no reply comes.
 func (h *hedge) nextStep(ifUrgent time.Duration) time.Duration {
 	switch {
-	case !h.doors.isUpgraded.Load():
-		return h.step(level1Wait) + h.pause()
 	case len(h.inFlight) >= h.mostInFlight || time.Now().After(h.quickUntil):
 		return h.step(leastWait) + h.pause()
 	case h.isOrder:

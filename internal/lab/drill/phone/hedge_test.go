@@ -23,7 +23,7 @@ func copiesSentIf(t *testing.T, fates string, change func(*hedge)) (sent []time.
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began := time.Now()
-		h := hedge{doors: newDoorQueue(make([]door, 1+charter.RegionSize), nil, true), backoff: new(backoff), isUrgent: true}
+		h := hedge{doors: newDoorQueue(make([]door, 1+charter.RegionSize), nil), backoff: new(backoff), isUrgent: true}
 		change(&h)
 		h.send = func(ctx context.Context, at *door) reply {
 			mu.Lock()
@@ -74,13 +74,6 @@ func TestAScanWhoseHedgesAreAllResetWaitsAsLongAgainAfterEachButTheFirst(t *test
 
 func TestAStalledScanAsksAFourthNodeOnlyAfterTenSeconds(t *testing.T) {
 	if sent := copiesSent(t, "ssssa"); len(sent) != 5 || sent[3] != lastStepBy || sent[4] < 10*time.Second {
-		t.Errorf("copies left at %v", sent)
-	}
-}
-
-func TestAScanLeavesNodesOfLevel1ASecondForEachCopy(t *testing.T) {
-	sent := copiesSentIf(t, "sssa", func(h *hedge) { h.doors.isUpgraded.Store(false) })
-	if len(sent) != 4 || min(sent[1], sent[2]-sent[1], sent[3]-sent[2]) < level1Wait {
 		t.Errorf("copies left at %v", sent)
 	}
 }

@@ -89,7 +89,6 @@ func newStage(t *testing.T, protocol string, answer func(node int, w http.Respon
 			}
 			if strings.HasPrefix(r.URL.Path, "/v1/") {
 				s.note("%d %s %s", node, r.Method, strings.Replace(passInURL.ReplaceAllString(r.URL.RequestURI(), "pass"), network.FormatAddress(member), "A", 1))
-				w.Header().Set(client.MaxLevelHeader, "2")
 				answer(node, w, r)
 			}
 		}))

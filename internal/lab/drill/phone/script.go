@@ -79,7 +79,6 @@ const (
 	lastStepBy            = 210 * time.Millisecond
 	stepsApart            = 55 * time.Millisecond
 	leastLife             = 12 * time.Second
-	level1Wait            = time.Second
 	longestStay           = 5 * time.Minute // doors.js
 	busyAnswersBorne      = 2
 	waitsKept             = 5

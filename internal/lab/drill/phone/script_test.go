@@ -15,7 +15,6 @@ func TestThePagesKeepTheScriptsTimes(t *testing.T) {
 		"hedge.js": {
 			fmt.Sprintf("nodesAsked = %d;", nodesAsked), fmt.Sprintf("{ lastBy: %d, apart: %d }", ms(lastStepBy), ms(stepsApart)),
 			fmt.Sprintf("leastWait = %d;", ms(leastWait)), fmt.Sprintf("leastLife = %d;", ms(leastLife)),
-			fmt.Sprintf("level1Wait = %d;", ms(level1Wait)),
 		},
 		"region.js": {
 			fmt.Sprintf("patience = %d;", ms(doorPatience)), fmt.Sprintf("retryFor = %d;", ms(retryFor)),

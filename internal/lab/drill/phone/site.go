@@ -27,14 +27,13 @@ type Site struct {
 	speaksHTTP2 atomic.Bool
 	// version is that of the charter which every device has kept.
 	version string
-	// waits and isUpgraded are what every device remembers of its earlier visits.
-	waits      []time.Duration
-	isUpgraded bool
+	// waits are what every device remembers of its earlier visits.
+	waits []time.Duration
 }
 
 // NewSite is given the address of each of the region's nodes, in the charter's order.
 func NewSite(c *charter.Charter, region charter.RegionID, addresses []string) *Site {
-	s := &Site{charter: c, region: c.Region(region), addresses: addresses, clients: map[string]*leantls.Client{}, isUpgraded: true}
+	s := &Site{charter: c, region: c.Region(region), addresses: addresses, clients: map[string]*leantls.Client{}}
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM([]byte(c.Authority))
 	addHost := func(name, port string) string {
@@ -71,7 +70,6 @@ func (s *Site) Install(ctx context.Context) error {
 		}
 		s.waits = append(s.waits, time.Since(began))
 		discard(response)
-		s.isUpgraded = isUpgraded(response)
 		s.version = charterVersion(response)
 		if s.version == "" {
 			return fmt.Errorf("%s was answered %s, with no version", Charter.Path, response.Status)

@@ -17,7 +17,7 @@ func (w *watch) keepStandbys(ctx context.Context) {
 	for range min(standbys, nodes-1) {
 		w.loops.Go(func() {
 			for again := true; again; again = sleep(ctx, longestStandbyPause/10+rand.N(longestStandbyPause*9/10)) {
-				if w.following.Load() && w.doors.isUpgraded.Load() {
+				if w.following.Load() {
 					node := w.takeNode(free)
 					w.standBy(ctx, node)
 					free <- node

@@ -40,9 +40,9 @@ export async function attempt(account, { id, address, bytes, cancellation, gener
  */
 async function successorOf(address, read) {
   const old = await read(`/v1/accounts/${address}`);
-  const [found, status] = old.home ? await Promise.all([read(`/v1/accounts?home=${old.home}`), read("/v1/status")]) : [];
+  const found = old.home ? await read(`/v1/accounts?home=${old.home}`) : undefined;
   const present = found?.addresses?.[0];
-  return [old, found, status].find(inconclusive) ?? (present && present !== address && status.level >= 3 && Number(present.split("-")[1]));
+  return [old, found].find(inconclusive) ?? (present && present !== address && Number(present.split("-")[1]));
 }
 
 /** Whether, after this reply, something under the order's id may have been carried out unknown to us. */

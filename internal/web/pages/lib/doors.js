@@ -15,7 +15,7 @@ export class Doors {
   #ofNode;
   /** Every door, the most promising first. */
   #queue;
-  /** Kept between pages: the door that last answered, since when, the latest waits on new connections, and `isUpgraded`. */
+  /** Kept between pages: the door that last answered, since when, and the latest waits on new connections. */
   #memory;
   /** The doors that have answered this page, and so probably have a connection open. */
   #opened = new Set();
@@ -28,7 +28,7 @@ export class Doors {
     this.#name = `doors/${name}`;
     this.#front = front;
     this.#ofNode = ofNode;
-    this.#memory = JSON.parse(localStorage.getItem(this.#name)) ?? { waits: [], isUpgraded: true };
+    this.#memory = JSON.parse(localStorage.getItem(this.#name)) ?? { waits: [] };
     // In any fixed order, all who leave one node would land on the same other.
     this.#queue = [front, ...shuffled([...ofNode.values()])];
     if (this.#queue.includes(this.#memory.door)) {
@@ -76,20 +76,6 @@ export class Doors {
     if (!this.#opened.has(door)) this.#memory.waits = [...this.#memory.waits, Math.round(wait)].slice(-waitsKept);
     this.#opened.add(door);
     if (door !== this.#memory.door) Object.assign(this.#memory, { door, since: Date.now() });
-    this.#remember();
-  }
-
-  /**
-   * Whether the region last said that none of its nodes runs a program of level 1. Such a node makes a handshake for every
-   * hedge, and serves a standby as a whole feed. What the pages of that level remembered counts as a no.
-   */
-  get isUpgraded() {
-    return Boolean(this.#memory.isUpgraded);
-  }
-
-  set isUpgraded(isUpgraded) {
-    if (isUpgraded === this.isUpgraded) return;
-    this.#memory.isUpgraded = isUpgraded;
     this.#remember();
   }
 

@@ -9,8 +9,6 @@ const nodesAsked = 3;
 // In a scan or a tap the last step is taken by 210 ms, which leaves 90 for the answers. Other requests are in less of a hurry.
 const urgentSteps = { lastBy: 210, apart: 55 };
 const leastWait = 250;
-// A crowded node of level 1 makes every dial wait. Any sooner, and hedges alone would keep it crowded.
-const level1Wait = 1000;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
 // copy would be one more for nodes that have a backlog. Only after a stall's length are the other nodes worth a try.
@@ -72,8 +70,7 @@ export class Hedge {
 
   #awaitStep(ifUrgent) {
     const isQuick = this.#inFlight.size < this.#mostInFlight && performance.now() < this.#quickUntil;
-    if (!this.#doors.isUpgraded) this.#backOff(this.#step(level1Wait));
-    else if (!isQuick) this.#backOff(this.#step(leastWait));
+    if (!isQuick) this.#backOff(this.#step(leastWait));
     // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
     else if (this.#isOrder && this.#isUrgent) this.#hedgeAfter(Math.max(ifUrgent, margin * this.#doors.medianWait));
     else this.#hedgeAfter(this.#step(this.#isUrgent ? ifUrgent : leastWait));

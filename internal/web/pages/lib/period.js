@@ -83,11 +83,10 @@ export const lastLine = async (account, bounds) => (await ask(account, { ...boun
  * @param {string} [memo]
  */
 export async function refundOf(account, line, pin, amount, memo) {
-  const { level } = await account.region.ask("/v1/status");
   const [present, { generation }] = await account.region.pin(async () => lastLine(account, { before: line.seq + 1, history: (await account.ask("")).history }));
   if (generation === pin.generation && !(present && identityOf(present) === identityOf(line)))
     throw new Error("The ledger no longer has that payment. Nothing has been sent.");
-  return refund(line.seq, amount, memo, level >= 3 ? line.time : undefined);
+  return refund(line.seq, amount, memo, line.time);
 }
 
 /** The balances before and after the lines of a period, which may have none. @param {any} account @param {Bounds} bounds @param {Line[]} lines */

@@ -117,8 +117,6 @@ export class Region {
   async ask(path, { patient, ...options } = {}) {
     const backoff = new Backoff();
     const deadline = performance.now() + (patient ? patientAsk.lasts : retryFor);
-    // A crowded node of level 1 resets even what comes by the front door.
-    const most = patientAsk.attempts * (this.isUpgraded || !navigator.onLine ? 1 : 2);
     for (let attempts = 1, lostPlace = false; ; attempts++) {
       const began = performance.now();
       try {
@@ -128,9 +126,9 @@ export class Region {
         if (declined(problem) || problem.code === "not_copied") throw problem;
         lostPlace ||= problem.code === "unknown" && performance.now() - began >= patientAsk.atOnce;
         let pause = backoff.after(problem);
-        if (patient && attempts === most - 1) pause = this.#planLastAttempt(pause, lostPlace, deadline);
+        if (patient && attempts === patientAsk.attempts - 1) pause = this.#planLastAttempt(pause, lostPlace, deadline);
         if (patient && attempts > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
-        if (performance.now() + pause > deadline || (patient && attempts === most)) throw this.silence();
+        if (performance.now() + pause > deadline || (patient && attempts === patientAsk.attempts)) throw this.silence();
         await sleep(pause);
       }
     }
@@ -170,10 +168,6 @@ export class Region {
     return response;
   }
 
-  get isUpgraded() {
-    return this.#doors.isUpgraded;
-  }
-
   /** Leaves the door in favour for the next. */
   moveOn() {
     this.#doors.demote(this.#doors.inOrder()[0]);
@@ -196,7 +190,6 @@ export class Region {
         if (era > 1 && era !== this.clock.era) this.#shelf.put(`era/${this.id}`, era).catch(console.warn);
         this.clock.set(Number(time), era);
         this.version = servedBy(response).version;
-        this.#doors.isUpgraded = Number(response.headers.get("Region-Max-Level")) > 1;
       }
       if (response.ok) return { response, node: servedBy(response).node };
       problem = await response.json();

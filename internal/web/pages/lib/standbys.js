@@ -13,7 +13,7 @@ const longestPause = 10000;
 /**
  * Keeps standbys open until the signal aborts.
  *
- * @param {{ nodes: { id: number }[], doors: string[], isUpgraded: boolean }} region
+ * @param {{ nodes: { id: number }[], doors: string[] }} region
  * @param {AbortSignal} signal
  * @param {() => number | undefined} mainNode gives the node of the main feed, while that is open
  * @param {(door: string, isWanted: () => boolean) => Promise<void>} read follows one standby
@@ -36,7 +36,7 @@ export function keepStandbys(region, signal, mainNode, read) {
   }
   async function keepOne() {
     while (!signal.aborted) {
-      if (mainNode() !== undefined && region.isUpgraded) await tryNext().catch(console.debug);
+      if (mainNode() !== undefined) await tryNext().catch(console.debug);
       await sleep(longestPause * (0.1 + 0.9 * Math.random()));
     }
   }

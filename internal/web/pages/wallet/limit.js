@@ -1,13 +1,12 @@
 // @ts-check
 // The account's daily limit. The ledger keeps it, and these screens only show it and ask for another.
 
-import { consentForm } from "/lib/consent.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, field, heading, note } from "/lib/parts.js";
-import { link, replace } from "/lib/router.js";
+import { link } from "/lib/router.js";
 import { moment } from "/lib/words.js";
 
 /** @typedef {{ daily: number, left: number, raise?: { daily: number, from: number } }} Limit */
@@ -55,7 +54,6 @@ export async function changeLimit(wallet, { none }, signal) {
   await home.refresh();
   /** @type {Limit | undefined} */
   const limit = home.summary.limit;
-  if (!limit && !(await hasLimits(home.region))) return chooseForLater(wallet, signal);
   /** @param {Record<string, string>} fields */
   function compose(fields) {
     const daily = none ? 0 : money.parse(fields.daily);
@@ -79,48 +77,17 @@ export async function changeLimit(wallet, { none }, signal) {
   ];
 }
 
-/** A region has limits once it has activated level 2. A node of the first release has no such route. @param {any} region */
-const hasLimits = (region) =>
-  region.ask("/v1/activation").then(
-    () => true,
-    (/** @type {any} */ problem) => (["cannot", "not_found"].includes(problem.code) ? false : Promise.reject(problem)),
-  );
-
-/** @param {any} wallet @param {AbortSignal} signal */
-function chooseForLater({ network, home, pin }, signal) {
-  /** @param {Record<string, string>} fields */
-  async function choose(fields) {
-    await pin.check(fields.pin);
-    await chooseFirstLimit(network, home.address, money.parse(fields.daily));
-    replace("safety");
-  }
-  return [
-    heading("Daily limit", "#safety"),
-    h(
-      "section.card",
-      consentForm(
-        choose,
-        { consent: "I mean to have this limit", signal },
-        note("wait", `${home.region.title} has not turned limits on yet. The wallet keeps your choice, and sets it when you next open it after that.`),
-        limitField(),
-        pin.field(),
-        h("button", "Keep this choice"),
-      ),
-    ),
-  ];
-}
-
 /** Keeps the limit that a member chose, until `setFirstLimit` has had it decided. @param {any} network @param {string} address @param {number} daily */
 export const chooseFirstLimit = (network, address, daily) => network.shelf.put(`limit/${address}`, { id: orders.newID(), daily });
 
 /** Says so if the account still lacks that limit. @param {any} network @param {any} home */
 export async function notYetInForce(network, { address, summary, region }) {
   const chosen = summary && !summary.limit && (await network.shelf.get(`limit/${address}`));
-  return chosen && note("wait", `You chose ${money.format(chosen.daily)}, which is not in force yet. The wallet sets it when you next open it after ${region.title} has turned limits on.`);
+  return chosen && note("wait", `You chose ${money.format(chosen.daily)}, which is not in force yet. The wallet sets it when it can next reach ${region.title}.`);
 }
 
 /**
- * Sends that limit, if it is still to be sent. The phone may have lost its network, or the region be at level 1.
+ * Sends that limit, if it is still to be sent. The phone may have lost its network.
  *
  * @param {any} network
  * @param {{ key: any, address: string }} holder

@@ -49,7 +49,7 @@ export function loadPurse(wallet, query, signal) {
   const others = network.regions.filter((region) => region !== home.region).map(({ name, title }) => [name, title]);
   if (!others.length)
     return [heading("Load a travel purse"), note("plain", "The cooperative has no other island yet.")];
-  const older = network.charter.level > 1 ? (home.summary?.purses ?? []).filter(({ anchor }) => !anchor) : [];
+  const older = (home.summary?.purses ?? []).filter(({ anchor }) => !anchor);
   function compose(fields) {
     const [region, amount] = [network.region(fields.region), money.parse(fields.amount)];
     return [

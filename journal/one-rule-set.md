@@ -1,0 +1,57 @@
+# One rule set
+
+A model made the review and the mechanical trial that this entry cites, on throw-away code.
+
+## The problem
+
+[The floor](floor.md) stopped levels 1 and 2 from running. Their rules were still in the ledger, behind gates that every later change had to respect.
+
+## What went
+
+| Code | Lines removed | Added |
+|---|---|---|
+| The ledger: level 1's caps, corrections, forgeries, sales and thefts, and every gate below the floor | 1,430 | 190 |
+| The rest of the product: allowances for nodes of level 1 in consensus, the replica, the Go client and the pages; single payments without runs; stretches of long purses | 400 | 90 |
+| Tests and their rigs, `internal/lab/level1` among them | 3,550 | 1,400 |
+
+The recorded logs of the first two releases went too, since they run those rules. Their stopped networks stay, and come over the floor.
+Eleven mutants went with the lines that they changed.
+
+`confirm`, `corrections`, `reconcile` and the office's `recover` each had a branch for level 1. They now hand over to 0.3, as `upgrade` does.
+
+## What had to stay
+
+| Code | Why |
+|---|---|
+| The audit's old rules, and `level1_rows.go` | The deep audit reads from the first line. Without them it condemned true books |
+| `allowForLevel1`, `partyAtLevel1` | Without the first, a trader was charged 15 twice |
+| `level1_recalls.go`, `level1_words.go`, `level1_purses.go` | A purse with no anchor is still spent, and its recall or new key may still be at sea |
+| Rows that only level 1 read, such as what came home | They are in the digest. They are written at level 4 too: to stop would be one more gate, in the ledger and the audit |
+| The readers of old payrolls and sale ids | They prevent second payments |
+| The steps to levels 2 and 3, in `Activate` | A region that is added to an old network takes its amendments with no log. It has no peers until the last, so no rule applies |
+| Decoders, public names, and the words for a correction of level 1 | Old cargo arrives, and a trustee must be told what she signs |
+| What `refund` and the TypeScript client ask of a region's level | They may call nodes that 0.3 runs |
+
+`house.TestNoGateIsBelowTheFloor` lists where an old level may be named, and fails on any other place.
+
+## Testing what stayed
+
+Today's ledger cannot make books of level 1, and about forty tests began with some.
+
+| Option | Verdict |
+|---|---|
+| Rely on the recorded books in `internal/lab/released` | They show that today's ledger and deep audit agree with 0.3's. But they draft no corrections and plan no payroll, so nothing would have tested `allowForLevel1` |
+| Run 0.3's ledger as a process behind `ledgertest` | Every test would keep its text. But each method needs a remote form, and the tests of deleted rules would live on |
+| **Save each story's beginning** | Chosen. 0.3 plays it as far as the switch to 3, and the test goes on from `ledgertest.Saved`. They take 400 kB |
+
+The searches of losses that began at level 1 drew fresh seeds, which saved books cannot do. About 140 of their stories are saved, with the sums on which 0.3 ended them.
+The two searches of a switch now go from level 3 to 4. The search of payrolls has no old program any more.
+
+## What the deletion found
+
+The wallet asked `/v1/activation` whether a region had daily limits. That route speaks of the newest level, so until a region had activated level 4 a member could not set a first limit.
+
+## Left undone
+
+The review would retire purses with no anchor at the switch to 4, so that the next release could drop 300 more lines.
+That sends a traveller's money home in the middle of a trip, perhaps for weeks, and it is a new rule about money that no tester had time to try. It can go behind any later level.
