@@ -15,13 +15,23 @@ import (
 // revokedKeys has two members revoke a stolen key after their region's last nightly backup. One has a purse abroad,
 // which hears of it. The region is then restored from its follower and corrected, and the thief tries both keys.
 func revokedKeys(t *trial) {
-	lost, abroad := t.Regions()[0], t.Regions()[1]
-	follower := t.followAsFounded(lost)
+	follower := t.followAsFounded(t.Regions()[0])
 	defer follower.stop()
-	defer t.followAsFounded(abroad).stop()
+	defer t.followAsFounded(t.Regions()[1]).stop()
+	t.revokeAndRestore(follower)
+}
+
+// revokedAbroad is the same with no follower. The nightly backup lacks the revocation, and only the purse's region can give it back.
+func revokedAbroad(t *trial) { t.revokeAndRestore(nil) }
+
+func (t *trial) revokeAndRestore(follower *follower) {
+	lost, abroad := t.Regions()[0], t.Regions()[1]
 	v := t.crowd.Visit(lost)
-	traveller, homebody := v.Town.Travellers[0], v.Town.Rich[0]
-	owners := map[string]crowd.Member{"has a purse abroad": traveller, "has no purse": homebody}
+	traveller := v.Town.Travellers[0]
+	owners := map[string]crowd.Member{"has a purse abroad": traveller}
+	if follower != nil {
+		owners["has no purse"] = v.Town.Rich[0]
+	}
 	stolen := map[crowd.Member]*charter.Secret{}
 	for _, owner := range owners {
 		stolen[owner] = charter.NewSecret()
@@ -30,18 +40,23 @@ func revokedKeys(t *trial) {
 	v.Must(v.Sign(traveller, order.LoadPurse{Region: abroad.ID, Amount: 100}))
 	purse := t.purseOf(abroad, crowd.Member{Address: traveller.Address, Secret: stolen[traveller]})
 
-	t.Do("backup", "make", t.NewFile("backup"), "--region", lost.Name)
+	origin := &record.Restore{From: lost.Ledger, Backup: t.Record.Now(), Lifted: record.Never}
+	backup := t.NewFile("backup")
+	t.Do("backup", "make", backup, "--region", lost.Name)
 	for owner, key := range stolen {
 		v.Must(v.Sign(owner, order.RevokeKey{Key: key.Key()}))
 	}
 	t.awaitRevocation(abroad, purse)
 
 	t.begin(lost, record.Fault{What: "all five machines are lost, and spares are restored", Outage: true})
-	follower.stop()
-	origin := &record.Restore{From: lost.Ledger, Backup: record.Time(follower.copied.Load()), Lifted: record.Never, Followed: true}
+	if follower != nil {
+		follower.stop()
+		backup, origin.Backup, origin.Followed = copyOf(lost), record.Time(follower.copied.Load()), true
+	}
 	restored := t.giveUp(lost, origin)
-	t.startFrom(copyOf(lost), restored)
-	follower.restart()
+	if t.startFrom(backup, restored); follower != nil {
+		follower.restart()
+	}
 	t.wait(1, 3) // The fence is given its number just after the nodes are ready.
 	fence := t.fence(restored)
 	t.Amend(restored, lost.Name, "--restart", "--fence", fence)

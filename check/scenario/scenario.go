@@ -103,6 +103,7 @@ var All = []Scenario{
 	{Name: "theft", plan: rig.Plan{Regions: two}, only: []int{promise.RetiredKeys, promise.Cure}, play: theft},
 	{Name: "stolen-purse", plan: rig.Plan{Regions: two}, only: []int{promise.Cure, promise.Revocation, promise.TruePurses}, play: stolenPurse},
 	{Name: "revoked-keys", plan: rig.Plan{Followers: true, Regions: two, MaxOutage: shortTerm}, only: []int{promise.Revocation, promise.Restore}, play: revokedKeys},
+	{Name: "revoked-abroad", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, only: []int{promise.Revocation, promise.Restore}, play: revokedAbroad},
 	{Name: "fork", plan: rig.Plan{Regions: two}, only: []int{promise.Forks, promise.Status, promise.Corrections}, play: fork},
 	{Name: "backup-after-rollback", plan: rig.Plan{Regions: one}, only: []int{promise.Restore, promise.Audits}, play: backupAfterRollback},
 	{Name: "forgotten-sales", plan: rig.Plan{Regions: two}, only: []int{promise.Once, promise.PayrollsAndRefunds, promise.Corrections, promise.Adjustments}, play: forgottenSales},
