@@ -291,7 +291,11 @@ func (s *session) explain(problem *client.Problem, signed *order.Signed, inDoubt
 	case inDoubt && problem.Code == client.CodeBeforeRestore:
 		f.Message = fmt.Sprintf("%s has been restored from a backup, and will never carry this out now. An earlier attempt got no answer. %s", region, maybe)
 		f.Answer, f.exit = client.Unknown, exitUnknown
-		f.hinting(`ask the payee whether it came before paying again; then delete its file in %s`, s.path("orders"))
+		advice := "ask the payee whether it came before paying again"
+		if order.Protects(signed.Body) {
+			advice = "the restore may have undone it: give it again if it is still wanted"
+		}
+		f.hinting(`%s; then delete its file in %s`, advice, s.path("orders"))
 	case problem.Code == client.CodeBeforeRestore:
 		f.Message = fmt.Sprintf("%s not accepted: %s %s", noun, detail, nothing)
 		f.hinting(`if it is a new order, run "islandline charter --update --region %s", and give it again`, region)
