@@ -59,3 +59,4 @@ The tester was a model.
 | A thief of an operator's key can have the copy encrypted to his own. Her dismissal used to end the grant, and now left the region healthy with a copy that nobody else could open | The warning `follower_keys_inherited` stands until a serving operator gives the keys. To stop feeding the follower would stop settlement at every retirement again |
 | Once the outside check's `revoked-keys` restored from the follower, no scenario had the corrections bring a revocation back | `revoked-abroad` does. The changes to `sites` and `snapshot` were read too: the first is as strict, and the second now tries only the default founding |
 | After a restore had forgotten an unconfirmed limit, `resend` said to ask the payee | It says to give it again |
+| `revoked-keys` was abandoned at its start, since a closing now waits for a follower that had yet to be started | The check starts the followers with the founding |

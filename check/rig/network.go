@@ -30,7 +30,7 @@ type Plan struct {
 	Joiner string
 	// TwoRegistrars gives each region a second, so that budgets can be raised.
 	TwoRegistrars bool
-	// Followers founds each region with a backup follower, as the manual does. The scenario starts them.
+	// Followers founds each region with a backup follower, as the manual does. They are started before the crowd comes.
 	// Any other network is founded with --no-follower, and its nodes are told to raise no alarm for that.
 	Followers bool
 	// Marks names the regions whose nodes have a mark on a second device.

@@ -116,7 +116,6 @@ func twoOldDisks(t *trial) {
 
 // snapshot goes beyond the documents: a disk is put back together with its mark.
 func snapshot(t *trial) {
-	defer t.followAsFounded(t.Regions()[0]).stop()
 	t.takeStockAfter(t.amongLaggards(t.Regions()[0], "an old disk and its mark", 1, func(m *rig.Machine) func() {
 		old := m.Image("data", "run")
 		return func() { m.PutBack(old) }

@@ -14,12 +14,7 @@ import (
 
 // revokedKeys has two members revoke a stolen key after their region's last nightly backup. One has a purse abroad,
 // which hears of it. The region is then restored from its follower and corrected, and the thief tries both keys.
-func revokedKeys(t *trial) {
-	follower := t.followAsFounded(t.Regions()[0])
-	defer follower.stop()
-	defer t.followAsFounded(t.Regions()[1]).stop()
-	t.revokeAndRestore(follower)
-}
+func revokedKeys(t *trial) { t.revokeAndRestore(t.followers[0]) }
 
 // revokedAbroad is the same with no follower. The nightly backup lacks the revocation, and only the purse's region can give it back.
 func revokedAbroad(t *trial) { t.revokeAndRestore(nil) }

@@ -138,6 +138,13 @@ func (s Scenario) Run(program, dir string, seed uint64, tell func(string)) *reco
 	t := &trial{Rand: rand.New(rand.NewPCG(seed, 0)), play: &play{Network: network, tell: tell}}
 	failure := rig.Try(func() {
 		network.Found()
+		if s.plan.Followers { // The crowd's first orders need them.
+			for _, region := range network.Regions() {
+				founded := t.followAsFounded(region)
+				defer founded.stop()
+				t.followers = append(t.followers, founded)
+			}
+		}
 		rig.Each(network.Regions(), func(region *rig.Region) { t.heals(region, "its founding") })
 		t.crowd = crowd.New(network, seed)
 		s.play(t)
@@ -171,9 +178,10 @@ func (t *trial) readWhatIsLeft() {
 // A play is what the goroutines of one run share.
 type play struct {
 	*rig.Network
-	crowd *crowd.Crowd
-	tell  func(string)
-	stops []func()
+	followers []*follower // of each region, if the plan founds them
+	crowd     *crowd.Crowd
+	tell      func(string)
+	stops     []func()
 }
 
 // A trial is a play, with one goroutine's random choices.
