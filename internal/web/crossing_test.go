@@ -75,7 +75,10 @@ func TestALinkAloneDoesNotSayThatMoneyWasSent(t *testing.T) {
 func sail(t *testing.T, from, to *localnet.Region) {
 	loaded := must(from.Client().As(from.Operator).LoadCargo(t.Context(), cargo.Wanted{}))(t)
 	defer loaded.Close()
-	must(to.Client().As(to.Operator).UnloadCargo(t.Context(), must(io.ReadAll(loaded))(t)))(t)
+	delivery := must(to.Client().As(to.Operator).UnloadCargo(t.Context(), must(io.ReadAll(loaded))(t)))(t)
+	if delivery.Skipped() > 0 {
+		t.Logf("%s turned some cargo away: %+v", to.Name, delivery)
+	}
 }
 
 func TestAPurseIsSpentAtAForeignTillWhileHomeIsDown(t *testing.T) {
