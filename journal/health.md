@@ -20,3 +20,16 @@ The command line looks them up itself, so a node of level 1 gets them too. A dea
 
 A node tells another region's operator or treasurer the codes of its alarms. The details stay at home, since they name members and sums.
 So a captured region's officer can learn that another has, say, no cap. She could already see which of its nodes are down.
+
+## Regions are asked in turn
+
+The console's test failed once on an overloaded machine, with every region "Out of reach", its own too. The page began all 240 requests together, each with 8 seconds to live, and redrew the table twice for each region. The answers waited behind that work until their time was up.
+A model slowed Chromium's processor, on a busy machine, with two sound regions among 40. Each figure is one run:
+
+| Option | 15 times slower | 40 times slower |
+|---|---|---|
+| All at once | 12 s. Holm had answered in 25 ms, and was "Out of reach". Skerry had a false `region_down` | 36 s. Both "Out of reach" |
+| In turn, redrawing after each | 52 s, both right | 81 s, both right |
+| **In turn, redrawing once a second** | 23 s, both right | 52 s, both right |
+
+A turn ends with the answers, or after 250 ms, so 39 silent regions delay the last one's by 10 seconds. A fixed number at once was not tried: at eight, they would take 40 seconds to time out.

@@ -36,3 +36,15 @@ func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	console.reload()
 	console.await(row, "Holm", "^Holm .* ago .* ago 5 of 5 Out of reach .*store_set_aside, on node 2")
 }
+
+func TestASlowComputerDoesNotBlameTheRegionsThatAnswerIt(t *testing.T) {
+	console := calm(t).console(t, "skerry-operator")
+	// To send every region's requests takes it longer than any one may last.
+	console.await(`const real = fetch;
+		window.fetch = (url, options) => {
+			if (url.includes("/v1/status")) for (const sent = performance.now() + 50; performance.now() < sent; );
+			return real(url, options);
+		};
+		return true`)
+	console.seeRegions(`^Skerry \d+ s ago \d+ s ago 5 of 5 (?!Out of reach|Asking)`, `^Holm \d+ s ago \d+ s ago 5 of 5 (?!Out of reach|Asking)`)
+}

@@ -3,7 +3,7 @@
 import { rank, urgencies } from "/console/alarms.js";
 import { h, show } from "/lib/dom.js";
 import { badge, heading } from "/lib/parts.js";
-import { poll } from "/lib/wait.js";
+import { poll, sleep } from "/lib/wait.js";
 import { span } from "/lib/words.js";
 
 /**
@@ -18,6 +18,9 @@ import { span } from "/lib/words.js";
 
 // Each round is five requests to every region, over the satellite.
 const askEvery = 60_000;
+// Regions are asked in turn. A slow computer that sent all 240 requests at once would time them out before it read
+// any answer, and call sound regions down. A silent region holds up the next for this long.
+const longestTurn = 250;
 
 /**
  * Every region's health as it last told this browser, the worst first.
@@ -31,12 +34,17 @@ export function regions({ network, keys }, _, signal) {
   const rows = network.regions.map((/** @type {any} */ region) => ({ region }));
   const body = h("tbody");
   const draw = () => show(body, [...rows].sort((a, b) => order(a) - order(b)).map(line));
+  const nameOf = (/** @type {Row} */ row) => `health/${row.region.id}`;
+
+  async function askAll() {
+    await Promise.allSettled(rows.map(async (row) => (row.health ??= await network.shelf.get(nameOf(row)))));
+    for (const row of rows) {
+      if (!signal.aborted) await Promise.race([update(row).catch(console.debug), sleep(longestTurn)]);
+    }
+  }
 
   /** @param {Row} row */
   async function update(row) {
-    const name = `health/${row.region.id}`;
-    row.health ??= await network.shelf.get(name);
-    draw();
     const statuses = await askNodes(row.region, keys.overseer, signal);
     row.current = statuses.length > 0;
     if (row.current) row.health = healthOf(row.region.nodes, statuses);
@@ -46,10 +54,9 @@ export function regions({ network, keys }, _, signal) {
         if (peer && heard) peer.heard = Math.max(peer.heard ?? 0, Date.now() - (time - heard));
       }
     }
-    if (row.current) await network.shelf.put(name, row.health).finally(draw);
-    else draw();
+    if (row.current) await network.shelf.put(nameOf(row), row.health);
   }
-  for (const row of rows) poll(signal, askEvery, () => update(row));
+  poll(signal, askEvery, askAll);
   poll(signal, 1000, async () => void draw());
 
   const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
