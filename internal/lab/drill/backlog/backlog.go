@@ -157,7 +157,9 @@ func (s *source) trade(plan Plan, count int, now time.Time) {
 		export := certificate.Export{
 			Payer: charter.AccountID(1 + random.IntN(payers)), Payee: plan.Popular(rank).Account,
 			Amount: 1 + charter.Amount(meanAmount*random.ExpFloat64()), Made: charter.Time(made),
-			IDHash: max(random.Uint32(), 1),
+		}
+		if plan.Network.Charter.NetworkLevel() >= charter.GateExportsCarryIDs {
+			export.IDHash = max(random.Uint32(), 1)
 		}
 		if plan.Memos && random.IntN(2) == 0 {
 			s.facts.Memos[i] = record.SaleMemo(random)
