@@ -18,7 +18,7 @@ var inventoryTable = sheet.Table{
 		{Name: "node", Words: []string{"number"}},
 		{Name: "address"},
 		{Name: "site", Words: []string{"building"}},
-		{Name: "supply", Words: []string{"issue"}, IsAmount: true},
+		{Name: "supply", Words: []string{"issue"}, IsAmount: true, Aliases: []string{"issue", "first issue"}},
 		{Name: "login", Words: []string{"ssh"}},
 	},
 	Required: 3,

@@ -21,7 +21,8 @@ func (t Table) amountHeading() string {
 }
 
 func (t Table) headsAmounts(cell string) bool {
-	return cell != "" && PlainWords(cell) == PlainWords(t.amountHeading())
+	isAlias := t.AmountHeading == "" && slices.Contains(t.Columns[t.amountColumn()].Aliases, PlainWords(cell))
+	return isAlias || cell != "" && PlainWords(cell) == PlainWords(t.amountHeading())
 }
 
 // checkNoOtherHeading is for a file whose amounts have no heading that is believed. They must then have none at all.

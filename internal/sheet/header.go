@@ -13,6 +13,8 @@ type Column struct {
 	Name     string
 	Words    []string
 	IsAmount bool
+	// Aliases are other whole headings that are believed of a column of amounts.
+	Aliases []string
 	// Headed is set if the column is read only from a file whose header names it.
 	Headed bool
 	// Outranks is set if its word decides wherever it stands in a heading, as in "phone number".
