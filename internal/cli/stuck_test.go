@@ -53,6 +53,9 @@ func stuck(ts *testscript.TestScript, _ bool, _ []string) {
 // recoverRegion BACKUP HOMES does what "islandline recover" asks, with one signing.
 func (s *stage) recoverRegion(ts *testscript.TestScript, args []string) {
 	command := "recover " + args[0] + " papers "
+	if args[0] != "copy" { // It holds more than the follower's.
+		command += "--follower-lost "
+	}
 	await(ts, "yet to be restored", command)
 	each(ts, false, slices.Concat(args[1:], strings.Fields(command+"--set-aside")))
 	s.up(ts, args[1:])

@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 185 | 3 | 6 |
+| Money or keys lost, doubled or taken | 186 | 2 | 6 |
 | Wrong answers | 329 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 160 | 8 | 0 |
+| Crashes, hangs, and what stays stuck | 161 | 8 | 0 |
 | Security | 96 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -18,7 +18,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 
@@ -33,6 +32,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -223,7 +223,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A sale that the last release closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
+- [A sale that 0.2.0 closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 
 **Limits**
 

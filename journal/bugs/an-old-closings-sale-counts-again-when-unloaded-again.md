@@ -1,4 +1,4 @@
-# A sale that the last release closed counts again if it is unloaded again
+# A sale that 0.2.0 closed counts again if it is unloaded again
 
 - Kind: wrong answer
 - State: open
