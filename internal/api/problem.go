@@ -105,7 +105,7 @@ func (s *Server) problemOf(err error) *problem {
 	}
 	switch {
 	case errors.Is(err, node.ErrUnconfirmed):
-		return refuse(client.CodeNotCopied, "the order is in force, but the backup follower is not known to have it, so a restore of the region may undo it").
+		return refuse(client.CodeNotCopied, "the order has been applied, but the backup follower is not known to have it, so a restore of the region may undo it").
 			hint("tell the region's operator, and send exactly the same again once the follower is back")
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return errUnknown
