@@ -13,6 +13,7 @@ type Account struct {
 	State          string         `json:"state" enum:"open,frozen,closed"`
 	Frozen         bool           `json:"frozen,omitempty" doc:"Set also if the state is closed"`
 	Fenced         bool           `json:"fenced,omitempty" doc:"The region was restored from a backup or was long off, and takes no payments yet"`
+	Unreconciled   []string       `json:"unreconciled,omitempty" doc:"The regions to which nothing can be sent for now, since this one has lost history"`
 	Balance        charter.Amount `json:"balance" doc:"Spendable now. Pending exports have already left it"`
 	Seq            uint64         `json:"seq" doc:"The newest line of its history, and so where a feed begins"`
 	History        string         `json:"history,omitempty" doc:"As on a line"`

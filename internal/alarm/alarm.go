@@ -60,6 +60,7 @@ var advised = map[string]advice{
 	"store_failed":           {today, "Check the disk, and read `journalctl -u islandline` there."},
 	"store_set_aside":        {today, "Check the disk. Keep what was set aside until the node is whole."},
 	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
+	"unreconciled":           {today, "Go on with `islandline recover`, or with `islandline corrections` after a fork. If a region never answers, the trustees can approve `islandline reconcile --reconciled`."},
 
 	"cap_near":                {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
 	"certificate_expiring":    {soon, "Send its card to the secretary, for a new certificate."},

@@ -14,7 +14,7 @@ import (
 
 type statusCommand struct {
 	All     bool `xor:"wait,writers" help:"Show every region on one line each. One that is out of reach is shown as it last answered."`
-	Wait    bool `xor:"wait" help:"Wait, for as long as --timeout, until it is healthy but for no_cap and no_follower."`
+	Wait    bool `xor:"wait" help:"Wait, for as long as --timeout, until it is healthy but for no_cap, no_follower and unreconciled."`
 	Writers bool `xor:"writers" help:"Also show the accounts whose orders have lately taken the most disk."`
 }
 
@@ -75,7 +75,7 @@ func (c statusCommand) Run(s *session) error {
 	return err
 }
 
-// passes does not wait for a cap or a follower. Either may be months in coming,
+// passes does not wait for a cap, a follower or corrections. Each may be months in coming,
 // and the region's nodes must still be restarted and replaced meanwhile.
 func (c statusCommand) passes(status regionStatus) bool {
 	if !c.Wait {
@@ -83,7 +83,9 @@ func (c statusCommand) passes(status regionStatus) bool {
 	}
 	status.Nodes = slices.Clone(status.Nodes)
 	for i, node := range status.Nodes {
-		status.Nodes[i].Alarms = slices.DeleteFunc(slices.Clone(node.Alarms), func(alarm client.Alarm) bool { return alarm.Code == "no_cap" || alarm.Code == "no_follower" })
+		status.Nodes[i].Alarms = slices.DeleteFunc(slices.Clone(node.Alarms), func(alarm client.Alarm) bool {
+			return slices.Contains([]string{"no_cap", "no_follower", "unreconciled"}, alarm.Code)
+		})
 	}
 	return status.judged().Healthy
 }

@@ -32,6 +32,29 @@ func (errIDForgotten) Error() string {
 
 func (errIDForgotten) Is(target error) bool { return target == ErrBeforeRestore }
 
+// Withheld names the regions for which an order to send money meets [ErrUnreconciled].
+func (v View) Withheld(network *charter.Charter) (names []string) {
+	for key, why := range keyedRows[count](v, unreconciledTable, 1) {
+		if doubt(why) >= doubtsIDs {
+			names = append(names, network.RegionName(narrow[charter.RegionID](key[0])))
+		}
+	}
+	return names
+}
+
+// CheckRefundReconciled gives the rejection that a refund would meet once its exhibits were brought.
+func (v View) CheckRefundReconciled(network *charter.Charter, o *order.Order) error {
+	refund, isRefund := o.Body.(order.Refund)
+	if !isRefund || len(v.Withheld(network)) == 0 {
+		return nil
+	}
+	line, found := v.Posting(o.Account, refund.Posting)
+	if original := v.asImported(&markedPosting{Posting: line}); found && original.Kind == Imported && v.doubtOf(original.Counterparty.Region) >= doubtsIDs {
+		return unreconciledWith(network, original.Counterparty.Region)
+	}
+	return nil
+}
+
 // ForgottenIDs yields them all.
 func (v View) ForgottenIDs() iter.Seq[ForgottenID] {
 	return func(yield func(ForgottenID) bool) {

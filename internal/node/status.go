@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -133,6 +134,10 @@ func (n *Node) alarms(disk datadir.Space) (alarms []Alarm) {
 		for _, halt := range view.Halts() {
 			raise("stream_halted", "the stream from %s to %s is halted: %s",
 				held.RegionName(halt.Stream.Source), held.RegionName(halt.Stream.Destination), halt.Why)
+		}
+		if names := view.Withheld(held); len(names) > 0 {
+			raise("unreconciled", "this region has lost some history, and sends no payment, refund or load to %s until the trustees have booked their corrections",
+				strings.Join(names, ", "))
 		}
 		for _, peer := range view.Peers() {
 			if view.HasHeld(peer.Region) {

@@ -41,7 +41,7 @@ func newOffice(t *testing.T, network *ledgertest.Network) *office {
 
 func (o *office) Account(context.Context) (client.Account, error) {
 	o.beforeRead()
-	return client.Account{Balance: o.payer.Balance(), Home: o.home}, nil
+	return client.Account{Balance: o.payer.Balance(), Home: o.home, Unreconciled: o.payer.Region.View.Withheld(o.network.Charter)}, nil
 }
 
 func (o *office) Run(_ context.Context, name, from string) (client.RunPage, error) {

@@ -174,6 +174,9 @@ func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
 	refusal := func(code ledger.Refusal, format string, args ...any) *client.Problem {
 		return client.NewProblem(client.Code(code.Code()), fmt.Sprintf(format, args...))
 	}
+	withheld := slices.IndexFunc(p.Rows, func(row Row) bool {
+		return row.State.IsDue() && slices.Contains(plan.Account.Unreconciled, p.network.RegionName(row.to.Region))
+	})
 	switch {
 	case plan.Account.Home != "" && plan.Payments > 0: // Its ledger could not refuse what its home is paying.
 		return refusal(ledger.NotForVisitors, "a travel purse pays no payroll: pay it from its home account, %s", plan.Account.Home)
@@ -183,6 +186,9 @@ func (p *Payroll) obstacle(plan Plan, overLimit bool) *client.Problem {
 		return refusal(ledger.UnknownPayee, "a payee's account has never been opened")
 	case plan.Account.Fenced:
 		return client.NewProblem(client.CodeFenced, "the region was restored from a backup or was long off, and takes no payments yet")
+	case withheld >= 0:
+		return client.NewProblem(client.CodeUnreconciled, fmt.Sprintf("the region has lost some history, and sends no money to %s until the trustees have reconciled their trade. "+
+			"Pay the file without such rows, of which line %d is one, and resume the whole of it afterwards", strings.Join(plan.Account.Unreconciled, " or "), p.Rows[withheld].Line))
 	case (plan.Account.Frozen || plan.Account.State == "frozen") && plan.Payments > 0:
 		return refusal(ledger.AccountFrozen, "the account is frozen")
 	case plan.Total > plan.Account.Balance:

@@ -272,6 +272,30 @@ func TestRowsAbroadAreInDoubtSoonAfterARestore(t *testing.T) {
 	}
 }
 
+func TestNoPartIsSentWhileARowWaitsForReconciliation(t *testing.T) {
+	o := newOffice(t, ledgertest.New(2))
+	skerry := o.payer.Region
+	skerry.PutUpFence()
+	skerry.NumberFence(1)
+	skerry.Unload([][]byte{o.network.NewGeneration(1)})
+	skerry.AsTrustees(order.Reconcile{Fence: skerry.Fence().Number})
+	const local = "ann,10,Wages bo,20,Wages"
+	const whole = local + " cai,30,Wages"
+	if obstacle := o.plan("June", whole, "").Obstacle; obstacle == nil || obstacle.Code != client.CodeUnreconciled {
+		t.Fatal("the obstacle is", obstacle)
+	}
+	if obstacle := o.plan("June", local, "").Obstacle; obstacle != nil {
+		t.Fatal(obstacle)
+	}
+	o.pay("June", local, "")
+	skerry.MarkReconciled()
+	if obstacle := o.plan("June", whole, "").Obstacle; obstacle != nil {
+		t.Fatal(obstacle)
+	}
+	o.pay("June", whole, "", paid, paid)
+	o.hasPaid(10, 20, 30)
+}
+
 func TestAFileIsNotReadForACallerWhoHasGone(t *testing.T) {
 	network := ledgertest.New(1).Charter
 	ctx, hangUp := context.WithCancel(t.Context())

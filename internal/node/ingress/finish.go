@@ -3,6 +3,7 @@ package ingress
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -17,6 +18,11 @@ func (o *Orders) finishOrder(ctx context.Context, signed *order.Signed, answer r
 		return answer
 	}
 	job := schedule.Job{Class: schedule.Batch, Sender: schedule.Sender{Group: signed.Account}}
+	// The second proposal's rejection would be unknown, and this one can last for weeks.
+	withheld := o.replica.ViewStale(func(view ledger.View) error { return view.CheckRefundReconciled(o.replica.Charter(), &signed.Order) })
+	if errors.Is(withheld, ledger.ErrUnreconciled) {
+		return replica.Answer{Err: withheld}
+	}
 	result, err := o.proposeAgain(ctx, job, replica.ProposeOrders(signed), []replica.Answer{answer})
 	return replica.Answers(1, result, cmp.Or(err, consensus.ErrResent))[0] // Propose does not say whether it was.
 }
