@@ -136,6 +136,8 @@ func (c *call) submit(isFirst bool) error {
 		return c.record(receipt)
 	case client.CodeOf(err) == client.CodeIDConflict:
 		return c.readOutcome()
+	case isProblem && problem.Corrected:
+		return c.forgotten()
 	case isProblem && !problem.LeavesDoubt(client.EarlierIf(!isFirst, client.SameID)):
 		return c.turnedAway(err)
 	}
@@ -200,7 +202,8 @@ func (c *call) settleLast() error {
 	if err != nil {
 		return err
 	}
-	if _, err = c.ledger.Submit(c.ctx, callOff); client.CodeOf(err) == client.CodeBeforeRestore {
+	// An unreconciled region may decide neither for weeks, and the doubt would bar her local payments meanwhile.
+	if _, err = c.ledger.Submit(c.ctx, callOff); client.CodeOf(err) == client.CodeBeforeRestore || client.CodeOf(err) == client.CodeUnreconciled {
 		return c.forgotten()
 	}
 	return c.readOutcome()

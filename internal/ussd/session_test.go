@@ -132,3 +132,25 @@ func TestAGatewayThatHasNotHeardOfARestoreDoesNotCallAForgottenPaymentPaid(t *te
 	m.dial("2580").sees("Last: Ask the office")
 	m.offer("5").sees("^CON You MAY HAVE PAID 5.00")
 }
+
+func TestASaleWhoseIDACorrectionHasUsedIsNotCalledUnpaid(t *testing.T) {
+	m := newMember(t)
+	m.submit = func(*order.Signed) (client.Receipt, error) {
+		problem := client.NewProblem(client.CodeBeforeRestore, "")
+		problem.Corrected = true
+		return client.Receipt{}, problem
+	}
+	m.offer("5").types("1").sees("^END Ask the office")
+}
+
+func TestAPaymentThatWaitsForReconciliationBarsNoOther(t *testing.T) {
+	m := newMember(t)
+	m.submit = func(*order.Signed) (client.Receipt, error) { return client.Receipt{}, errSilence }
+	m.offer("5").types("1").sees("^END Not confirmed yet")
+	m.submit = func(*order.Signed) (client.Receipt, error) {
+		return client.Receipt{}, client.NewProblem(client.CodeUnreconciled, "")
+	}
+	m.dial("2580").sees("Last: Ask the office")
+	m.submit = nil
+	m.offer("6").types("1").sees("^END Paid 6.00")
+}

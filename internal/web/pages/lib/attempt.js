@@ -46,7 +46,7 @@ async function successorOf(address, read) {
 }
 
 /** Whether, after this reply, something under the order's id may have been carried out unknown to us. */
-export const leavesDoubt = (reply) => reply.doubt || inconclusive(reply) || reply.code === "id_conflict";
+export const leavesDoubt = (reply) => reply.doubt || inconclusive(reply) || reply.code === "id_conflict" || reply.corrected;
 
 /** What a reply adds to an undecided entry. Only a receipt speaks for attempts other than its own. */
 export function outcome(reply, inDoubt) {

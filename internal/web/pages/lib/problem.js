@@ -14,8 +14,8 @@ export class Problem extends Error {
   /** Set if another copy of the request may have been carried out, whatever became of this one. */
   doubt = false;
 
-  constructor({ answer, code, detail, receipt, earlier, retry_after: retryAfter }) {
+  constructor({ answer, code, detail, receipt, earlier, corrected, retry_after: retryAfter }) {
     super(sentence(detail));
-    Object.assign(this, { answer, code, receipt, earlier, retryAfter });
+    Object.assign(this, { answer, code, receipt, earlier, corrected, retryAfter });
   }
 }
