@@ -72,3 +72,21 @@ It forwards all that reaches it until its next load. Before that load, then, a r
 
 The same rule spares a gift when a load merely overtakes its recall, with no loss at all.
 A purse that its holder empties where it is held forwards too, since the wallet sends that order whenever it can. Forwarding stops if home refuses the money, or the two regions would pass it back and forth for ever.
+
+## What a tester found
+
+The tester was a model, on real nodes and in Chromium.
+
+| Found | Cause, and remedy |
+|---|---|
+| A refund abroad was answered `unknown` for the whole wait, and the till said that it might have gone through | A refund of an import is proposed twice, the second time with its exhibit, and any rejection of that is unknown. The node now gives this one before it proposes again |
+| A wallet and a plain phone said that nothing was paid, of a sale whose id a correction had used | Only the command line read `corrected`. They now say to ask |
+| A plain phone's payment in doubt could be neither made nor called off, and barred her local ones | It now ends with "Ask the office" |
+| `status` called the region healthy | The alarm `unreconciled` |
+| A payroll's preview saw no obstacle, though any part with a row abroad would be turned away | An account's summary names those regions, and no part is sent |
+| A credit that a correction took back still used room, in 1 of 1,000 stories | It is taken off the count, as a charge is |
+
+It also read the clauses that had been loosened. A forged load may stay only if the recall came before the cure, and gifts no longer excuse anything there.
+Only rollbacks excuse an excess over the cap, where restores had counted too. But another story in that thousand showed that two regions can both forget the payments which made room for credits that stand.
+No ledger can prevent that, so the oracle then demands only that nothing more comes in.
+The outside check's `sales-held` has its refund again, and demands that it is told to wait.

@@ -190,9 +190,34 @@ func salesPaidAgain(t *trial) {
 func salesHeld(t *trial) {
 	home, lost := t.Regions()[0], t.Regions()[1]
 	again := t.newSale("a forgotten sale that home pays again", home, lost, lost)
-	pay := func() { t.paySale(again, again.home) }
-	t.forgetSales(lost, t.correctAfterReopening, pay, pay)
-	t.arePaidOnce(again)
+	part := t.newSale("a sale whose whole refund follows a forgotten part", home, lost, lost)
+	t.paySale(part, part.home)
+	t.forgetSales(lost, t.correctAfterReopening, func() {
+		t.paySale(again, again.home)
+		t.refundSale(part, 5)
+	}, func() {
+		t.paySale(again, again.home)
+		t.refundTooEarly(part)
+	})
+	t.refundSale(part, price)
+	t.settle(promise.Corrections)
+	t.stallKeeps(promise.Corrections, part, price-5, "refunded whole before the corrections and after")
+	t.refundSale(part, price-5)
+	t.settle(promise.Corrections)
+	t.paySale(part, part.purse)
+	t.arePaidOnce(again, part)
+}
+
+// refundTooEarly demands that a whole refund is told to wait for the corrections.
+func (t *trial) refundTooEarly(s *sale) {
+	v, payment := t.crowd.Visit(t.regionOf(s.stall)), t.paymentsOf(s)[0]
+	refund := v.Sign(s.stall, order.Refund{Posting: payment.Seq, Amount: price, Received: payment.Time})
+	var answer record.Attempt
+	rig.Within(patience, func() bool {
+		answer = v.Once(refund, v.AnyMachine(), crowd.Patience)
+		return answer.Decided() || answer.Code == "unreconciled"
+	})
+	t.Record.Expect(promise.Corrections, answer.Code == "unreconciled", "%s: before the corrections, it was told %s %s", s.what, answer.Answer, answer.Code)
 }
 
 // reconcileOnTrust lets a restored region pay another before its corrections.

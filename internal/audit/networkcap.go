@@ -33,9 +33,9 @@ func (d *deep) reachCapStarts(credit *ledger.Posting) {
 	})
 }
 
-// countForgottenDelivery takes the books' word that a dated export was made within the present count.
+// countForgottenDelivery takes the books' word that a dated export was made within the present count. A credit that is taken back makes room too.
 func (d *deep) countForgottenDelivery(c order.ExportCorrection) {
-	if c.Remedy == order.ChargePayer && c.Made != 0 {
+	if (c.Remedy == order.ChargePayer || c.Remedy == order.ChargePayee) && c.Made != 0 {
 		d.beginCapStarts(c.Peer, func(start ledger.CapStart) bool { return start.Amendment <= d.inForce.Number })
 		d.tradeWith(c.Peer).cap.deliver(c.Amount)
 	}

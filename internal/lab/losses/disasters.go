@@ -86,6 +86,7 @@ func (w *world) rollBack(r *ledgertest.Region) bool {
 	}
 	w.goBack(r, w.fate(r.ID).backup)
 	w.fate(r.ID).forked, w.fate(r.ID).rolledBack = true, true
+	w.fate(r.ID).rollbacks++
 	return true
 }
 

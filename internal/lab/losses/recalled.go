@@ -16,8 +16,9 @@ func (w *world) judgeRecalled() {
 		return
 	}
 	var stays charter.Amount
-	if w.thief.waived && w.thief.minted > 0 { // A forged load that the trustees let stand is a load like any other.
-		stays = w.thief.minted + w.given()
+	// A forged load that the trustees let stand may name a later trip than any recall that home signed before its cure.
+	if cured := lastStep(w.all("cure")); w.thief.waived && (cured == 0 || asked < cured) {
+		stays = w.thief.minted
 	}
 	purses, _ := w.purses()
 	for _, purse := range purses {

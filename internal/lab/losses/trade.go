@@ -46,9 +46,10 @@ func (w *world) judgeRoom() {
 		}
 		trial.trade(from, max(tradeCap-trial.netInflow(to), 0)+1)
 		trial.settle()
-		most := tradeCap
-		if f := w.fate(to); f.rolledBack { // A region that goes back unawares can fill the cap again. It must then take no more.
-			most = min(max(taken, tradeCap), tradeCap*charter.Amount(1+f.setbacks))
+		// Each time that a region goes back unawares, it can fill the cap again. Once that is known it must take no more.
+		most := min(max(taken, tradeCap), tradeCap*charter.Amount(1+w.fate(to).rollbacks))
+		if w.fate(to).setbacks > 0 && w.fate(from).setbacks > 0 { // Both ends may have forgotten the payments that had made the room.
+			most = max(taken, tradeCap)
 		}
 		demand(trial.netInflow(to) <= most, "caps: more came in than the charter allows", to, trial.netInflow(to))
 	}

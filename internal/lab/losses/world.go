@@ -70,6 +70,7 @@ type fate struct {
 	cap charter.Amount
 	// rolledBack is set if it ever went back with no fence.
 	rolledBack bool
+	rollbacks  int
 }
 
 // A told is an order that was carried out in some history, or else a cure of Ada's home.
