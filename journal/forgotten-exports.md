@@ -90,3 +90,6 @@ It also read the clauses that had been loosened. A forged load may stay only if 
 Only rollbacks excuse an excess over the cap, where restores had counted too. But another story in that thousand showed that two regions can both forget the payments which made room for credits that stand.
 No ledger can prevent that, so the oracle then demands only that nothing more comes in.
 The outside check's `sales-held` has its refund again, and demands that it is told to wait.
+
+It also traced a failure of the migration's deep audit, which had vanished when migrations moved to level 3. At level 4, the refund of a payment from before the opening was still called `unordered_entry`.
+Its line keeps the payment's amount, and its certificate does not, since that payment has no mark. The audit now takes the amount from the payment's line.

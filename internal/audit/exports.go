@@ -40,6 +40,7 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 	if !found || e.Order != id || e.Made != at || string(e.Record.AppendLeaf(nil)) != string(due.AppendLeaf(nil)) {
 		d.find(UnorderedEntry, "export %d to region %d is not the one that account %d was debited for", index, to, due.Payer)
 	}
+	e.Record.RefAmount = due.RefAmount // The record of a refund leaves it out if the payment has no mark.
 	return explained(ledger.Posting{
 		Account: due.Payer, Time: at, Kind: ledger.Exported, Amount: -due.Amount,
 		Counterparty: charter.Address{Region: to, Account: due.Payee}, Order: id, Index: index, Memo: due.Memo,

@@ -3,6 +3,7 @@ package migrate_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"path/filepath"
 	"reflect"
 	"testing"
 
@@ -181,6 +182,8 @@ func (n *network) paysNoSaleAgain() {
 
 	// A sale that has been refunded is owed again.
 	must(n.send("stall", order.Refund{Posting: 2, Amount: 1}))(n.T)
+	// From level 4 this one's line has the payment's amount, which its certificate lacks. The deep audit must bear with that.
+	n.run(n.Binary, "--dir", n.dir, "--timeout", "2m", "upgrade", "activate", "--region", n.Regions[1].Name, "--yes", "-o", filepath.Join(n.TempDir(), "activation"))
 	must(n.send("far stall", order.Refund{Posting: 2, Amount: 2}))(n.T)
 	check(n.T, n.scan("shopper", "stall", 1, "#0000000a"))
 	check(n.T, n.scan("shopper's purse", "far stall", 2, "#0000000b"))
