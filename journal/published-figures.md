@@ -336,3 +336,20 @@ The figures of 46e767c flattered it:
 
 A PostgreSQL ledger with quorum commit on the same cores (`make bench-postgres`) made a seventh to a twelfth as many payments, at one to a transaction.
 With its commits grouped, as ours are, it made a third or a quarter as many.
+
+## The runs of 4e1fa479
+
+`flood --phones --lines 100000` at level 4, in turn with 82d4b407, with no warm-up. All six kept every promise, and left nobody unanswered.
+
+| Commit | Seed | Worst window, ms | Tills', ms | Import, s | Processor for a payment, ms | Elections |
+|---|---|---|---|---|---|---|
+| 82d4b407 | 16454691751 | 362 | 186 | 144 | 2.01 | 2 |
+| 4e1fa479 | 647400784151 | 223 | 120 | 106 | 1.95 | 1 |
+| 82d4b407 | 849269622923 | 205 | 119 | 106 | 2.00 | 0 |
+| 4e1fa479 | 988594240063 | 227 | 137 | 117 | 2.00 | 1 |
+| 82d4b407 | 870599608165 | 243 | 108 | 106 | 1.99 | 0 |
+| 4e1fa479 | 251926219387 | 272 | 200 | 110 | 1.98 | 2 |
+
+The first run was the machine's first, so the lower median is no gain. A certificate now carries four more bytes. No fault was injected, and the elections were not traced.
+
+They replace the runs of 950f2ead, which took 226, 226 and 235 ms, and 109, 110 and 107 s.
