@@ -93,3 +93,9 @@ The outside check's `sales-held` has its refund again, and demands that it is to
 
 It also traced a failure of the migration's deep audit, which had vanished when migrations moved to level 3. At level 4, the refund of a payment from before the opening was still called `unordered_entry`.
 Its line keeps the payment's amount, and its certificate does not, since that payment has no mark. The audit now takes the amount from the payment's line.
+
+## What the simulation found
+
+Seed 7051475253011404247 let 195 in under a cap of 40. The lost history's clocks had run ahead, so its forgotten payments looked newer than a cap that was set after the restore, and made room for 4,282.
+Dates from two histories cannot be compared. A forgotten payment now makes room only in a count that outlasted the loss, and nothing that is dated in the future makes any.
+The simulation's own count now takes off a credit that is undone, as the ledger's does. No second model has read that change.

@@ -176,3 +176,18 @@ func TestAForgottenDeliveryAloneMakesRoomUnderARenewedCap(t *testing.T) {
 	d.recover(d.holm, backup)
 	d.crosses(30, 55, 1)
 }
+
+func TestAPaymentThatFastClocksDatedMakesNoRoomUnderACapSetAfterItsLoss(t *testing.T) {
+	const ahead = 24 * 60 * 60 * 1000
+	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+	backup := d.holm.Books.Clone()
+	d.Now += ahead
+	d.cai.Pay(d.ben, 25)
+	d.Settle()
+	d.Now -= ahead
+	d.announce(d.restore(d.holm, backup)[0])
+	d.announce(d.SetInflowCap(30))
+	d.Now += 2 * ahead
+	d.correct(d.holm)
+	d.crosses(5, 30, 1)
+}

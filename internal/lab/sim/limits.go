@@ -77,6 +77,15 @@ func (r *rules) followStatedCaps(view *store.View, lift order.Reconcile) {
 	}
 }
 
+// followTakenBack counts a credit that was undone as money that has left again.
+func (r *rules) followTakenBack(booked order.Reconcile) {
+	for _, c := range booked.Exports {
+		if capped := r.caps[c.Peer]; capped != nil && c.Remedy == order.ChargePayee {
+			capped.posted -= c.Amount
+		}
+	}
+}
+
 func (r *rules) checkCaps(view *store.View) {
 	for _, other := range r.regions {
 		capped := r.caps[other.id]

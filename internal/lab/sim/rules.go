@@ -66,6 +66,7 @@ func (r *rules) followOrder(view *store.View, signed *order.Signed) {
 		r.followCap(view, body)
 	case order.Reconcile:
 		r.followStatedCaps(view, body)
+		r.followTakenBack(body)
 	}
 }
 
