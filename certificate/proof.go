@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"kestrelsound.coop/islandline/internal/shabatch"
+	"kestrelsound.coop/islandline/internal/sys/shabatch"
 )
 
 // A proof for a run of records lists the siblings needed on the way from those

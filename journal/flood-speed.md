@@ -16,7 +16,7 @@ cost too much, and the pipeline stood idle between records.
 
 | Bottleneck | Change | Measured |
 |---|---|---|
-| SHA-256 was 38% of apply. A tree's messages are 20 and 65 bytes, and the standard library spent a third of its time preparing, and the rest waiting on one chain of instructions | `internal/shabatch` hashes two messages at once. No library does that for RFC 6962's shapes; it is checked against the standard library and falls back to it | Verifying a record: 298–365 ns to 122–153 ns |
+| SHA-256 was 38% of apply. A tree's messages are 20 and 65 bytes, and the standard library spent a third of its time preparing, and the rest waiting on one chain of instructions | `internal/sys/shabatch` hashes two messages at once. No library does that for RFC 6962's shapes; it is checked against the standard library and falls back to it | Verifying a record: 298–365 ns to 122–153 ns |
 | Three cache misses a credit: balance, closed flag, chain | Read a slice's payees in one tight loop first, so that the misses overlap | A slice's commit, median: 575–932 µs to 478–568 µs |
 | At most two slices in the log until all five had applied them | The leader [steers that window](pacing.md) by delay | |
 | A lone certificate took a whole place in the window | Small slices share a proposal, by weight, with no timer | `--singles`: 191 s for a quarter of it, to 109 s for all |

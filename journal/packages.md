@@ -24,7 +24,7 @@ So it was done once by hand, from another clone, with another umask and empty ca
 
 Making it compile meant replacing `flock`, `Stat_t` and two signals. Making it right took more, all found by reading before anything ran:
 
-- Go opens files so that they cannot be renamed or removed while open. The outbox and `durable` do both, under a lock. `internal/osfile` opens them with every kind of sharing.
+- Go opens files so that they cannot be renamed or removed while open. The outbox and `durable` do both, under a lock. `internal/sys/osfile` opens them with every kind of sharing.
 - A lock there keeps readers out, and the outbox reads an order that another command is sending. So the lock is on one byte far past the end.
 - A directory cannot be locked, and an open file cannot be replaced. Those locks are on a stand-in in the user's cache. Two users of one computer do not share it.
 - A file that is open only for reading cannot be synced.

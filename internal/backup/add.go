@@ -10,9 +10,9 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 const (

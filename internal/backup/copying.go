@@ -9,8 +9,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // copying is how far a follower has got with one history. It watches every file that a restore to its head would read.

@@ -11,7 +11,7 @@ import (
 
 	"filippo.io/age"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // ErrOtherKey means that a backup was made under another key than the one given.

@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // A log that has lost its end looks just like one that was torn by a power cut. So a follower notes each head apart

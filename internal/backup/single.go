@@ -9,8 +9,8 @@ import (
 	"io"
 	"os"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // CreateFile makes one new encrypted file of the snapshot that write writes. There may be no key

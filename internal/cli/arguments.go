@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // mayBeEmpty names the arguments that are free text.

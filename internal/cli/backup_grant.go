@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // grantForm names the file, beside the follower's charter, in which it keeps a region's grant.

@@ -4,8 +4,8 @@ import (
 	"os"
 	"runtime"
 
-	"kestrelsound.coop/islandline/internal/device"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/device"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // onOwnDisk reports whether a path is on one of this computer's own file systems, as it is under an empty mount point.

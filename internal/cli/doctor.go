@@ -14,12 +14,12 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier"
-	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/doctor"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/server"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sys/device"
 	"kestrelsound.coop/islandline/internal/version"
 )
 

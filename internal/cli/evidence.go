@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 type evidenceCommand struct {

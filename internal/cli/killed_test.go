@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/lab/seeds"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // killVariable holds the step before which a command kills itself. A step is a write

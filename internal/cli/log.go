@@ -6,7 +6,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"kestrelsound.coop/islandline/internal/logqueue"
+	"kestrelsound.coop/islandline/internal/sys/logqueue"
 )
 
 // serviceLog returns the log of a command that runs until it is stopped. From then on the command

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"os"
 
-	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/server"
+	"kestrelsound.coop/islandline/internal/sys/device"
 )
 
 // usualMarkDir is where the manual mounts the second device, and the shipped unit may write.

@@ -14,9 +14,9 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/osfile"
 	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 

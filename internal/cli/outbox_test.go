@@ -14,9 +14,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/lab/disktest"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 

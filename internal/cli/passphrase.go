@@ -10,7 +10,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 const (

@@ -22,9 +22,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/cli"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/releasetest"
+	"kestrelsound.coop/islandline/internal/sys/device"
 )
 
 func TestMain(m *testing.M) {

@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // Two amendments of one charter, each signed by a quorum, fork it. If a quorum is

@@ -9,7 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/camt"
+	"kestrelsound.coop/islandline/internal/connect/camt"
 )
 
 // writeCamt first finds the period's last line, since the closing balance comes before the entries. It takes no later one.

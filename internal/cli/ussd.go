@@ -15,9 +15,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
-	"kestrelsound.coop/islandline/internal/ussd"
 )
 
 type ussdCommand struct {

@@ -13,8 +13,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/webhook"
+	"kestrelsound.coop/islandline/internal/connect/webhook"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 type webhooksCommand struct {

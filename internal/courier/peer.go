@@ -11,7 +11,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/cadence"
+	"kestrelsound.coop/islandline/internal/sys/cadence"
 )
 
 // hellosPerSecond is ten times what an honest peer sends. A few bytes of hello

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/cadence"
+	"kestrelsound.coop/islandline/internal/sys/cadence"
 )
 
 // A window opens and closes without a word: no reset, no route that changes. So a region

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/cadence"
+	"kestrelsound.coop/islandline/internal/sys/cadence"
 )
 
 // Only the leader keeps links, so a leader with a bad route or firewall cuts its whole

@@ -7,8 +7,8 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/cadence"
 	"kestrelsound.coop/islandline/internal/courier/spool"
+	"kestrelsound.coop/islandline/internal/sys/cadence"
 )
 
 // askSiblingsToOpen hands a parcel to the region's other nodes in turn. A node

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/device"
+	"kestrelsound.coop/islandline/internal/sys/device"
 )
 
 // unmounted returns why a directory is not on the disk that was meant for it. A disk

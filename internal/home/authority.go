@@ -15,7 +15,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"crypto/x509"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // A Card is all that leaves a new node: its entry for the charter, and the key

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/disktest"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // cutAtEveryStep does some work on a stick, and then again on all that a cut or a kill could have

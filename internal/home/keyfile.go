@@ -10,7 +10,7 @@ import (
 	"unicode"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // A KeyFile is one person's secret, with the account it is usually used for.

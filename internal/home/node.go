@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/device"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/sys/device"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 var (

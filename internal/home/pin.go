@@ -7,7 +7,7 @@ import (
 	"io/fs"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // ErrOtherCharter means that a charter does not begin with the pinned one.

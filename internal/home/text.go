@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"regexp"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // ReadText reads a file that a person may have saved, on any computer.

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/prefetch"
+	"kestrelsound.coop/islandline/internal/sys/prefetch"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // KillAll ends every node of the region at the same moment.

@@ -16,7 +16,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // What a region knows of its backups, but for who follows, is not in its ledger: it has to outlast a rollback of that, and to work

@@ -18,8 +18,8 @@ import (
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/watchfs"
 	"kestrelsound.coop/islandline/internal/version"
-	"kestrelsound.coop/islandline/internal/watchfs"
 )
 
 // Config says which node this is, and where it keeps things.

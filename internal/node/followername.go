@@ -13,9 +13,9 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // The charter names a region's follower, so every backup and snapshot knows of it, and no operator's leaving ends it.

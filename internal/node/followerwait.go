@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/broadcast"
 	"kestrelsound.coop/islandline/internal/replica"
+	"kestrelsound.coop/islandline/internal/sys/broadcast"
 )
 
 // The follower is the one machine that a fire or a rollback of the nodes leaves as it was. So what must never be taken back

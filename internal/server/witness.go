@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
-	"kestrelsound.coop/islandline/internal/device"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/sys/device"
 )
 
 // CheckWitnessDir refuses a place where the rollback witness could go back in time with the data, and so

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelsound.coop/islandline/internal/watchfs"
+	"kestrelsound.coop/islandline/internal/sys/watchfs"
 )
 
 // An unmounted disk makes every name lead nowhere, and its files are sound. Each case

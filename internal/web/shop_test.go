@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/internal/connect/webhook"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/webhook"
 )
 
 // openShop runs the TypeScript client's example shop and a forwarder for a member of Skerry, and returns the shop's address.

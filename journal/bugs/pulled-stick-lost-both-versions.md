@@ -16,7 +16,7 @@ synced. We synced the directory alone, which freed the old file's clusters and l
 
 ## How it was fixed
 
-Every such write goes through `internal/durable`. It holds the old file open, renames, syncs the directory and then the file under
+Every such write goes through `internal/sys/durable`. It holds the old file open, renames, syncs the directory and then the file under
 its new name. A cut may still leave a new name with no content, so an empty file counts as never written. `disktest.Stick` models
 the driver, and the tests cut before every step.
 

@@ -19,8 +19,8 @@ Each is fixed, and has a test that was seen to fail first.
   but for two foundings killed after their log was written. Those are refused as done already, which is true but could be plainer.
 - Ditto marks that swallow a payroll's row are refused, since a memo may have no line break.
 - The `clerks` scenario broke no promise (seed 2899398869).
-- The tests of the payroll fail with the old reader. Those of the outbox, of accounts and of `internal/durable` catch their planted bugs.
-- A search for writes that bypass `internal/durable` found none that a command reports as saved.
+- The tests of the payroll fail with the old reader. Those of the outbox, of accounts and of `internal/sys/durable` catch their planted bugs.
+- A search for writes that bypass `internal/sys/durable` found none that a command reports as saved.
 
 No real FAT drive was pulled: that rests on the model in `internal/lab/disktest`. A command that is killed between a rename and its sync,
 on a stick that is then pulled before the kernel writes, can still lose both versions. It has reported nothing as saved, and no cure was found.

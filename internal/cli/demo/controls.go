@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // A Scene is what GET /demo/ tells a page about the demo that it is part of.

@@ -17,7 +17,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // Downtime is how long a killed leader stays dead.

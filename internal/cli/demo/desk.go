@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // deskFile holds the first desk's URL while the demo runs.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/ussd"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // Letters go between harbour offices, beside the cargo, and no node sees them. Anyone may have changed one.

@@ -11,7 +11,7 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 const (

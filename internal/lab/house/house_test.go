@@ -33,7 +33,7 @@ var floors = [][]string{
 	{"internal/migrate"},
 	{"internal/opening", "internal/bundled"},
 	{"internal/alarm"},
-	{"internal/webhook", "internal/camt", "internal/ussd"},
+	{"internal/connect/webhook", "internal/connect/camt", "internal/connect/ussd"},
 	{"internal/mistake"},
 	{"client", "internal/sale"},
 	{"cargo"},
@@ -41,8 +41,8 @@ var floors = [][]string{
 	{"order"},
 	{"charter"},
 	{"internal/httpd", "internal/sheet"},
-	{"internal/limit/schedule", "internal/broadcast", "internal/cadence", "internal/logqueue", "internal/device", "internal/wire", "internal/shabatch", "internal/prefetch", "internal/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/durable", "internal/format", "internal/version"},
-	{"internal/osfile", "internal/lab/evidence"},
+	{"internal/limit/schedule", "internal/sys/broadcast", "internal/sys/cadence", "internal/sys/logqueue", "internal/sys/device", "internal/wire", "internal/sys/shabatch", "internal/sys/prefetch", "internal/sys/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/sys/durable", "internal/format", "internal/version"},
+	{"internal/sys/osfile", "internal/lab/evidence"},
 }
 
 // roomOf returns the innermost entry of floors that holds pkg, and how far down it is.

@@ -17,7 +17,7 @@ func TestWhatACommandSavesGoesThroughDurable(t *testing.T) {
 		}
 		for _, file := range files {
 			if call := plain.FindString(read(t, file)); call != "" && !strings.HasSuffix(file, "_test.go") {
-				t.Errorf("%s calls %s…); use internal/durable", file, call)
+				t.Errorf("%s calls %s…); use internal/sys/durable", file, call)
 			}
 		}
 	}

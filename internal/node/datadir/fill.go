@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // fillingFile is in the directory from before a founding or a restore writes anything there

@@ -7,7 +7,7 @@ import (
 	"io"
 	"io/fs"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 const keptSuffix = ".backup"

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // MarkCorrupt tells the next start that the store is corrupt, though it may open. If the cause is

@@ -5,8 +5,8 @@ import (
 	"io/fs"
 	"os"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // Supersede gives up a store whose hot state is known to hold nothing that a majority lacks.

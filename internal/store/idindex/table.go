@@ -6,7 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"kestrelsound.coop/islandline/internal/prefetch"
+	"kestrelsound.coop/islandline/internal/sys/prefetch"
 )
 
 // A table is the keys that a shard has gained since its last step. It is not one of Go's maps,

@@ -6,7 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/ussd"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -18,7 +18,7 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // ErrGone means that the endpoint has asked for no more webhooks, by the status 410.

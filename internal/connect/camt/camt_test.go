@@ -8,7 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/camt"
+	"kestrelsound.coop/islandline/internal/connect/camt"
 	"kestrelsound.coop/islandline/order"
 )
 

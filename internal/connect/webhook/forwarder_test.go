@@ -20,8 +20,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/connect/webhook"
 	"kestrelsound.coop/islandline/internal/store/volume"
-	"kestrelsound.coop/islandline/internal/webhook"
 )
 
 // A ledger ends each feed as a revocation does, once it has given every line. client/typescript tests the forwarder on real nodes.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // TokenFile holds the secret path of the callback's URL. Operators sign nothing, so whoever knows it can claim any number.

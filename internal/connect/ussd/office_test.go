@@ -16,8 +16,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/osfile"
-	"kestrelsound.coop/islandline/internal/ussd"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/sale"
-	"kestrelsound.coop/islandline/internal/ussd"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -17,8 +17,8 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/durable"
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // A phone is all that is kept for one number, in a file of its own.

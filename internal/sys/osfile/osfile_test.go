@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 func opened(file *os.File, err error) func(*testing.T) *os.File {

@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kestrelsound.coop/islandline/internal/durable"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // sealedMark begins a phone's file, and the rest is its JSON under AES-256-GCM. Earlier releases wrote the JSON alone.

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelsound.coop/islandline/internal/durable"
 	"kestrelsound.coop/islandline/internal/lab/disktest"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 func check(t *testing.T, err error) {

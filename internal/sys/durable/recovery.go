@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // A recovery copy holds all of a file's new content. On FAT there is one while the file is

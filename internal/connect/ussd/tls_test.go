@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ussd"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 )
 
 func TestARenewedCertificateIsServedOnceItsKeyIsThereToo(t *testing.T) {

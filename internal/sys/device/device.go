@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // Same reports whether two paths are, or once made would be, on one file system.

@@ -19,10 +19,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/sale"
-	"kestrelsound.coop/islandline/internal/ussd"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelsound.coop/islandline/internal/osfile"
+	"kestrelsound.coop/islandline/internal/sys/osfile"
 )
 
 // Local is this machine's files. Tests of this package put a model of a drive over them.
