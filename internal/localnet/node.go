@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,6 +53,9 @@ type process struct {
 	// toldToEnd is set by Stop and Kill, even if it had already ended.
 	toldToEnd atomic.Bool
 	logStart  int64
+
+	mu     sync.Mutex // orders the signals of pauses and stalls
+	paused bool
 }
 
 func (p *process) running() bool {
@@ -257,15 +261,38 @@ func (n *Node) Kill() error {
 }
 
 // Pause freezes the process, with its connections open, until Resume.
-func (n *Node) Pause() error  { return n.signal(stopSignal) }
-func (n *Node) Resume() error { return n.signal(continueSignal) }
+func (n *Node) Pause() error  { return n.setPaused(true, stopSignal) }
+func (n *Node) Resume() error { return n.setPaused(false, continueSignal) }
 
-func (n *Node) signal(signal os.Signal) error {
+func (n *Node) setPaused(paused bool, signal os.Signal) error {
 	p := n.process.Load()
 	if !p.running() {
 		return fmt.Errorf("%s is not running", n)
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paused = paused
 	return p.Signal(signal)
+}
+
+// Stall freezes the process for as long as a call takes, whatever else befalls it:
+// one that is paused stays so, and one that is down or dies is left alone.
+func (n *Node) Stall(during func()) {
+	p := n.process.Load()
+	p.signalUnlessPaused(stopSignal)
+	during()
+	p.signalUnlessPaused(continueSignal)
+}
+
+func (p *process) signalUnlessPaused(signal os.Signal) {
+	if !p.running() {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.paused {
+		_ = p.Signal(signal) // It fails only if the process has just ended.
+	}
 }
 
 // poll repeats try, giving it a few seconds each time, until it is done. If ctx

@@ -30,6 +30,13 @@ func TestFloodKeepsEveryPromiseThoughItsLeaderIsSlowedTwice(t *testing.T) {
 	}
 }
 
+func TestFloodKeepsEveryPromiseOnABusyHostThoughItsLeaderIsPaused(t *testing.T) {
+	report := rehearse(t, "flood", Options{Scale: 0.005, Steal: 0.2, Fail: "pause"}, append(floodKeys, "host_withheld_core_s")...)
+	if stolen, _ := report.Figures.Get("stolen_share").(float64); stolen <= 0 {
+		t.Errorf("a share of %v was stolen", stolen)
+	}
+}
+
 func TestFloodKeepsEveryPromiseBesideTwoSlowFollowers(t *testing.T) {
 	rehearse(t, "flood", Options{Scale: 0.01, Slow: 2, Stall: 50 * time.Millisecond}, floodKeys...)
 }

@@ -143,7 +143,8 @@ func (d *Drill) resources(l measure.Latency) Figures {
 	for _, use := range d.watch.Totals()[1:] {
 		peak = max(peak, use.PeakRSS)
 	}
-	return Figures{{"peak_rss_mib", peak >> 20}, {"node_cores", cores[1:]}, {"load_cores", cores[0]}}
+	return Figures{{"peak_rss_mib", peak >> 20}, {"node_cores", cores[1:]}, {"load_cores", cores[0]},
+		{"host_withheld_core_s", d.watch.Withheld(l.First, l.Last)}}
 }
 
 func commit() string {
@@ -171,7 +172,7 @@ func (r *Report) WriteJSON(w io.Writer) error {
 // summaryKeys are those that the targets are stated in, and those that say whether they count.
 const summaryKeys = "promises_ok load_starved unanswered payments_per_s held p50_ms worst_window_p99_ms till_worst_window_p99_ms " +
 	"tap_round_trips drain_s burst_s goodput_share crush_reads_share recovery_s stalled_answered_s blackout_s " +
-	"cpu_ms_per_payment peak_rss_mib backup_lag_p99_ms lost_payments reopened_s audit_exact survivors_took"
+	"cpu_ms_per_payment peak_rss_mib backup_lag_p99_ms lost_payments reopened_s audit_exact survivors_took elections host_withheld_core_s"
 
 func (r *Report) summary() string {
 	var pairs []string

@@ -26,6 +26,7 @@ func steady(ctx context.Context, d *Drill) error {
 		if err != nil {
 			return err
 		}
+		defer d.steal(ctx, region)()
 		d.Sayf("offering %.0f payments a second for %v", spec.Rate, spec.For)
 		load := d.Offer(ctx, spec)
 		if d.Freeze == 0 {

@@ -36,6 +36,8 @@ type Watch struct {
 type sample struct {
 	at   record.Time
 	uses []Use
+	// withheld is how many core-seconds the host has kept from this virtual machine so far.
+	withheld float64
 }
 
 // A Use is what one process took of the machine.
@@ -67,7 +69,7 @@ func (w *Watch) Close() { close(w.stop) }
 func (w *Watch) sample() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := sample{record.Now(), make([]Use, len(w.pids))}
+	now := sample{record.Now(), make([]Use, len(w.pids)), withheldSoFar()}
 	if len(w.samples) > 0 {
 		copy(now.uses, w.samples[len(w.samples)-1].uses)
 	}
@@ -94,8 +96,18 @@ func (w *Watch) addUse(use *Use, pid int) {
 	}
 }
 
-// Cores returns how many cores each process kept busy between two times.
-func (w *Watch) Cores(from, until record.Time) []float64 {
+// withheldSoFar is zero where the kernel does not say.
+func withheldSoFar() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal.Steal
+}
+
+// around returns the first samples at or after two times.
+func (w *Watch) around(from, until record.Time) (first, last sample) {
 	w.sample()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -103,7 +115,19 @@ func (w *Watch) Cores(from, until record.Time) []float64 {
 		i, _ := slices.BinarySearchFunc(w.samples, t, func(s sample, t record.Time) int { return int(s.at - t) })
 		return w.samples[min(i, len(w.samples)-1)]
 	}
-	first, last, cores := near(from), near(until), make([]float64, len(w.pids))
+	return near(from), near(until)
+}
+
+// Withheld returns the core-seconds that the host kept from the whole machine between two times.
+func (w *Watch) Withheld(from, until record.Time) float64 {
+	first, last := w.around(from, until)
+	return last.withheld - first.withheld
+}
+
+// Cores returns how many cores each process kept busy between two times.
+func (w *Watch) Cores(from, until record.Time) []float64 {
+	first, last := w.around(from, until)
+	cores := make([]float64, len(w.pids))
 	for i := range cores {
 		if last.at > first.at {
 			cores[i] = (last.uses[i].CoreSeconds - first.uses[i].CoreSeconds) / last.at.Sub(first.at).Seconds()
