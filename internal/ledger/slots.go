@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
+	"math/bits"
+	"sync/atomic"
 
 	"kestrelsound.coop/islandline/charter"
 )
@@ -11,46 +11,50 @@ import (
 // Memory is by slot, and has no gaps. A copy can be read with no lock while the original grows.
 type Slots struct {
 	numbers []charter.AccountID // by slot
-	// same is how many of the first numbers are their own slots: all of them, until a restore.
+	// same is how many of the first numbers are their own slots, as in a rehearsal.
 	// To know that spares each credit a miss of the cache.
 	same charter.AccountID
-	// runs hold the drawn numbers. Each is sorted, never changes, and is more than
-	// runRatio times as long as the next.
-	runs [][]drawnSlot
+	// table is a hash table of the drawn numbers, with linear probing. An entry is a number and then its
+	// slot, or zero, and is written once. Nobody chooses a drawn number, so nobody can crowd it.
+	table []atomic.Uint64
+	drawn int
 }
-
-type drawnSlot struct {
-	number charter.AccountID
-	slot   uint32
-}
-
-// runRatio keeps the runs few, with nearly every number in the first.
-const runRatio = 16
 
 // Of returns the slot of a number that has been added.
 func (s *Slots) Of(number charter.AccountID) (slot int, found bool) {
 	if number < s.same {
 		return int(number), true
 	}
-	return s.search(number)
-}
-
-func (s *Slots) search(number charter.AccountID) (slot int, found bool) {
 	if slot, inOrder := number.Slot(); inOrder {
 		return slot, slot < len(s.numbers) && s.numbers[slot] == number
 	}
-	compare := func(d drawnSlot, number charter.AccountID) int { return cmp.Compare(d.number, number) }
-	for _, run := range s.runs {
-		if at, found := slices.BinarySearchFunc(run, number, compare); found {
-			return int(run[at].slot), true
+	if len(s.table) == 0 {
+		return 0, false
+	}
+	entry := s.entryFor(number).Load()
+	if slot = int(uint32(entry)); charter.AccountID(entry>>32) != number || slot >= len(s.numbers) {
+		return 0, false // It may have been added since this copy was made.
+	}
+	return slot, true
+}
+
+// home is where the search for a number begins. The factor, 2^64 over the golden ratio, parts consecutive ones.
+func (s *Slots) home(number charter.AccountID) uint64 {
+	at, _ := bits.Mul64(uint64(number)*0x9e3779b97f4a7c15, uint64(len(s.table)))
+	return at
+}
+
+// entryFor returns the entry that has a number, or else the empty one where it belongs.
+func (s *Slots) entryFor(number charter.AccountID) *atomic.Uint64 {
+	for at := s.home(number); ; at = (at + 1) & uint64(len(s.table)-1) {
+		if entry := s.table[at].Load(); entry == 0 || charter.AccountID(entry>>32) == number {
+			return &s.table[at]
 		}
 	}
-	return 0, false
 }
 
 // Add gives a number the next slot.
 func (s *Slots) Add(number charter.AccountID) {
-	newest := []drawnSlot{{number, uint32(len(s.numbers))}}
 	if number == s.same && int(number) == len(s.numbers) {
 		s.same++
 	}
@@ -58,24 +62,22 @@ func (s *Slots) Add(number charter.AccountID) {
 	if _, inOrder := number.Slot(); inOrder {
 		return
 	}
-	kept := len(s.runs)
-	for kept > 0 && len(s.runs[kept-1]) <= runRatio*len(newest) {
-		kept--
-		newest = mergeRuns(s.runs[kept], newest)
+	// Up to half full, four numbers in five are found at once, and a mispredicted branch costs as much as the rest.
+	if s.drawn++; 2*s.drawn > len(s.table) {
+		s.grow()
 	}
-	s.runs = append(slices.Clip(s.runs[:kept]), newest)
+	s.entryFor(number).Store(uint64(number)<<32 | uint64(len(s.numbers)-1))
 }
 
-func mergeRuns(a, b []drawnSlot) []drawnSlot {
-	merged := make([]drawnSlot, 0, len(a)+len(b))
-	for _, next := range b {
-		for len(a) > 0 && a[0].number < next.number {
-			merged = append(merged, a[0])
-			a = a[1:]
+// grow leaves the old table to the copies.
+func (s *Slots) grow() {
+	old := s.table
+	s.table = make([]atomic.Uint64, max(2*len(old), 8))
+	for i := range old {
+		if entry := old[i].Load(); entry != 0 {
+			s.entryFor(charter.AccountID(entry >> 32)).Store(entry)
 		}
-		merged = append(merged, next)
 	}
-	return append(merged, a...)
 }
 
 // A SlotSet has a bit for each slot, up to the last that was ever in it.
