@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package tls13
+
+func settleVectors() {}
