@@ -297,7 +297,7 @@
 //
 // # Confirmations
 //
-// A confirmation (see package audit) is signed as a statement is, with the word `confirmation` in
+// A confirmation (see package recovery) is signed as a statement is, with the word `confirmation` in
 // its text. It is not cargo, and travels on a drive as a letter between offices
 // (internal/cli/letters.go). A file is any number of pages, each preceded by its length. All
 // numbers but `mark` are varints.

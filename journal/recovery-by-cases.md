@@ -27,7 +27,7 @@ a one-time compensation rests on a fact that a later loss can undo.
    After another loss it drafts the new difference, which may be a reversal.
 3. **An adjustment is an ordinary export,** so the first rule repairs it after a later loss. The ledger judges nothing of it but that the draft is fresh.
 
-A new bug of this kind may change a target. It may never add a condition to a correction. [The protocol](../internal/audit/doc.go) has the targets.
+A new bug of this kind may change a target. It may never add a condition to a correction. [The protocol](../internal/recovery/doc.go) has the targets.
 
 ## What an attack on the prototype changed
 

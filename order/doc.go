@@ -146,7 +146,7 @@
 // export's, and need level 4. `booked` is how many corrections and adjustments the region has made
 // at level 2. The list of peers gives the pairs to mark as reconciled.
 //
-// An order may have up to 512 adjustments (see package audit), and then has no correction or sum.
+// An order may have up to 512 adjustments (see package recovery), and then has no correction or sum.
 // The amount is what `account` pays, in two's complement. These are the kinds of adjustment:
 //
 //   - 1: settles with `other`.

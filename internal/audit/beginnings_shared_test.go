@@ -6,7 +6,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -17,7 +16,7 @@ import (
 // endOfLosses follows the runbook, and returns what each account then holds and owes.
 func endOfLosses(t *testing.T, network *ledgertest.Network) (sums []int64) {
 	d := &disaster{T: t, Network: network, skerry: network.Ledgers[0], holm: network.Ledgers[1]}
-	d.loop(audit.ApproveAll)
+	d.loop(approveAll)
 	for _, region := range d.Ledgers {
 		for id := charter.Treasury; region.Exists(id); id++ {
 			sums = append(sums, int64(region.Balance(id)), int64(region.View.Debt(id)))

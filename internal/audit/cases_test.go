@@ -7,9 +7,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -37,9 +37,9 @@ func TestAnAdjustmentTakesOnlyWhatItsPayerHoldsUnlessTheRestIsAdvanced(t *testin
 	d.holdsAndOwes("the treasury", d.holm.Treasury(), 500, 0)
 	d.ben.Pay(d.cai, 5)
 	d.loop(answerNothing)
-	d.wantAsked(d.holm, audit.Shortfall, 6)
+	d.wantAsked(d.holm, recovery.Shortfall, 6)
 
-	d.loop(answering(audit.Shortfall, audit.Advance))
+	d.loop(answering(recovery.Shortfall, recovery.Advance))
 	d.holdsAndOwes("Cai", d.cai, 0, 6)
 	d.holdsAndOwes("the treasury", d.holm.Treasury(), 494, 0)
 	d.ben.Pay(d.cai, 121)
@@ -51,7 +51,7 @@ func TestAWaivedCaseStaysClosed(t *testing.T) {
 	d := owesADuplicate(t)
 	d.cai.Pay(d.ada, 15) // She gives it back by hand.
 	d.Settle()
-	d.bookRound(d.holm, answering(audit.Proved, audit.Waive))
+	d.bookRound(d.holm, answering(recovery.Proved, recovery.Waive))
 	d.announce(d.NewGeneration(d.skerry.ID))
 	d.finish()
 	d.ends(85, 100, 115)
@@ -119,8 +119,8 @@ func TestADuplicateIsClaimedBackOnlyByNameOnceTheOtherPaymentProvesForged(t *tes
 	d.cureEverywhere(d.third.ID)
 	d.loop(answerNothing)
 	d.holdsAndOwes("Ada", d.ada, 60, 0)
-	d.wantAsked(d.skerry, audit.UnprovedAdjustment, 15)
-	d.wantAsked(d.holm, audit.ForgedPayment) // To honour it would pay the sale twice.
+	d.wantAsked(d.skerry, recovery.UnprovedAdjustment, 15)
+	d.wantAsked(d.holm, recovery.ForgedPayment) // To honour it would pay the sale twice.
 	d.endsPaidOnce()
 }
 
@@ -132,7 +132,7 @@ func TestAClaimTakesNoMoreThanThePayersOwnRegionSawComeBack(t *testing.T) {
 		lie := order.Adjustment{Kind: order.Claim, Account: d.cai.Account, Other: d.ada.Address(), Case: charter.Case{Payment: name}, Amount: 1000}
 		d.order(d.holm, order.Reconcile{Adjustments: []order.Adjustment{lie}, Booked: d.holm.View.Booked()}, ledger.Accepted)
 	}
-	d.wantAsked(d.skerry, audit.UnprovedAdjustment, 15)
+	d.wantAsked(d.skerry, recovery.UnprovedAdjustment, 15)
 }
 
 func TestAnOldConfirmationCollectsNoDebtTwice(t *testing.T) {
@@ -140,7 +140,7 @@ func TestAnOldConfirmationCollectsNoDebtTwice(t *testing.T) {
 	d.correctExports(d.holm)
 	old := d.holm.Confirm(d.skerry)
 	d.finish()
-	if round := d.roundFrom(d.skerry, audit.ApproveAll, old, d.skerry.Confirm(d.holm)); len(round.Adjustments) > 0 {
+	if round := d.roundFrom(d.skerry, recovery.ApproveAll, old, d.skerry.Confirm(d.holm)); len(round.Adjustments) > 0 {
 		t.Errorf("it drafts %+v", round.Adjustments)
 	}
 }
@@ -149,11 +149,11 @@ func TestABackupFromBeforeTheCorrectionsEndsNoRecovery(t *testing.T) {
 	d := paidTwice(t, 0)
 	stale := d.holm.Books.Clone()
 	d.bookRound(d.holm, answerNothing)
-	round, err := audit.Round(t.Context(), d.Charter, d.holm.ID, d.hold(d.confirmations()...), stale, audit.ApproveAll)
-	if err != nil || len(round.Obstacles) != 1 || round.Obstacles[0] != audit.StaleBooks {
+	round, err := recovery.Round(t.Context(), d.Charter, d.holm.ID, d.hold(d.confirmations()...), stale, recovery.ApproveAll)
+	if err != nil || len(round.Obstacles) != 1 || round.Obstacles[0] != recovery.StaleBooks {
 		t.Errorf("the round is %+v, with %v", round, err)
 	}
-	if _, err := audit.Round(t.Context(), d.Charter, d.skerry.ID, d.hold(), stale, audit.ApproveAll); err == nil {
+	if _, err := recovery.Round(t.Context(), d.Charter, d.skerry.ID, d.hold(), stale, recovery.ApproveAll); err == nil {
 		t.Error("another region's books are taken")
 	}
 }
@@ -168,8 +168,8 @@ func TestAnAdjustmentThatIsRefusedIsNotSentAgainUnasked(t *testing.T) {
 	d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
 	d.announce(d.restore(d.holm, backup)[0])
 	d.loop(answerNothing)
-	d.wantAsked(d.skerry, audit.UnprovedAdjustment, 5)
-	if !d.loop(answering(audit.UnprovedAdjustment, audit.Waive)) {
+	d.wantAsked(d.skerry, recovery.UnprovedAdjustment, 5)
+	if !d.loop(answering(recovery.UnprovedAdjustment, recovery.Waive)) {
 		t.Error("the waiver does not end the recovery")
 	}
 }
@@ -178,9 +178,9 @@ func TestAnAdjustmentThatLostHistoryCouldChangeNeedsApproval(t *testing.T) {
 	d := owesADuplicate(t)
 	whole := d.skerry.View
 	d.skerry.View = ledger.View{Reader: lostVolume{Reader: whole.Reader, slices: certificate.Interval{End: 1}}}
-	d.wantAsked(d.holm, audit.UnprovedAdjustment, 15)
+	d.wantAsked(d.holm, recovery.UnprovedAdjustment, 15)
 	d.skerry.View = whole
-	round, _ := audit.Round(t.Context(), d.Charter, d.holm.ID, d.hold(d.confirmations()...), audit.Unaudited{Books: d.holm.Books}, answerNothing)
+	round, _ := recovery.Round(t.Context(), d.Charter, d.holm.ID, d.hold(d.confirmations()...), recovery.Unaudited{Books: d.holm.Books}, answerNothing)
 	if len(round.Adjustments) > 0 || len(round.Open) != 1 {
 		t.Errorf("from books that lack a volume, the round is %+v", *round)
 	}
@@ -208,7 +208,7 @@ func TestNoAdjustmentThatTheTrusteesSignBreaksTheBooks(t *testing.T) {
 		d.Settle()
 		for _, region := range d.Ledgers {
 			region.Restart(region.Books) // Books that do not add up do not open.
-			d.round(region, audit.ApproveAll)
+			d.round(region, recovery.ApproveAll)
 			if found := d.deep(region); len(found) > 0 {
 				t.Fatalf("with seed %d the deep audit finds %v", seed, found)
 			}
@@ -252,7 +252,7 @@ func TestAPursesDebtBeyondWhatItSentHomeIsListedAndNotCollected(t *testing.T) {
 
 	d.finish()
 	d.holdsAndOwes("Ada", d.ada, 60, 0)
-	want := []audit.Uncollectable{{Home: d.ada.Account, Purse: purse.Address(), Amount: 30}}
+	want := []recovery.Uncollectable{{Home: d.ada.Account, Purse: purse.Address(), Amount: 30}}
 	if listed := d.round(d.skerry, answerNothing).Uncollectable; !slices.Equal(listed, want) {
 		t.Errorf("these are listed: %+v", listed)
 	}

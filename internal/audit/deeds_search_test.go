@@ -12,9 +12,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -164,11 +164,11 @@ func (s *siege) doAt(verb string, region *ledgertest.Region) {
 }
 
 // noUnprovedStops are trustees who have asked Ada about her keys.
-func noUnprovedStops(q audit.Question) audit.Answer {
-	if q.Kind == audit.UnprovedStop {
-		return audit.Waive
+func noUnprovedStops(q recovery.Question) recovery.Answer {
+	if q.Kind == recovery.UnprovedStop {
+		return recovery.Waive
 	}
-	return audit.ApproveAll(q)
+	return recovery.ApproveAll(q)
 }
 
 func (s *siege) forgeOne(what string) {

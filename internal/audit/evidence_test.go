@@ -9,14 +9,14 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
 // planOnALie has Holm, which is captured, change the list of its exports. It sends the true proofs.
-func (d *disaster) planOnALie(change func(*certificate.Confirmation)) audit.Plan {
+func (d *disaster) planOnALie(change func(*certificate.Confirmation)) recovery.Plan {
 	lie, proofs, _ := d.holm.View.Confirm(d.Charter, ledger.Page{Peer: 1, Outward: true})
 	change(lie)
 	return d.planFrom(d.skerry, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry), lie.Seal(d.Quorum(2, lie), proofs))
@@ -235,13 +235,13 @@ func TestCorrectionsNeedNotHoldAllTradeInMemory(t *testing.T) {
 	files := [][]byte{d.agreeing(1, 2, pages), d.agreeing(2, 1, pages)}
 	before := liveHeap()
 	most := before
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	for _, file := range files {
 		if err := held.AddFile(d.Charter, heapWatcher{bytes.NewReader(file), &most}); err != nil {
 			t.Fatal(err)
 		}
 	}
-	plan := audit.Corrections(d.Charter, 1, &held)
+	plan := recovery.Corrections(d.Charter, 1, &held)
 	if len(plan.Missing)+len(plan.Corrections)+len(plan.Unproved) > 0 || most-before > 4<<20 {
 		t.Errorf("it took %d KiB to find that %+v", (most-before)>>10, plan)
 	}
@@ -254,19 +254,19 @@ func TestAConfirmationThatChangesWhileItIsReadIsMissing(t *testing.T) {
 	d.Settle()
 	d.holm.Unload(d.restore(d.skerry, d.skerry.Books))
 	file := slices.Concat(d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry))
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	if err := held.Add(d.Charter, file); err != nil {
 		t.Fatal(err)
 	}
 	clear(file[:len(d.skerry.Confirm(d.holm))])
-	if plan := audit.Corrections(d.Charter, 1, &held); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Missing) == 0 {
+	if plan := recovery.Corrections(d.Charter, 1, &held); len(plan.Corrections)+len(plan.Unproved) > 0 || len(plan.Missing) == 0 {
 		t.Errorf("the plan is %+v", plan)
 	}
 }
 
 func TestAnUnprovedCreditComesBeforeTheChargesThatItPaysFor(t *testing.T) {
 	charge, credit := order.ExportCorrection{Remedy: order.ChargePayer}, order.ExportCorrection{Remedy: order.CreditPayee}
-	drafted := audit.Orders([]order.ExportCorrection{charge, credit}, "fire")[0].Exports
+	drafted := recovery.Orders([]order.ExportCorrection{charge, credit}, "fire")[0].Exports
 	if !slices.Equal(drafted, []order.ExportCorrection{credit, charge}) {
 		t.Errorf("the order has %+v", drafted)
 	}

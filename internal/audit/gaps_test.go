@@ -6,9 +6,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -44,7 +44,7 @@ func (l lostVolume) Posting(account charter.AccountID, seq uint64) (ledger.Posti
 	return posting, found
 }
 
-func (d *disaster) planWithout(region, loser *ledgertest.Region, lost lostVolume) audit.Plan {
+func (d *disaster) planWithout(region, loser *ledgertest.Region, lost lostVolume) recovery.Plan {
 	whole := loser.View
 	defer func() { loser.View = whole }()
 	lost.Reader = whole.Reader
@@ -86,7 +86,7 @@ func TestForgottenPaymentsAreCorrectedThoughOldHistoryIsLost(t *testing.T) {
 // wantNoGuess loses each part of either region's history in turn. A plan may then be shorter, if it says so, but never other.
 func (d *disaster) wantNoGuess(region *ledgertest.Region) {
 	d.Helper()
-	all := func(plan audit.Plan) []order.ExportCorrection {
+	all := func(plan recovery.Plan) []order.ExportCorrection {
 		corrections := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
 		for i := range corrections { // Only a proof gives these.
 			corrections[i].OpenedBefore = 0

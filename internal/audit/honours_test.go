@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -23,13 +23,13 @@ func TestOfTwoForgedPaymentsOfOneSaleOnlyOneIsHonoured(t *testing.T) {
 		d.forgeFromSkerry(func() { d.paySale(d.ada, byte(attempt)) })
 		d.cureEverywhere(d.skerry.ID)
 		d.finish()
-		d.wantAsked(d.holm, audit.ForgedPayment, 15)
+		d.wantAsked(d.holm, recovery.ForgedPayment, 15)
 	}
 	for range 2 {
-		d.loop(answering(audit.ForgedPayment, audit.Honour))
+		d.loop(answering(recovery.ForgedPayment, recovery.Honour))
 		d.holdsAndOwes("Cai", d.cai, 115, 0)
 		d.holdsAndOwes("the treasury", d.holm.Treasury(), 485, 0)
-		d.wantAsked(d.holm, audit.ForgedPayment)
+		d.wantAsked(d.holm, recovery.ForgedPayment)
 	}
 }
 
@@ -45,13 +45,13 @@ func TestAChargeThatWasBookedBeforeATheftWasKnownCanBeMadeGood(t *testing.T) {
 	d.Now += 1000
 	d.announce(d.CureSince(d.skerry.ID, d.Now))
 	d.finish()
-	d.wantAsked(d.skerry, audit.DoubtedCharge) // That theft began later.
+	d.wantAsked(d.skerry, recovery.DoubtedCharge) // That theft began later.
 
 	d.announce(d.CureSince(d.skerry.ID, stolen))
 	d.finish()
-	d.wantAsked(d.skerry, audit.DoubtedCharge, 40)
+	d.wantAsked(d.skerry, recovery.DoubtedCharge, 40)
 	for range 2 {
-		d.loop(answering(audit.DoubtedCharge, audit.Honour))
+		d.loop(answering(recovery.DoubtedCharge, recovery.Honour))
 		d.holdsAndOwes("Ada", d.ada, 100, 0)
 		d.holdsAndOwes("the treasury", d.skerry.Treasury(), 460, 0)
 	}
@@ -67,8 +67,8 @@ func TestARecoveryDoesNotEndWhileTheRefundOfAForgeryIsOnItsWay(t *testing.T) {
 	d.forgeFromSkerry(func() { d.ada.Pay(d.cai, 15) })
 	d.cureEverywhere(d.skerry.ID)
 	d.refundLastLine(15)
-	d.bookRound(d.holm, audit.ApproveAll)
-	if d.round(d.holm, audit.ApproveAll).Final() {
+	d.bookRound(d.holm, recovery.ApproveAll)
+	if d.round(d.holm, recovery.ApproveAll).Final() {
 		t.Error("the round is final")
 	}
 	d.finish()

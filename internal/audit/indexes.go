@@ -54,9 +54,9 @@ func (d *deep) pastsStand() bool {
 			continue
 		}
 		peer, _ := d.view.Peer(region.ID)
-		var held past
-		held.forgotBelow, held.robbedBelow, held.doubtedBelow = peer.Past()
-		if held != pastOf(d.newest(), region.ID, d.report.Region) {
+		var held Past
+		held.ForgotBelow, held.RobbedBelow, held.doubtedBelow = peer.Past()
+		if held != PastOf(d.newest(), region.ID, d.report.Region) {
 			return false
 		}
 	}

@@ -14,17 +14,17 @@ type level1Allowances struct {
 	// spared is what a payee was not charged because of a payment's refunds. It was booked as held twice.
 	spared map[payment]charter.Amount
 	// settled are the sales of which a correction gave one payment back.
-	settled map[sale][]passedOn
+	settled map[sale][]PassedOn
 	// uncharged is the forged money that was not taken back from each purse, and what it was repaid. That was booked as held twice too.
 	uncharged map[charter.AccountID]charter.Amount
 }
 
-// A passedOn is what was left of a credit when a correction gave it to the buyer's purse, which had paid the same sale.
-type passedOn struct {
+// A PassedOn is what was left of a credit when a correction gave it to the buyer's purse, which had paid the same sale.
+type PassedOn struct {
 	credit payment
-	purse  charter.AccountID
-	line   uint64 // the payee's, of the purse's payment
-	amount charter.Amount
+	Purse  charter.AccountID
+	Line   uint64 // the payee's, of the purse's payment
+	Amount charter.Amount
 }
 
 func (d *deep) correctExportAtLevel1(r *reconciliation, party charter.AccountID, c order.ExportCorrection, last order.Remedy) {
@@ -103,7 +103,7 @@ func (d *deep) correctSale(r *reconciliation, c order.ExportCorrection) {
 		d.correctAccount(r, c.Payee, order.ChargePayee, moved, ledger.PaidTwiceMemo)
 		d.correctAccount(r, d.purses[s.home].purse.first, order.CreditPayee, moved, ledger.PaidTwiceMemo)
 		d.refunded[credit] += c.Amount
-		d.level1.settled[s] = append(d.level1.settled[s], passedOn{credit, d.purses[s.home].purse.first, d.sales[s].number, c.Amount - refunded})
+		d.level1.settled[s] = append(d.level1.settled[s], PassedOn{credit, d.purses[s.home].purse.first, d.sales[s].number, c.Amount - refunded})
 		d.refunded[d.sales[s]] = max(d.refunded[d.sales[s]], refunded)
 		paid := d.sales[s].asFiled()
 		d.givenBack[paid] = min(d.givenBack[paid]+moved, charter.MaxAmount)

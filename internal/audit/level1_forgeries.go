@@ -124,7 +124,7 @@ func (d *deep) mayBeDisowned(a *account, signers []charter.Key) bool {
 	if a.purse == nil {
 		return false
 	}
-	robbedBelow := pastOf(d.newest(), a.row.Home.Region, d.report.Region).robbedBelow
+	robbedBelow := PastOf(d.newest(), a.row.Home.Region, d.report.Region).RobbedBelow
 	return slices.ContainsFunc(a.purse.histories, func(h ledger.KeyHistory) bool {
 		known := slices.ContainsFunc(signers, func(key charter.Key) bool { return a.spends(key) && slices.Contains(h.Keys, key) })
 		return !known && a.purse.heard.rank < min(robbedBelow, certificate.Floor(generationOf(h.Index)))

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 )
 
 // robbedAtLevel1 goes on from a beginning in which Ada put 60 in a purse, and a thief gave that his own key too.
@@ -24,18 +24,18 @@ func TestATheftFromAPurseOfLevel1ThatIsFoundAfterTheSwitchCanBeMadeGood(t *testi
 		his.Pay(d.ben, 7) // The cure strands it.
 		d.announce(d.Cure(d.skerry.ID))
 		d.loop(answerNothing)
-		d.wantAsked(d.holm, audit.RobbedPurse, forged+30)
+		d.wantAsked(d.holm, recovery.RobbedPurse, forged+30)
 
 		d.holm.Member("rich", 1000).Pay(d.holm.Treasury(), 1000)
 		for range 2 {
-			d.loop(answering(audit.RobbedPurse, audit.Honour))
+			d.loop(answering(recovery.RobbedPurse, recovery.Honour))
 			d.finish()
 			d.holdsAndOwes("the purse", hers, 0, 0)
 			if loss := d.ends(95, 100, 135+forged).Loss; loss != 0 {
 				t.Errorf("with %d forged, the loss is %d", forged, loss)
 			}
 		}
-		d.wantAsked(d.holm, audit.RobbedPurse)
+		d.wantAsked(d.holm, recovery.RobbedPurse)
 	}
 }
 
@@ -44,7 +44,7 @@ func TestWhatAMemberSpentOfHerPurseOfLevel1IsNotOffered(t *testing.T) {
 	since := d.Now // Before the theft, as the trustees date it, that key can only have been hers.
 	d.announce(d.CureSince(d.skerry.ID, since))
 	d.finish()
-	d.wantAsked(d.holm, audit.RobbedPurse)
+	d.wantAsked(d.holm, recovery.RobbedPurse)
 }
 
 func TestForgedMoneyThatAThiefSpentAtLevel1IsNotAskedOfThePursesOwner(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -41,7 +41,7 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 			if others := d.round(d.holm, answerNothing).Debtors; !slices.Equal(others, []charter.RegionID{1}) {
 				d.Errorf("Holm's treasurer is sent to %v", others)
 			}
-			draft := d.round(d.skerry, audit.ApproveAll).Orders("twice")[0]
+			draft := d.round(d.skerry, recovery.ApproveAll).Orders("twice")[0]
 			d.finish()
 			d.order(d.skerry, draft, ledger.CorrectionOutdated)
 		},
@@ -67,7 +67,7 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 		},
 		"home is cured between the two ends": func(d *disaster, _ func()) {
 			d.correctExports(d.holm)
-			d.bookRound(d.skerry, audit.ApproveAll)
+			d.bookRound(d.skerry, recovery.ApproveAll)
 			d.announce(d.Cure(1))
 			d.finish()
 		},
@@ -88,7 +88,7 @@ func TestJustWhatAPurseOwesIsTakenFromItsLoadOnce(t *testing.T) {
 		},
 		"a restart comes between the two ends": func(d *disaster, _ func()) {
 			d.correctExports(d.holm)
-			d.bookRound(d.skerry, audit.ApproveAll)
+			d.bookRound(d.skerry, recovery.ApproveAll)
 			d.announce(d.NewGeneration(1))
 			d.finish()
 		},
@@ -134,7 +134,7 @@ func TestTrusteesWhoBelieveInADebtAreAskedForNoMoreThanCameBack(t *testing.T) {
 	d.finish()
 	for i, victim := range []charter.Address{d.ada.Address(), d.ben.Address(), d.ada.Address(), {Region: 1, Account: 99}} {
 		d.claimDebt(uint64(7+i), victim, 1000)
-		d.bookRound(d.skerry, audit.ApproveAll)
+		d.bookRound(d.skerry, recovery.ApproveAll)
 	}
 	if d.ada.Balance() != 60 || d.ben.Balance() != 130 {
 		t.Errorf("Ada has %d and Ben %d, want 60 and 130", d.ada.Balance(), d.ben.Balance())
@@ -171,11 +171,11 @@ func TestNoLoadIsChargedForADebtThatAThirdRegionsConfirmationWillRepay(t *testin
 	d.announce(d.restore(d.holm, backup)[0])
 	d.order(d.holm, order.Reconcile{Exports: d.plan(d.holm).Corrections, Fence: d.holm.Fence().Number}, ledger.Accepted)
 	d.Settle()
-	if round := d.roundFrom(d.skerry, audit.ApproveAll, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry)); len(round.Adjustments) > 0 ||
-		!slices.ContainsFunc(round.Plan.Missing, func(m audit.Missing) bool { return m.From == 3 && m.Of == 2 }) {
+	if round := d.roundFrom(d.skerry, recovery.ApproveAll, d.skerry.Confirm(d.holm), d.holm.Confirm(d.skerry)); len(round.Adjustments) > 0 ||
+		!slices.ContainsFunc(round.Plan.Missing, func(m recovery.Missing) bool { return m.From == 3 && m.Of == 2 }) {
 		t.Errorf("without the third region's word, the round is %+v", *round)
 	}
-	if round := d.round(d.skerry, audit.ApproveAll); len(round.Adjustments) > 0 || !slices.Contains(round.Plan.Others, d.holm.ID) || ada.Balance() != 99 {
+	if round := d.round(d.skerry, recovery.ApproveAll); len(round.Adjustments) > 0 || !slices.Contains(round.Plan.Others, d.holm.ID) || ada.Balance() != 99 {
 		t.Errorf("before Holm has booked it, Ada has %d and the round is %+v", ada.Balance(), *round)
 	}
 }

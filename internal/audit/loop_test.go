@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 )
 
 // trustees answer what a round asks.
-type trustees = func(audit.Question) audit.Answer
+type trustees = func(recovery.Question) recovery.Answer
 
-func answerNothing(audit.Question) audit.Answer { return audit.Undecided }
+func answerNothing(recovery.Question) recovery.Answer { return recovery.Undecided }
 
 // answering returns trustees who give one answer to one kind of question, and no other.
-func answering(kind audit.QuestionKind, answer audit.Answer) trustees {
-	return func(q audit.Question) audit.Answer {
+func answering(kind recovery.QuestionKind, answer recovery.Answer) trustees {
+	return func(q recovery.Question) recovery.Answer {
 		if q.Kind != kind {
-			return audit.Undecided
+			return recovery.Undecided
 		}
 		return answer
 	}
@@ -36,9 +36,9 @@ func (d *disaster) confirmations() (files [][]byte) {
 	return files
 }
 
-func (d *disaster) hold(files ...[]byte) *audit.Confirmations {
+func (d *disaster) hold(files ...[]byte) *recovery.Confirmations {
 	d.Helper()
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	for _, file := range files {
 		if err := held.Add(d.Charter, file); err != nil && len(file) > 0 {
 			d.Fatal(err)
@@ -47,21 +47,21 @@ func (d *disaster) hold(files ...[]byte) *audit.Confirmations {
 	return &held
 }
 
-func (d *disaster) roundFrom(region *ledgertest.Region, decide trustees, files ...[]byte) *audit.Draft {
+func (d *disaster) roundFrom(region *ledgertest.Region, decide trustees, files ...[]byte) *recovery.Draft {
 	d.Helper()
-	round, err := audit.Round(d.Context(), d.Charter, region.ID, d.hold(files...), region.Books, decide)
+	round, err := recovery.Round(d.Context(), d.Charter, region.ID, d.hold(files...), region.Books, decide)
 	if err != nil {
 		d.Fatal(err)
 	}
 	return round
 }
 
-func (d *disaster) round(region *ledgertest.Region, decide trustees) *audit.Draft {
+func (d *disaster) round(region *ledgertest.Region, decide trustees) *recovery.Draft {
 	d.Helper()
 	return d.roundFrom(region, decide, d.confirmations()...)
 }
 
-func (d *disaster) bookRound(region *ledgertest.Region, decide trustees) *audit.Draft {
+func (d *disaster) bookRound(region *ledgertest.Region, decide trustees) *recovery.Draft {
 	d.Helper()
 	round := d.round(region, decide)
 	for _, reconcile := range round.Orders("recovery") {
@@ -96,9 +96,9 @@ func (d *disaster) loop(decide trustees) (final bool) {
 // finish is the loop under trustees who approve everything. It must end.
 func (d *disaster) finish() {
 	d.Helper()
-	if !d.loop(audit.ApproveAll) {
+	if !d.loop(recovery.ApproveAll) {
 		for _, region := range d.Ledgers {
-			d.Errorf("the recovery has not ended: the round of region %d is %+v", region.ID, *d.round(region, audit.ApproveAll))
+			d.Errorf("the recovery has not ended: the round of region %d is %+v", region.ID, *d.round(region, recovery.ApproveAll))
 		}
 	}
 }
@@ -108,7 +108,7 @@ func (d *disaster) finishIfCorrected() {
 	d.Helper()
 	held := d.hold(d.confirmations()...)
 	if !slices.ContainsFunc(d.Ledgers, func(region *ledgertest.Region) bool {
-		plan := audit.Corrections(d.Charter, region.ID, held)
+		plan := recovery.Corrections(d.Charter, region.ID, held)
 		return region.Fence().Up || len(plan.Others)+len(plan.Missing)+len(plan.Stops)+len(plan.UnprovedStops) > 0
 	}) {
 		d.finish()
@@ -123,7 +123,7 @@ func (d *disaster) holdsAndOwes(who string, member ledgertest.Member, holds, owe
 }
 
 // asked returns the amounts of a round's open questions of one kind.
-func asked(round *audit.Draft, kind audit.QuestionKind) (amounts []charter.Amount) {
+func asked(round *recovery.Draft, kind recovery.QuestionKind) (amounts []charter.Amount) {
 	for _, q := range slices.Concat(round.Open, round.Offers) {
 		if q.Kind == kind {
 			amounts = append(amounts, q.Amount)
@@ -132,9 +132,12 @@ func asked(round *audit.Draft, kind audit.QuestionKind) (amounts []charter.Amoun
 	return amounts
 }
 
-func (d *disaster) wantAsked(region *ledgertest.Region, kind audit.QuestionKind, want ...charter.Amount) {
+func (d *disaster) wantAsked(region *ledgertest.Region, kind recovery.QuestionKind, want ...charter.Amount) {
 	d.Helper()
 	if got := asked(d.round(region, answerNothing), kind); !slices.Equal(got, want) {
 		d.Errorf("the trustees of region %d are asked about %v as %s, want %v", region.ID, got, kind, want)
 	}
 }
+
+// approveAll is for the file that release 0.3 compiles too, which has no package recovery.
+var approveAll = recovery.ApproveAll

@@ -11,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -24,7 +25,7 @@ func (d *disaster) stolenPhone() ledgertest.Member {
 // correctOnTrust makes Skerry's unproved stops too.
 func (d *disaster) correctOnTrust() {
 	d.Helper()
-	for _, reconcile := range audit.WithStops(nil, d.plan(d.skerry).UnprovedStops, "fire") {
+	for _, reconcile := range recovery.WithStops(nil, d.plan(d.skerry).UnprovedStops, "fire") {
 		d.order(d.skerry, reconcile, ledger.Accepted)
 	}
 	if again := d.plan(d.skerry).UnprovedStops; len(again) > 0 {
@@ -349,7 +350,7 @@ func TestMoreStopsThanAPageHoldsAreEachConfirmedOnce(t *testing.T) {
 		stops = append(stops, order.Stop{Peer: 2, Account: d.ben.Account + i})
 		want = append(want, d.ben.Account+i)
 	}
-	for _, reconcile := range audit.WithStops(nil, stops, "fire") {
+	for _, reconcile := range recovery.WithStops(nil, stops, "fire") {
 		d.order(d.skerry, reconcile, ledger.Accepted)
 	}
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -85,7 +85,7 @@ func (v *village) correctOneByOne(lost *ledgertest.Region) {
 		if len(plan.Unproved)+len(plan.Disputed) > 0 {
 			v.Fatalf("no region lied, and the plan is %+v", plan)
 		}
-		for _, reconcile := range audit.Orders(plan.Corrections, "fire") {
+		for _, reconcile := range recovery.Orders(plan.Corrections, "fire") {
 			v.order(lost, reconcile, ledger.Accepted)
 		}
 	}

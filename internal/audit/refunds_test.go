@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -109,7 +109,7 @@ func TestARefundIsUndoneIfItsPaymentGoesBackToThePayer(t *testing.T) {
 			d.order(d.holm, order.Reconcile{Fence: d.holm.Fence().Number}, ledger.Accepted)
 			d.Settle()
 		}
-		if round := d.round(d.skerry, audit.ApproveAll); len(round.Orders("")) > 0 || round.Final() {
+		if round := d.round(d.skerry, recovery.ApproveAll); len(round.Orders("")) > 0 || round.Final() {
 			t.Errorf("with the payment back: %t. Holm has yet to charge the refund, and Skerry's round is %+v", backAlready, *round)
 		}
 		d.correct(d.holm)
@@ -262,7 +262,7 @@ func TestARefundOfAForgeryIsNotChargedThoughTheCureComesAfterTheCorrections(t *t
 		d.skerry.Unload(d.holm.Load(d.skerry, certificate.Exports))
 		d.skerry.Unload(d.restore(d.holm, backup))
 		d.correctExports(d.holm)
-		d.wantAsked(d.skerry, audit.UnprovedAdjustment, 5)
+		d.wantAsked(d.skerry, recovery.UnprovedAdjustment, 5)
 		if !skerryWaits {
 			d.correct(d.skerry)
 		}
@@ -293,7 +293,7 @@ func TestARefundIsUndoneIfBothRegionsForgotItsPayment(t *testing.T) {
 	d := beforeDisaster(t)
 	d.forgetAPaymentAtBothEnds()
 	d.correctExports(d.holm)
-	d.wantAsked(d.skerry, audit.UnprovedAdjustment, 5)
+	d.wantAsked(d.skerry, recovery.UnprovedAdjustment, 5)
 	d.correct(d.skerry)
 	if report := d.ends(100, 100, 100); report.Loss != 0 {
 		t.Errorf("the loss is %d", report.Loss)

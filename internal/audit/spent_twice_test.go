@@ -3,7 +3,7 @@ package audit_test
 import (
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -18,11 +18,11 @@ func TestALoadThatWasSpentTwiceIsCollectedAtHome(t *testing.T) {
 	d.holm.AsTrustees(order.Reconcile{Fence: d.holm.Fence().Number})
 	d.Settle()
 	d.ada.In(d.holm).Pay(d.cai, 40)
-	if d.loop(func(q audit.Question) audit.Answer {
-		if q.Kind == audit.UnprovedAdjustment {
-			return audit.Undecided
+	if d.loop(func(q recovery.Question) recovery.Answer {
+		if q.Kind == recovery.UnprovedAdjustment {
+			return recovery.Undecided
 		}
-		return audit.ApproveAll(q)
+		return recovery.ApproveAll(q)
 	}) {
 		t.Error("the recovery ended, and nobody was asked about her debt")
 	}

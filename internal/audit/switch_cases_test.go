@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
@@ -91,7 +92,7 @@ func TestARegionThatIsAddedToAnOldNetworkBeginsWithTheBooksThatTheReleaseGaveIt(
 
 func TestNoRoundIsDraftedByACharterOfLevel1(t *testing.T) {
 	d := goOnFrom(t, "a load was charged")
-	if _, err := audit.Round(t.Context(), d.Founding, d.holm.ID, d.hold(), nil, answerNothing); err != audit.ErrNotSwitched {
+	if _, err := recovery.Round(t.Context(), d.Founding, d.holm.ID, d.hold(), nil, answerNothing); err != recovery.ErrNotSwitched {
 		t.Errorf("the round ends with %v", err)
 	}
 }

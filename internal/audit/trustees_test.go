@@ -9,9 +9,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -113,7 +113,7 @@ func TestNoReconciliationThatTheTrusteesSignBreaksTheBooks(t *testing.T) {
 		skerry.Restart(skerry.Books)
 		holm.Unload(restart)
 		d.Settle()
-		if err := new(audit.Confirmations).Add(d.Charter, skerry.Confirm(holm)); err != nil {
+		if err := new(recovery.Confirmations).Add(d.Charter, skerry.Confirm(holm)); err != nil {
 			t.Fatalf("with seed %d the confirmation cannot be read: %v", seed, err)
 		}
 		if found := d.deep(skerry); len(found) > 0 {

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -161,7 +161,7 @@ func (tr trip) takeHomeARefundAndItsPayment(shop ledgertest.Member) (beforeRefun
 func TestAVoidRefundIsCollectedFromAPurseThatHasGoneHome(t *testing.T) {
 	tr := setOut(t)
 	tr.voidAPursesRefund(tr.ben)
-	tr.wantAsked(tr.holm, audit.Shortfall, 5)
+	tr.wantAsked(tr.holm, recovery.Shortfall, 5)
 	tr.correctFor(tr.holm, tr.skerry)
 	for range 2 {
 		tr.finish()
@@ -204,7 +204,7 @@ func TestADebtThatARegionWhichLostNoHistoryClaimsIsTakenOnlyIfAskedAndOnlyFromWh
 	tr.claimDebt(7, tr.ada.Address(), 500)
 	tr.loop(answerNothing)
 	tr.holdsAndOwes("Ada", tr.ada, 100, 0)
-	tr.wantAsked(tr.skerry, audit.PurseDebt, 100)
+	tr.wantAsked(tr.skerry, recovery.PurseDebt, 100)
 }
 
 func TestAHomeCannotHaveAPurseCreditedBySayingThatItPaidItsDebt(t *testing.T) {

@@ -10,12 +10,12 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/recovery"
 )
 
 // gatherConfirmations makes the operator's own afresh, and asks each region that a link reaches. Of
 // any other it takes what a boat last brought. It leaves out those in a region's name that are given.
-func (s *session) gatherConfirmations(held *audit.Confirmations, by *actor, given []charter.RegionID) error {
+func (s *session) gatherConfirmations(held *recovery.Confirmations, by *actor, given []charter.RegionID) error {
 	peers := s.peersOf(by.region.ID)
 	for _, peer := range peers {
 		if err := s.refreshLetter(by, peer, by.Confirmation); err != nil {

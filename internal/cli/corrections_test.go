@@ -7,15 +7,15 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
-func confirmationsOf(t *testing.T, network *ledgertest.Network) *audit.Confirmations {
+func confirmationsOf(t *testing.T, network *ledgertest.Network) *recovery.Confirmations {
 	skerry, holm := network.Ledgers[0], network.Ledgers[1]
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	if err := held.Add(network.Charter, append(skerry.Confirm(holm), holm.Confirm(skerry)...)); err != nil {
 		t.Fatal(err)
 	}
@@ -35,7 +35,7 @@ func TestRulingsAreReadFromFilesAndMustNotContradictEachOther(t *testing.T) {
 		t.Fatal(err)
 	}
 	given, err := rulingFlags{Approve: []string{"@" + path}}.read()
-	if err != nil || given.decide(audit.Question{Name: "two", Kind: audit.PurseDebt}) != audit.Approve {
+	if err != nil || given.decide(recovery.Question{Name: "two", Kind: recovery.PurseDebt}) != recovery.Approve {
 		t.Fatalf("the names in a file are not approved: %v", err)
 	}
 	if err := given.checkUsed(); err == nil || !strings.Contains(err.Error(), `"one"`) {
@@ -125,7 +125,7 @@ func TestCorrectionsAreNotFinalUntilASpentLoadHasMetItsPursesDebt(t *testing.T) 
 		}
 	}
 	correct := func(region *ledgertest.Region) {
-		round, err := audit.Round(t.Context(), network.Charter, region.ID, confirmationsOf(t, network), region.Books, audit.ApproveAll)
+		round, err := recovery.Round(t.Context(), network.Charter, region.ID, confirmationsOf(t, network), region.Books, recovery.ApproveAll)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,21 +6,21 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
 // A roundPage tells an operator what a round of recovery has drafted, and what to do next.
 type roundPage struct {
 	*session
-	*audit.Draft
+	*recovery.Draft
 	region  *charter.Region
 	drafts  []string
-	effects []audit.Effect
+	effects []recovery.Effect
 }
 
 func (r roundPage) fields() fields {
-	open := map[audit.QuestionKind]int{}
+	open := map[recovery.QuestionKind]int{}
 	for _, q := range r.Open {
 		open[q.Kind]++
 	}
@@ -28,12 +28,12 @@ func (r roundPage) fields() fields {
 		"final": r.Final(), "drafts": r.drafts, "corrections": len(r.Corrections), "stops": len(r.Stops), "adjustments": len(r.Adjustments),
 		"drafted": r.list(r.Drafted), "open": r.list(r.Open), "offers": r.list(r.Offers), "waiting": len(r.Waiting), "obstacles": r.Obstacles,
 		"uncollectable": r.Uncollectable,
-		"unproved":      open[audit.UnprovedCorrection] + open[audit.UnprovedStop] + open[audit.UnprovedAdjustment], "spent_loads": open[audit.PurseDebt],
+		"unproved":      open[recovery.UnprovedCorrection] + open[recovery.UnprovedStop] + open[recovery.UnprovedAdjustment], "spent_loads": open[recovery.PurseDebt],
 		"disputed": len(r.Plan.Disputed), "forgeries": len(r.Plan.Forgeries), "missing": r.Plan.Missing, "others": r.Plan.Others, "unchecked": r.Plan.Unchecked,
 	}
 }
 
-func (r roundPage) list(questions []audit.Question) []fields {
+func (r roundPage) list(questions []recovery.Question) []fields {
 	listed := []fields{}
 	for _, q := range questions {
 		listed = append(listed, fields{"name": q.Name, "kind": q.Kind.String(), "amount": q.Amount, "why": q.Why, "answers": answersTo(q), "text": r.subject(q)})
@@ -42,9 +42,9 @@ func (r roundPage) list(questions []audit.Question) []fields {
 }
 
 // answersTo returns those that would settle an open question.
-func answersTo(q audit.Question) (answers []string) {
-	for _, answer := range []audit.Answer{audit.Approve, audit.Advance, audit.Waive, audit.Honour} {
-		idle := answer == audit.Approve && (q.Kind == audit.Proved || q.Kind == audit.Shortfall) || answer == audit.Advance && q.Lacks == 0
+func answersTo(q recovery.Question) (answers []string) {
+	for _, answer := range []recovery.Answer{recovery.Approve, recovery.Advance, recovery.Waive, recovery.Honour} {
+		idle := answer == recovery.Approve && (q.Kind == recovery.Proved || q.Kind == recovery.Shortfall) || answer == recovery.Advance && q.Lacks == 0
 		if q.Takes(answer) && !idle {
 			answers = append(answers, answer.String())
 		}
@@ -53,7 +53,7 @@ func answersTo(q audit.Question) (answers []string) {
 }
 
 // subject says what a question would book.
-func (r roundPage) subject(q audit.Question) string {
+func (r roundPage) subject(q recovery.Question) string {
 	var p page
 	switch {
 	case q.Correction != nil:
@@ -94,23 +94,23 @@ func (r roundPage) text() string {
 	return p.String()
 }
 
-var obstacleAdvice = map[audit.Obstacle]string{
-	audit.NoBooks:     "without --backup, sales that were paid twice, refunds and purses' debts are not worked out.",
-	audit.StaleBooks:  "the backup and the region's confirmation, or your charter, are not of the same restarts and corrections. Make a new backup.",
-	audit.Fenced:      "what members owe each other is worked out once the fence has been lifted.",
-	audit.AwaitsCargo: "exports that could change what is owed are still pending, or a stream is halted. If they stay so, a cap may hold them: after a restart, each pair's own counts as full until it is approved again.",
+var obstacleAdvice = map[recovery.Obstacle]string{
+	recovery.NoBooks:     "without --backup, sales that were paid twice, refunds and purses' debts are not worked out.",
+	recovery.StaleBooks:  "the backup and the region's confirmation, or your charter, are not of the same restarts and corrections. Make a new backup.",
+	recovery.Fenced:      "what members owe each other is worked out once the fence has been lifted.",
+	recovery.AwaitsCargo: "exports that could change what is owed are still pending, or a stream is halted. If they stay so, a cap may hold them: after a restart, each pair's own counts as full until it is approved again.",
 }
 
-var questionAdvice = map[audit.QuestionKind]string{
-	audit.UnprovedCorrection: "LEFT OUT, since nothing that this region signed with keys still in force bears them out. If keys were stolen, a thief may have made them: ask each member who would be charged. To approve all the credits, add --unproved.",
-	audit.UnprovedStop:       "LEFT OUT, since these rest on keys that are now void, or on a freeze that a registrar may have lifted. Until they are made, a stolen phone may spend here. If the region has only rotated its keys, add --unproved. If they were stolen, these may be a thief's.",
-	audit.UnprovedAdjustment: "LEFT OUT, since these would move a member's money on another region's word. Ask the member, and that region's trustees.",
-	audit.PurseDebt:          "LEFT OUT, since only the other region says that these purses are in debt. If the trustees booked those debts there, add --spent-loads.",
-	audit.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
-	audit.ForgedPayment:      "MAY BE HONOURED: these payees lost a forged payment. Honour each who shows a sale. This list needs no answer.",
-	audit.DoubtedCharge:      "MAY BE HONOURED: these members were charged on the signature of keys that have since proved stolen. Honour each who did not make that export, and did not get its money. This list needs no answer.",
-	audit.RobbedPurse:        "MAY BE HONOURED: a thief may have given himself a key to these purses before the switch. Honour each member who never had that key, and has not been given the money back. This list needs no answer.",
-	audit.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
+var questionAdvice = map[recovery.QuestionKind]string{
+	recovery.UnprovedCorrection: "LEFT OUT, since nothing that this region signed with keys still in force bears them out. If keys were stolen, a thief may have made them: ask each member who would be charged. To approve all the credits, add --unproved.",
+	recovery.UnprovedStop:       "LEFT OUT, since these rest on keys that are now void, or on a freeze that a registrar may have lifted. Until they are made, a stolen phone may spend here. If the region has only rotated its keys, add --unproved. If they were stolen, these may be a thief's.",
+	recovery.UnprovedAdjustment: "LEFT OUT, since these would move a member's money on another region's word. Ask the member, and that region's trustees.",
+	recovery.PurseDebt:          "LEFT OUT, since only the other region says that these purses are in debt. If the trustees booked those debts there, add --spent-loads.",
+	recovery.Shortfall:          "SHORT: these payers hold too little, and only what they hold is taken. Wait until they have more, or advance the rest if you trust them to repay. A purse's advance is collected out of what it has sent home.",
+	recovery.ForgedPayment:      "MAY BE HONOURED: these payees lost a forged payment. Honour each who shows a sale. This list needs no answer.",
+	recovery.DoubtedCharge:      "MAY BE HONOURED: these members were charged on the signature of keys that have since proved stolen. Honour each who did not make that export, and did not get its money. This list needs no answer.",
+	recovery.RobbedPurse:        "MAY BE HONOURED: a thief may have given himself a key to these purses before the switch. Honour each member who never had that key, and has not been given the money back. This list needs no answer.",
+	recovery.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
 }
 
 func (r roundPage) describeDrafted(p *page) {
@@ -130,7 +130,7 @@ func (r roundPage) describeDrafted(p *page) {
 	}
 }
 
-func (r roundPage) describeQuestion(p *page, q audit.Question) {
+func (r roundPage) describeQuestion(p *page, q recovery.Question) {
 	p.line("  [%s] %s", q.Name, r.subject(q))
 	if q.Why != "" {
 		p.line("      Why: %s.", q.Why)
@@ -139,7 +139,7 @@ func (r roundPage) describeQuestion(p *page, q audit.Question) {
 
 func (r roundPage) describeOpen(p *page) {
 	open := slices.Concat(r.Open, r.Offers)
-	slices.SortStableFunc(open, func(a, b audit.Question) int { return int(a.Kind) - int(b.Kind) })
+	slices.SortStableFunc(open, func(a, b recovery.Question) int { return int(a.Kind) - int(b.Kind) })
 	for i, q := range open {
 		if i == 0 || q.Kind != open[i-1].Kind {
 			p.line("%s", questionAdvice[q.Kind])

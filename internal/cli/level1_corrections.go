@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -12,7 +12,7 @@ import (
 
 // describeAtLevel1 returns nothing for a remedy that level 2 has too.
 func (s *session) describeAtLevel1(region charter.RegionID, c order.ExportCorrection) string {
-	party := s.describeParty(region, audit.PartyTo(c))
+	party := s.describeParty(region, recovery.PartyTo(c))
 	switch c.Remedy {
 	case order.RepayPurse, order.ChargePurse:
 		return s.describeAmends(region, c) + fmt.Sprintf(" It comes after %s to that purse.", count(c.Index, "such correction"))

@@ -68,7 +68,7 @@ func checkOldMachines(held *charter.Charter, region charter.RegionID, lift order
 }
 
 // checkDraftedOldMachines compares a recovery's draft with the flags.
-func (r *recovery) checkDraftedOldMachines(draft bundle) error {
+func (r *recoverer) checkDraftedOldMachines(draft bundle) error {
 	if draft.order == nil {
 		return nil
 	}

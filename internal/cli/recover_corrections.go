@@ -9,13 +9,13 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // finish is for a region that has reopened, and has all the history that the backup can give it.
-func (r *recovery) finish() error {
+func (r *recoverer) finish() error {
 	if err := r.learnAmendments(); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (r *recovery) finish() error {
 }
 
 // offerCorrections is for a region that is still fenced. It need not wait for them, so a failure is only mentioned.
-func (r *recovery) offerCorrections() {
+func (r *recoverer) offerCorrections() {
 	err := r.correct(false)
 	if needed, waits := errors.AsType[need](err); waits && needed.stage == "trustees" {
 		fmt.Fprintf(r.stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
@@ -55,7 +55,7 @@ func (r *recovery) offerCorrections() {
 }
 
 // correct submits the drafts that have been signed, and then works out another round.
-func (r *recovery) correct(reopened bool) error {
+func (r *recoverer) correct(reopened bool) error {
 	if len(r.charter.Regions) == 1 {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (r *recovery) correct(reopened bool) error {
 
 // checkCollected needs every visitor's debt to be paid, since only her home's books show whether it can collect one.
 // A closed purse's is only named, since it can be neither forgiven nor repaid by a load.
-func (r *recovery) checkCollected(round *audit.Draft) error {
+func (r *recoverer) checkCollected(round *recovery.Draft) error {
 	var p page
 	waits := false
 	for _, debt := range round.Uncollected {
@@ -111,7 +111,7 @@ func (r *recovery) checkCollected(round *audit.Draft) error {
 }
 
 // submitCorrections needs the trustees if any draft still lacks their signatures.
-func (r *recovery) submitCorrections() error {
+func (r *recoverer) submitCorrections() error {
 	for _, path := range r.correctionsInTurn() {
 		if r.isVoid(path) {
 			fmt.Fprintf(r.stderr, "%s was drafted before the region's last restart, and can no longer be booked. It is set aside.\n", path)
@@ -138,7 +138,7 @@ func (r *recovery) submitCorrections() error {
 }
 
 // isVoid reports whether a draft is of an earlier generation. If it was booked in time, the next round finds that in the books.
-func (r *recovery) isVoid(path string) bool {
+func (r *recoverer) isVoid(path string) bool {
 	text, _ := home.ReadDocument(path)
 	draft, err := decodeOrder(text)
 	return err == nil && draft.Generation < r.by.region.Generation
@@ -146,7 +146,7 @@ func (r *recovery) isVoid(path string) bool {
 
 var unanswered = regexp.MustCompile(`^corrections-\d+(\.\d+)?$`)
 
-func (r *recovery) correctionsInTurn() []string {
+func (r *recoverer) correctionsInTurn() []string {
 	paths := slices.DeleteFunc(r.folder.glob("corrections-*"), func(path string) bool { return !unanswered.MatchString(filepath.Base(path)) })
 	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
 	return paths

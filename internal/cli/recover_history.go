@@ -10,7 +10,7 @@ import (
 )
 
 // hasHistoryToSend reports whether the backup may have a volume that the region is without, and that this run has not failed to send.
-func (r *recovery) hasHistoryToSend() bool {
+func (r *recoverer) hasHistoryToSend() bool {
 	best := r.ready()
 	if best == nil || !r.flags.historyComesLater() {
 		return false
@@ -23,7 +23,7 @@ func (r *recovery) hasHistoryToSend() bool {
 	})
 }
 
-func (r *recovery) canSend(number uint64) bool {
+func (r *recoverer) canSend(number uint64) bool {
 	return !slices.Contains(r.history.Lacks, number) && !slices.Contains(r.triedVolumes, number)
 }
 
@@ -31,7 +31,7 @@ func (r *recovery) canSend(number uint64) bool {
 const historyTurn = 2 * time.Second
 
 // sendHistory only mentions a volume that fails, since no other step needs it. checkHistory has the last word.
-func (r *recovery) sendHistory() (err error) {
+func (r *recoverer) sendHistory() (err error) {
 	if r.history == nil {
 		fmt.Fprintln(r.stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
 		if r.history, err = r.flags.Key.newest(r.session, r.flags.Backup); err != nil {
@@ -56,7 +56,7 @@ func (r *recovery) sendHistory() (err error) {
 }
 
 // checkHistory needs every closed volume to be on some node, unless the operator has given it up.
-func (r *recovery) checkHistory() error {
+func (r *recoverer) checkHistory() error {
 	var missing []uint64
 	var lost []string
 	for number := uint64(1); number <= r.ready().Volumes; number++ {

@@ -21,7 +21,7 @@ import (
 
 // checkMachines compares what the machines were restored from with what the office is given.
 // An earlier backup of the same lineage passes, since the office takes only old history from it.
-func (r *recovery) checkMachines(notes machineNotes, best *nodeAnswer) error {
+func (r *recoverer) checkMachines(notes machineNotes, best *nodeAnswer) error {
 	founders := notes.founders(r.by.region)
 	if len(founders) == 0 {
 		return nil
@@ -63,7 +63,7 @@ func (c *recoverRegionCommand) chooseHistory(s *session, nodes func() []nodeAnsw
 }
 
 // checkDraftedCaps compares --cap with the order that is to lift the fence.
-func (r *recovery) checkDraftedCaps(draft bundle) error {
+func (r *recoverer) checkDraftedCaps(draft bundle) error {
 	if draft.order == nil {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (r *recovery) checkDraftedCaps(draft bundle) error {
 }
 
 // checkCapsInForce compares --cap with a region that has reopened.
-func (r *recovery) checkCapsInForce() error {
+func (r *recoverer) checkCapsInForce() error {
 	for _, source := range slices.Sorted(maps.Keys(r.caps)) {
 		last, err := r.by.LastCap(r.patience(), source)
 		if err != nil {
@@ -101,7 +101,7 @@ func (f recoveryFolder) rulingsPath(draft *order.Signed) string {
 	return f.path("rulings-%s.json", draft.ID)
 }
 
-func (r *recovery) noteRulings(draft *order.Signed) error {
+func (r *recoverer) noteRulings(draft *order.Signed) error {
 	if len(r.rulings) == 0 {
 		return nil
 	}
@@ -129,7 +129,7 @@ func (f recoveryFolder) bookedRulings() (rulings []string) {
 	return rulings
 }
 
-func (r *recovery) checkDraftedRulings(draft bundle) error {
+func (r *recoverer) checkDraftedRulings(draft bundle) error {
 	if draft.order == nil {
 		return nil
 	}

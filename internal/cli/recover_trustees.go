@@ -19,7 +19,7 @@ import (
 const recoveryReason = "recovery from a backup"
 
 // liftFence returns nil if it has taken a step.
-func (r *recovery) liftFence(fence client.Fence) error {
+func (r *recoverer) liftFence(fence client.Fence) error {
 	if fence.Generation > r.by.region.Generation {
 		return r.learnAmendments()
 	}
@@ -62,7 +62,7 @@ func roundUp(seconds int64) time.Duration {
 }
 
 // restartedFor reports whether the office's charter has an amendment for a fence, though the region may not.
-func (r *recovery) restartedFor(fence client.Fence) bool {
+func (r *recoverer) restartedFor(fence client.Fence) bool {
 	for restore := range r.charter.Restores(r.by.region.ID) {
 		return restore.Fence == fence.Number
 	}
@@ -71,7 +71,7 @@ func (r *recovery) restartedFor(fence client.Fence) bool {
 
 // restart also gives the region any earlier amendment that it lacks. Those that it has may be of another branch, since mended.
 // The newest always goes, so that a rival to it is reported.
-func (r *recovery) restart(amendments [][]byte) error {
+func (r *recoverer) restart(amendments [][]byte) error {
 	if err := r.adopt(amendments...); err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (r *recovery) restart(amendments [][]byte) error {
 }
 
 // draftReopening puts in one file all that the trustees must sign before members can pay.
-func (r *recovery) draftReopening(fence client.Fence, generation uint32, path string) error {
+func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path string) error {
 	// A statement that came later would restart the region again, and void what had been drafted meanwhile.
 	if r.flags.Old == (oldMachinesFlags{}) && !statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
 		return need{stage: "old_machines", next: askForOldMachines(r.charter, r.by.region.ID), lacksFlag: true}
@@ -128,7 +128,7 @@ func (r *recovery) draftReopening(fence client.Fence, generation uint32, path st
 }
 
 // readSignedBundle needs the trustees unless a quorum has signed the file. It refuses one that does not fit this run's inputs.
-func (r *recovery) readSignedBundle(path string, fits func(bundle) error) (bundle, error) {
+func (r *recoverer) readSignedBundle(path string, fits func(bundle) error) (bundle, error) {
 	document, err := home.ReadDocument(path)
 	if err != nil {
 		return bundle{}, err
@@ -167,7 +167,7 @@ func (r *recovery) readSignedBundle(path string, fits func(bundle) error) (bundl
 }
 
 // submitDraft renames a file whose order can never be carried out, so that the next run drafts another.
-func (r *recovery) submitDraft(path string, signed *order.Signed) error {
+func (r *recoverer) submitDraft(path string, signed *order.Signed) error {
 	if signed == nil {
 		return failf("%s has lost its order", path).hinting("put back a sound copy, or delete it and run this again")
 	}
@@ -184,7 +184,7 @@ func (r *recovery) submitDraft(path string, signed *order.Signed) error {
 
 // nameNewNodes has the trustees put each new home in the place of a lost one. Those
 // nodes cannot meet until then, so this takes a signing of its own.
-func (r *recovery) nameNewNodes(notes machineNotes) error {
+func (r *recoverer) nameNewNodes(notes machineNotes) error {
 	var numbers, uncertified []string
 	var drafts []byte
 	amended := r.charter

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -30,13 +30,13 @@ type rulingFlags struct {
 // rulings answer questions by those flags.
 type rulings struct {
 	flags  rulingFlags
-	named  map[string]audit.Answer
-	unused map[string]audit.Answer
+	named  map[string]recovery.Answer
+	unused map[string]recovery.Answer
 }
 
 func (f rulingFlags) read() (*rulings, error) {
-	named := map[string]audit.Answer{}
-	for answer, given := range map[audit.Answer][]string{audit.Approve: f.Approve, audit.Advance: f.Advance, audit.Waive: f.Waive, audit.Honour: f.Honour} {
+	named := map[string]recovery.Answer{}
+	for answer, given := range map[recovery.Answer][]string{recovery.Approve: f.Approve, recovery.Advance: f.Advance, recovery.Waive: f.Waive, recovery.Honour: f.Honour} {
 		names, err := expandNames(given)
 		if err != nil {
 			return nil, err
@@ -65,10 +65,12 @@ func (r *rulings) spelledOut() (flags []string) {
 	return flags
 }
 
-func spellOut(name string, answer audit.Answer) string { return fmt.Sprintf("--%s %s", answer, name) }
+func spellOut(name string, answer recovery.Answer) string {
+	return fmt.Sprintf("--%s %s", answer, name)
+}
 
 func (r *rulings) countAsUsed(flags []string) {
-	maps.DeleteFunc(r.unused, func(name string, answer audit.Answer) bool { return slices.Contains(flags, spellOut(name, answer)) })
+	maps.DeleteFunc(r.unused, func(name string, answer recovery.Answer) bool { return slices.Contains(flags, spellOut(name, answer)) })
 }
 
 func expandNames(given []string) (names []string, err error) {
@@ -87,18 +89,18 @@ func expandNames(given []string) (names []string, err error) {
 	return names, nil
 }
 
-func (r *rulings) decide(q audit.Question) audit.Answer {
+func (r *rulings) decide(q recovery.Question) recovery.Answer {
 	if answer := r.named[q.Name]; q.Takes(answer) {
 		delete(r.unused, q.Name)
 		return answer
 	}
-	if r.flags.Unproved && chargesNobody(q) || r.flags.Loads && q.Kind == audit.PurseDebt {
-		return audit.Approve
+	if r.flags.Unproved && chargesNobody(q) || r.flags.Loads && q.Kind == recovery.PurseDebt {
+		return recovery.Approve
 	}
-	return audit.Undecided
+	return recovery.Undecided
 }
 
-func chargesNobody(q audit.Question) bool {
+func chargesNobody(q recovery.Question) bool {
 	return q.Stop != nil || q.Correction != nil && q.Correction.Remedy == order.CreditPayee
 }
 

@@ -36,7 +36,7 @@
 // # The protocol between regions
 //
 // The rest of this comment specifies what a region must do for money to cross exactly once. Package
-// certificate gives the bytes, package audit the corrections that follow a loss, and
+// certificate gives the bytes, package recovery the corrections that follow a loss, and
 // docs/concepts.md the terms. Here a region is one state machine with one log. Each step below
 // happens inside a single log entry, and "now" is that entry's timestamp.
 //

@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -20,20 +21,20 @@ func (f thief) decide(index uint64, verdict certificate.Verdict) {
 	f.tellHolm(outcome)
 }
 
-func (f thief) plan(region *ledgertest.Region) audit.Plan {
+func (f thief) plan(region *ledgertest.Region) recovery.Plan {
 	f.Helper()
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	if err := held.Add(f.Charter, slices.Concat(f.skerry.Confirm(f.holm), f.holm.Confirm(f.skerry))); err != nil {
 		f.Fatal(err)
 	}
-	return audit.Corrections(f.Charter, region.ID, &held)
+	return recovery.Corrections(f.Charter, region.ID, &held)
 }
 
 // book carries out both regions' plans, after which nothing may be left to find.
 func (f thief) book() audit.Report {
 	f.Helper()
 	for _, region := range f.Ledgers[:2] {
-		for _, reconcile := range audit.Orders(f.plan(region).Corrections, "a break-in") {
+		for _, reconcile := range recovery.Orders(f.plan(region).Corrections, "a break-in") {
 			f.accepted(region.AsTrustees(reconcile))
 			f.refused(region.AsTrustees(reconcile), ledger.AlreadyCorrected)
 		}

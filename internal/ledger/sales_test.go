@@ -5,9 +5,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -167,11 +167,11 @@ func TestAStrandedRefundIsAdjustedIfThePurseHasPaidTheSaleMeanwhile(t *testing.T
 	s.refundHomesPayment()
 	s.accepted(s.paySale(purse, 1, 1, 15))
 	s.restartStreams()
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	if err := held.Add(s.Charter, append(s.skerry.Confirm(s.holm), s.holm.Confirm(s.skerry)...)); err != nil {
 		t.Fatal(err)
 	}
-	round, _ := audit.Round(t.Context(), s.Charter, s.holm.ID, &held, s.holm.Books, audit.ApproveAll)
+	round, _ := recovery.Round(t.Context(), s.Charter, s.holm.ID, &held, s.holm.Books, recovery.ApproveAll)
 	for _, reconcile := range round.Orders("a stranded refund") {
 		s.accepted(s.holm.AsTrustees(reconcile))
 	}

@@ -7,9 +7,9 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -104,11 +104,11 @@ func TestTheLargestForgeriesCanBeBookedThoughTheyWerePassedOn(t *testing.T) {
 
 	thief{story: s}.cure()
 	s.Settle()
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	if err := held.Add(s.Charter, slices.Concat(s.skerry.Confirm(s.holm), s.holm.Confirm(s.skerry))); err != nil {
 		t.Fatal(err)
 	}
-	s.accepted(s.holm.AsTrustees(order.Reconcile{Exports: audit.Corrections(s.Charter, s.holm.ID, &held).Corrections}))
+	s.accepted(s.holm.AsTrustees(order.Reconcile{Exports: recovery.Corrections(s.Charter, s.holm.ID, &held).Corrections}))
 	if loss := s.holm.View.Totals().Loss; loss != -forged {
 		t.Errorf("%d was forged and passed on, and the loss is %d", forged, loss)
 	}

@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -54,16 +55,16 @@ func (t *thief) correct() (proved bool) {
 	proved = true
 	confirmed := t.confirmations()
 	for _, r := range t.regions {
-		plan := audit.Corrections(t.Charter, r.ID, confirmed)
+		plan := recovery.Corrections(t.Charter, r.ID, confirmed)
 		t.log("r%d makes %d corrections, and leaves out %d", r.ID, len(plan.Corrections), len(plan.Unproved))
-		for _, reconcile := range audit.Orders(plan.Corrections, "theft") {
+		for _, reconcile := range recovery.Orders(plan.Corrections, "theft") {
 			t.asTrustees(r, reconcile)
 		}
 		proved = proved && len(plan.Unproved) == 0
 	}
 	confirmed = t.confirmations()
 	for _, r := range t.regions {
-		for _, again := range audit.Corrections(t.Charter, r.ID, confirmed).Corrections {
+		for _, again := range recovery.Corrections(t.Charter, r.ID, confirmed).Corrections {
 			fail("r%d has made its corrections, and is told to make another: %+v", r.ID, again)
 		}
 	}
@@ -71,8 +72,8 @@ func (t *thief) correct() (proved bool) {
 }
 
 // confirmations returns those of both ends of all trade with the robbed region.
-func (t *thief) confirmations() *audit.Confirmations {
-	held := new(audit.Confirmations)
+func (t *thief) confirmations() *recovery.Confirmations {
+	held := new(recovery.Confirmations)
 	source := t.region(robbed)
 	for _, peer := range t.regions[:robbed-1] {
 		err := held.Add(t.Charter, slices.Concat(source.Confirm(peer.Region), peer.Confirm(source.Region)))

@@ -3,8 +3,8 @@ package adversary
 import (
 	"slices"
 
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/recovery"
 )
 
 // burn lets an attack go on while a victim is backed up, restored, corrected and reopened.
@@ -20,15 +20,15 @@ func (w *world) burn(victim *region, adversary party) {
 	w.besiege(adversary, curedSteps)
 	w.tellAllAmendments()
 
-	held := new(audit.Confirmations)
+	held := new(recovery.Confirmations)
 	for _, peer := range w.regions {
 		if peer != victim {
 			must(0, held.Add(w.Charter, slices.Concat(victim.Confirm(peer.Region), peer.Confirm(victim.Region))))
 		}
 	}
-	plan := audit.Corrections(w.Charter, victim.ID, held)
+	plan := recovery.Corrections(w.Charter, victim.ID, held)
 	w.log("r%d makes %d corrections, %d of them unproved", victim.ID, len(plan.Corrections)+len(plan.Unproved), len(plan.Unproved))
-	for _, reconcile := range audit.Orders(slices.Concat(plan.Corrections, plan.Unproved), "fire") {
+	for _, reconcile := range recovery.Orders(slices.Concat(plan.Corrections, plan.Unproved), "fire") {
 		w.asTrustees(victim, reconcile)
 	}
 	w.reopen(victim)

@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -80,7 +81,7 @@ func markOf(victim *region, kind certificate.Kind, size uint64) uint64 {
 // forgeConfirmation lies to trustees who are working out a victim's corrections. They
 // sign whatever it asks for, proved or not, and a copy of the victim's books takes it.
 func (t *thief) forgeConfirmation(victim *region) {
-	var held audit.Confirmations
+	var held recovery.Confirmations
 	source := t.region(robbed)
 	if err := held.Add(victim.Charter(), victim.Confirm(source.Region)); err != nil {
 		return
@@ -105,7 +106,7 @@ func (t *thief) forgeConfirmation(victim *region) {
 		}
 		t.log("forged %s", brief(*page))
 	}
-	plan := audit.Corrections(victim.Charter(), victim.ID, &held)
+	plan := recovery.Corrections(victim.Charter(), victim.ID, &held)
 	asked := slices.Concat(plan.Corrections, plan.Unproved, plan.Disputed)
 	if len(asked) == 0 {
 		return
@@ -118,11 +119,11 @@ func (t *thief) forgeConfirmation(victim *region) {
 		}
 	}
 	copied := t.Open(victim.ID, victim.Books.Clone())
-	for _, reconcile := range audit.Orders(asked, "on a thief's word") {
+	for _, reconcile := range recovery.Orders(asked, "on a thief's word") {
 		copied.AsTrustees(reconcile)
 	}
 	// They sign the adjustments too, of which the ledger may refuse any.
-	for _, reconcile := range must(audit.Round(context.Background(), victim.Charter(), victim.ID, &held, copied.Books, audit.ApproveAll)).Orders("on a thief's word") {
+	for _, reconcile := range must(recovery.Round(context.Background(), victim.Charter(), victim.ID, &held, copied.Books, recovery.ApproveAll)).Orders("on a thief's word") {
 		copied.AsTrustees(reconcile)
 	}
 	copied.Restart(copied.Books) // Books that do not add up do not open.

@@ -23,6 +23,7 @@ var mayKnowOldLevels = map[string]string{
 	"internal/cli/sites.go":                "likewise",
 	"internal/cli/describe_corrections.go": "tells a trustee what she signs",
 	"internal/audit/":                      "reads the books from their first line",
+	"internal/recovery/":                   "reads the books from their first line",
 	"internal/backup/backup.go":            "finds old backups",
 	"internal/bundled/":                    "is the older release",
 	"internal/localnet/":                   "runs older releases",

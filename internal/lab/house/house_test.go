@@ -26,6 +26,7 @@ var floors = [][]string{
 	{"internal/courier", "internal/payroll", "internal/desk"},
 	{"internal/node"},
 	{"internal/replica"},
+	{"internal/recovery"},
 	{"internal/audit", "internal/backup"},
 	{"internal/store"},
 	{"internal/consensus"},

@@ -8,9 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -84,18 +84,18 @@ func (a attack) forgeExport(export certificate.Export) {
 }
 
 // answering gives one answer to the questions that it picks, and approves the rest.
-func answering(answer audit.Answer, picks func(audit.Question) bool) policy {
-	return func(q audit.Question) audit.Answer {
+func answering(answer recovery.Answer, picks func(recovery.Question) bool) policy {
+	return func(q recovery.Question) recovery.Answer {
 		if picks(q) {
 			return answer
 		}
-		return audit.Approve
+		return recovery.Approve
 	}
 }
 
-func approving(audit.Question) audit.Answer { return audit.Approve }
+func approving(recovery.Question) recovery.Answer { return recovery.Approve }
 
-var honouring = answering(audit.Honour, func(q audit.Question) bool { return q.Kind == audit.ForgedPayment })
+var honouring = answering(recovery.Honour, func(q recovery.Question) bool { return q.Kind == recovery.ForgedPayment })
 
 func TestAShopkeeperWhoWasPaidWithForgedMoneyCanBeHonoured(t *testing.T) {
 	for name, since := range map[string]string{"saved": "", "spent": "bank"} {
@@ -167,10 +167,10 @@ func TestFriendsWhoPayTwiceOnPurposeDrawNothingFromTheTreasury(t *testing.T) {
 		if final, _ := a.rounds(approving); final {
 			a.Error("the runbook ends, with 20 sales paid twice")
 		}
-		if open := a.draft(a.holm, a.confirmations(), approving).Open; len(open) != 20 || open[0].Kind != audit.Shortfall {
+		if open := a.draft(a.holm, a.confirmations(), approving).Open; len(open) != 20 || open[0].Kind != recovery.Shortfall {
 			a.Errorf("the trustees are asked %+v", open)
 		}
-		a.runbook(answering(audit.Waive, func(q audit.Question) bool { return q.Kind == audit.Shortfall }))
+		a.runbook(answering(recovery.Waive, func(q recovery.Question) bool { return q.Kind == recovery.Shortfall }))
 		a.has("the treasury", 500, a.treasury(holder))
 		a.has("the trader", 0, a.cai)
 		a.adaHas(1000)
@@ -188,10 +188,10 @@ func TestADraftShowsWhoGainsByARingWithAForgottenLeg(t *testing.T) {
 			a.pay(friend, a.ada, 100)
 		}
 		a.play("restore:1")
-		effects := audit.Effects(a.draft(a.skerry, a.confirmations(), warily).Corrections, a.skerry.Books)
-		want := []audit.Effect{
-			{Party: audit.Party{Account: friend.Account}, Change: 2000},
-			{Party: audit.Party{Account: a.ada.Account}, Change: -2000, Debt: 1900},
+		effects := recovery.Effects(a.draft(a.skerry, a.confirmations(), warily).Corrections, a.skerry.Books)
+		want := []recovery.Effect{
+			{Party: recovery.Party{Account: friend.Account}, Change: 2000},
+			{Party: recovery.Party{Account: a.ada.Account}, Change: -2000, Debt: 1900},
 		}
 		if !slices.Equal(effects, want) {
 			a.Errorf("the draft shows %+v", effects)
@@ -261,11 +261,11 @@ func TestTrusteesApproveOneUnprovedChargeAndWaiveAnother(t *testing.T) {
 		}
 		a.adaHas(1000)
 
-		answers := map[string]audit.Answer{}
+		answers := map[string]recovery.Answer{}
 		for _, q := range a.draft(a.skerry, a.confirmations(), warily).Open {
-			answers[q.Name] = map[charter.Amount]audit.Answer{30: audit.Approve, 1000: audit.Waive}[q.Amount]
+			answers[q.Name] = map[charter.Amount]recovery.Answer{30: recovery.Approve, 1000: recovery.Waive}[q.Amount]
 		}
-		a.runbook(func(q audit.Question) audit.Answer { return answers[q.Name] })
+		a.runbook(func(q recovery.Question) recovery.Answer { return answers[q.Name] })
 		a.play("backup restore:2")
 		a.runbook(warily) // The waiver is on record, so nothing is asked again.
 		a.adaHas(970)
@@ -289,7 +289,7 @@ func TestARobbedPeerCannotDisownAPaymentFromBeforeTheTheft(t *testing.T) {
 		if len(draft.Corrections) != 1 || draft.Corrections[0].Amount != 9 {
 			a.Errorf("these are drafted unasked: %+v", draft.Corrections)
 		}
-		if len(draft.Open) != 1 || draft.Open[0].Amount != 50 || draft.Open[0].Kind != audit.UnprovedCorrection {
+		if len(draft.Open) != 1 || draft.Open[0].Amount != 50 || draft.Open[0].Kind != recovery.UnprovedCorrection {
 			a.Errorf("the trustees are asked %+v", draft.Open)
 		}
 		a.runbook(warily)
@@ -317,7 +317,7 @@ func TestADuplicateThatTheTraderReturnedByHandCanBeWaived(t *testing.T) {
 	stage(t, 2, func(a attack) {
 		a.play(paidTwice + "purse")
 		a.pay(a.cai, a.purse(), price)
-		a.runbook(answering(audit.Waive, func(q audit.Question) bool { return q.Adjustment != nil }))
+		a.runbook(answering(recovery.Waive, func(q recovery.Question) bool { return q.Adjustment != nil }))
 		a.play("backup reopened:1 runbook")
 		a.has("the trader", 115, a.cai)
 		a.adaHas(985)

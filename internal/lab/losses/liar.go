@@ -5,9 +5,9 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -58,7 +58,7 @@ var lies = []lie{
 }
 
 // tryLies drafts a region's round again under each lie of each peer. A later page replaces the true one.
-func (w *world) tryLies(r *ledgertest.Region, confirmations []byte, truth *audit.Draft) {
+func (w *world) tryLies(r *ledgertest.Region, confirmations []byte, truth *recovery.Draft) {
 	for _, liar := range w.peersOf(r) {
 		for _, l := range lies {
 			told := slices.Clone(confirmations)
@@ -74,7 +74,7 @@ func (w *world) tryLies(r *ledgertest.Region, confirmations []byte, truth *audit
 }
 
 // judgeLie demands that a peer's word alone moves no money, and that trustees who take it lose a member no more than she sent there.
-func (w *world) judgeLie(name string, liar charter.RegionID, misled, truth *audit.Draft) {
+func (w *world) judgeLie(name string, liar charter.RegionID, misled, truth *recovery.Draft) {
 	for _, c := range misled.Corrections {
 		// A region that was robbed may disown whatever was signed since. The first load is older than any theft.
 		disowns := w.fate(liar).robbed && c.Remedy.UndoesForgery() && !(c.Purpose == uint8(certificate.Purse) && c.Index == 0)

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -77,30 +78,30 @@ func (w *world) signSwitch() bool {
 }
 
 // A policy is how the trustees answer what a draft asks them.
-type policy = func(audit.Question) audit.Answer
+type policy = func(recovery.Question) recovery.Answer
 
 // honestly believes every region, and lends whatever is lacking. But it spares Ada a load that she says she never sent.
-func (w *world) honestly(q audit.Question) audit.Answer {
+func (w *world) honestly(q recovery.Question) recovery.Answer {
 	c := q.Correction
-	if q.Kind == audit.UnprovedCorrection && c.Remedy == order.ChargePayer && c.Amount == forgedLoad && c.Purpose == uint8(certificate.Purse) {
+	if q.Kind == recovery.UnprovedCorrection && c.Remedy == order.ChargePayer && c.Amount == forgedLoad && c.Purpose == uint8(certificate.Purse) {
 		w.thief.waived = true
-		return audit.Waive
+		return recovery.Waive
 	}
-	if w.spares && q.Kind == audit.UnprovedCorrection && c.Remedy == order.ChargePayer && c.Purpose == uint8(certificate.Refund) {
-		return audit.Waive
+	if w.spares && q.Kind == recovery.UnprovedCorrection && c.Remedy == order.ChargePayer && c.Purpose == uint8(certificate.Refund) {
+		return recovery.Waive
 	}
-	if q.Kind == audit.DoubtedCharge && q.Amount == forgedLoad { // It was booked before the theft was known.
+	if q.Kind == recovery.DoubtedCharge && q.Amount == forgedLoad { // It was booked before the theft was known.
 		w.thief.waived = true
-		return audit.Honour
+		return recovery.Honour
 	}
-	if q.Kind == audit.ForgedPayment && w.honours {
-		return audit.Honour
+	if q.Kind == recovery.ForgedPayment && w.honours {
+		return recovery.Honour
 	}
-	return audit.ApproveAll(q)
+	return recovery.ApproveAll(q)
 }
 
 // warily takes nobody's word.
-func warily(audit.Question) audit.Answer { return audit.Undecided }
+func warily(recovery.Question) recovery.Answer { return recovery.Undecided }
 
 // confirmations returns every region's to every other.
 func (w *world) confirmations() (file []byte) {
@@ -112,13 +113,13 @@ func (w *world) confirmations() (file []byte) {
 	return file
 }
 
-func (w *world) draft(r *ledgertest.Region, confirmations []byte, decide policy) *audit.Draft {
-	var held audit.Confirmations
+func (w *world) draft(r *ledgertest.Region, confirmations []byte, decide policy) *recovery.Draft {
+	var held recovery.Confirmations
 	if len(confirmations) > 0 {
 		err := held.Add(w.Charter, confirmations)
 		demand(err == nil, "a confirmation cannot be read", err)
 	}
-	return must(audit.Round(context.Background(), w.Charter, r.ID, &held, r.Books, decide))
+	return must(recovery.Round(context.Background(), w.Charter, r.ID, &held, r.Books, decide))
 }
 
 // correct books one round for a region. If it is left half done, that is the first half of its corrections.
@@ -127,13 +128,13 @@ func (w *world) correct(r *ledgertest.Region, half bool) bool {
 		return len(w.bookRound(r, w.honestly).Orders("")) > 0
 	}
 	all := w.draft(r, w.confirmations(), w.honestly).Corrections
-	for _, reconcile := range audit.Orders(all[:len(all)/2], "half") {
+	for _, reconcile := range recovery.Orders(all[:len(all)/2], "half") {
 		w.book(r, reconcile)
 	}
 	return len(all) > 1
 }
 
-func (w *world) bookRound(r *ledgertest.Region, decide policy) *audit.Draft {
+func (w *world) bookRound(r *ledgertest.Region, decide policy) *recovery.Draft {
 	confirmations := w.confirmations()
 	draft := w.draft(r, confirmations, decide)
 	if w.liars {
@@ -150,8 +151,8 @@ func (w *world) bookRound(r *ledgertest.Region, decide policy) *audit.Draft {
 }
 
 // judgeCollections demands that the region which holds a purse does not think its recovery over while home can collect what came back.
-func (w *world) judgeCollections(r *ledgertest.Region, confirmations []byte, draft *audit.Draft) {
-	if r.ID == home && slices.ContainsFunc(draft.Drafted, func(q audit.Question) bool { return q.Kind == audit.PurseDebt }) {
+func (w *world) judgeCollections(r *ledgertest.Region, confirmations []byte, draft *recovery.Draft) {
+	if r.ID == home && slices.ContainsFunc(draft.Drafted, func(q recovery.Question) bool { return q.Kind == recovery.PurseDebt }) {
 		theirs := w.draft(w.region(holder), confirmations, warily)
 		demand(!theirs.Final() || len(theirs.Uncollected) > 0, "money: a recovery ends with a debt that home can collect")
 	}

@@ -171,26 +171,6 @@ func (p *Port) idle(ctx context.Context) bool {
 	return !releasable && len(manifest.Unsettled) == 0
 }
 
-// Confirmations returns each region's whole confirmation to the other.
-func (n *Network) Confirmations() *audit.Confirmations {
-	var held audit.Confirmations
-	for i, port := range n.Ports {
-		for _, outward := range []bool{true, false} {
-			for page := (ledger.Page{Peer: charter.RegionID(2 - i), Outward: outward}); ; {
-				unsigned, _, err := port.Node.Confirmation(page)
-				if err != nil {
-					break
-				}
-				sealed, err := port.Node.Confirm(nodetest.Patience(n.t), page)
-				Check(n.t, err)
-				Check(n.t, held.Add(port.Node.Charter(), sealed))
-				page.First = unsigned.Covers.End
-			}
-		}
-	}
-	return &held
-}
-
 // Resume takes up where the network was stopped: it gives the orders, unloads the drive at each
 // port, and settles. It returns the answers, and then what Books does.
 func (n *Network) Resume(orders [][]byte) (ending []string) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -35,11 +35,11 @@ func (w *world) settleCases() {
 }
 
 // bookRound does what "islandline corrections --backup" does, and has the trustees order that.
-func (r *region) bookRound(held *audit.Confirmations) (final bool) {
-	var round *audit.Draft
+func (r *region) bookRound(held *recovery.Confirmations) (final bool) {
+	var round *recovery.Draft
 	r.witness.look(func(view *store.View) {
 		var err error
-		round, err = audit.Round(context.Background(), r.charter, r.id, held, view, audit.ApproveAll)
+		round, err = recovery.Round(context.Background(), r.charter, r.id, held, view, recovery.ApproveAll)
 		r.must(err, "drafting")
 	})
 	if len(round.Corrections)+len(round.Plan.Others) > 0 {
@@ -59,8 +59,8 @@ func (r *region) bookRound(held *audit.Confirmations) (final bool) {
 }
 
 // confirmations gathers whatever can be confirmed just now, at both ends of some regions' trade.
-func (w *world) confirmations(of ...*region) *audit.Confirmations {
-	var held audit.Confirmations
+func (w *world) confirmations(of ...*region) *recovery.Confirmations {
+	var held recovery.Confirmations
 	for _, r := range of {
 		for _, peer := range w.regions {
 			if peer != r {
@@ -75,9 +75,9 @@ func (w *world) confirmations(of ...*region) *audit.Confirmations {
 }
 
 // correct has the trustees order the corrections that the confirmations call for.
-func (r *region) correct() audit.Plan {
+func (r *region) correct() recovery.Plan {
 	r.awaitAll()
-	plan := audit.Corrections(r.charter, r.id, r.confirmations(r))
+	plan := recovery.Corrections(r.charter, r.id, r.confirmations(r))
 	if len(plan.Missing) > 0 {
 		r.note("confirmation missing", plan.Missing)
 	}
@@ -85,7 +85,7 @@ func (r *region) correct() audit.Plan {
 		r.fail("P8: no region lies, and yet r%d disputes %+v", r.id, plan.Disputed)
 	}
 	// No region here is captured, so the trustees take each one's word.
-	for _, reconcile := range audit.Orders(slices.Concat(plan.Corrections, plan.Unproved), "forgotten") {
+	for _, reconcile := range recovery.Orders(slices.Concat(plan.Corrections, plan.Unproved), "forgotten") {
 		r.reconcile(reconcile)
 		for _, c := range reconcile.Exports {
 			r.note(remedies[c.Remedy], c)
@@ -98,7 +98,7 @@ func (r *region) correct() audit.Plan {
 }
 
 // confirm adds the pages that three of the region's nodes will sign.
-func (r *region) confirm(to *region, held *audit.Confirmations) {
+func (r *region) confirm(to *region, held *recovery.Confirmations) {
 	for _, outward := range []bool{true, false} {
 		page := ledger.Page{Peer: to.id, Outward: outward}
 		for failures := 0; ; {

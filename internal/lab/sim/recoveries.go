@@ -12,9 +12,9 @@ import (
 
 const recoveryChance = 25 // percent
 
-// A recovery is the last act: regions lose their past, one after another, while
+// A disaster is the last act: regions lose their past, one after another, while
 // boats are at sea, and the trustees put it right with the product's own sums.
-type recovery struct {
+type disaster struct {
 	*world
 	// backups are all that each region has made in this act. Any may be restored, even
 	// one from a history that has since been lost.
@@ -27,29 +27,29 @@ type recovery struct {
 
 func (w *world) recoverByHand() {
 	w.settings.Wishes = append(w.settings.Wishes, "export", "purse", "purse", "standing", "cap", "cancel", "invitation")
-	rec := &recovery{world: w, backups: map[*region][][]byte{}}
-	rec.mingle()
+	d := &disaster{world: w, backups: map[*region][][]byte{}}
+	d.mingle()
 	for _, r := range w.regions {
 		if w.chance(50) {
 			w.await(r.issue(opening)) // so that the treasury has something to stand in with
 		}
-		rec.backUp(r)
+		d.backUp(r)
 	}
 	stricken := w.anyRegion()
 	for disasters := w.between(1, 3); disasters > 0; disasters-- {
 		if w.chance(40) {
-			rec.spendAGiftAbroad(stricken)
+			d.spendAGiftAbroad(stricken)
 		}
-		rec.mingle()
-		rec.lose(stricken)
-		rec.reopen(stricken)
+		d.mingle()
+		d.lose(stricken)
+		d.reopen(stricken)
 		if w.chance(50) {
-			rec.backUp(w.anyRegion())
+			d.backUp(w.anyRegion())
 		}
 		stricken = pick(w, stricken, w.anyRegion())
 	}
-	for len(rec.atSea) > 0 {
-		rec.landABoat()
+	for len(d.atSea) > 0 {
+		d.landABoat()
 	}
 	w.settle()
 	for _, r := range w.regions {
@@ -66,45 +66,45 @@ func (w *world) recoverByHand() {
 	w.note("recovered by hand")
 }
 
-func (rec *recovery) backUp(r *region) {
-	rec.awaitAll()
-	rec.backups[r] = append(rec.backups[r], r.takeBackup(r.anyMember().boot.Store))
+func (d *disaster) backUp(r *region) {
+	d.awaitAll()
+	d.backups[r] = append(d.backups[r], r.takeBackup(r.anyMember().boot.Store))
 }
 
 // mingle lets members trade while only some of the boats come in.
-func (rec *recovery) mingle() {
-	r := rec.anyRegion()
-	rec.payAlong(route{r, r.anyOther()})
-	if rec.chance(40) { // If this is forgotten, not even the treasury can pay it back.
-		rec.await(r.issue(50 * opening))
+func (d *disaster) mingle() {
+	r := d.anyRegion()
+	d.payAlong(route{r, r.anyOther()})
+	if d.chance(40) { // If this is forgotten, not even the treasury can pay it back.
+		d.await(r.issue(50 * opening))
 		windfall := order.Pay{To: charter.Address{Region: r.anyOther().id, Account: 1}, Amount: 50 * opening}
-		rec.await(r.give(charter.Treasury, windfall, rec.network.Regions[r.id].Treasurer))
+		d.await(r.give(charter.Treasury, windfall, d.network.Regions[r.id].Treasurer))
 	}
-	for range rec.between(1, 4) {
-		for range rec.IntN(12) {
-			rec.anyRegion().wish()
+	for range d.between(1, 4) {
+		for range d.IntN(12) {
+			d.anyRegion().wish()
 		}
-		rec.pass(second / 4)
-		if rec.chance(60) {
-			rec.voyage(5 * second)
+		d.pass(second / 4)
+		if d.chance(60) {
+			d.voyage(5 * second)
 		}
-		rec.atSea = append(rec.atSea, rec.anyRegion().anyMember().load())
-		rec.landABoat()
+		d.atSea = append(d.atSea, d.anyRegion().anyMember().load())
+		d.landABoat()
 	}
-	rec.awaitAll()
+	d.awaitAll()
 }
 
 // spendAGiftAbroad has a member export more than any backup says that they had.
-func (rec *recovery) spendAGiftAbroad(r *region) {
+func (d *disaster) spendAGiftAbroad(r *region) {
 	const gift = 20 * opening
 	member, found := r.oldestMember()
 	if !found {
 		return
 	}
-	rec.await(r.issue(gift))
-	rec.await(r.give(charter.Treasury, order.Pay{To: charter.Address{Region: r.id, Account: member.ID}, Amount: gift}, rec.network.Regions[r.id].Treasurer))
-	rec.await(r.give(member.ID, order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: gift}, r.secretOf(member)))
-	rec.voyage(5 * second)
+	d.await(r.issue(gift))
+	d.await(r.give(charter.Treasury, order.Pay{To: charter.Address{Region: r.id, Account: member.ID}, Amount: gift}, d.network.Regions[r.id].Treasurer))
+	d.await(r.give(member.ID, order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: gift}, r.secretOf(member)))
+	d.voyage(5 * second)
 }
 
 // oldestMember may find none: a region can be restored from before it opened any account.
@@ -122,15 +122,15 @@ func (r *region) oldestMember() (oldest ledger.Account, found bool) {
 }
 
 // landABoat may have one of the drives at sea unloaded, at one port. It sails on to others.
-func (rec *recovery) landABoat() {
-	if len(rec.atSea) == 0 || rec.chance(40) {
+func (d *disaster) landABoat() {
+	if len(d.atSea) == 0 || d.chance(40) {
 		return
 	}
-	i, unloaded := rec.IntN(len(rec.atSea)), false
-	rec.anyRegion().anyMember().unload(rec.atSea[i], func() { unloaded = true })
-	rec.until(5*second, func() bool { return unloaded })
-	if rec.chance(60) {
-		rec.atSea = slices.Delete(rec.atSea, i, i+1)
+	i, unloaded := d.IntN(len(d.atSea)), false
+	d.anyRegion().anyMember().unload(d.atSea[i], func() { unloaded = true })
+	d.until(5*second, func() bool { return unloaded })
+	if d.chance(60) {
+		d.atSea = slices.Delete(d.atSea, i, i+1)
 	}
 }
 
@@ -142,56 +142,56 @@ func (w *world) awaitAll() {
 
 // lose cuts the region's power with orders in its log, and founds it again from a
 // backup or from what one disk held.
-func (rec *recovery) lose(r *region) {
-	rec.atSea = append(rec.atSea, r.anyMember().load())
-	for range rec.IntN(6) {
+func (d *disaster) lose(r *region) {
+	d.atSea = append(d.atSea, r.anyMember().load())
+	for range d.IntN(6) {
 		r.wish()
 	}
-	rec.pass(rec.between(0, 4*(rec.settings.Latency+rec.settings.DiskLatency)))
+	d.pass(d.between(0, 4*(d.settings.Latency+d.settings.DiskLatency)))
 	for _, m := range r.serving() {
 		m.crash(true)
 	}
-	r.kept, r.keptOffsets = pick(rec.world, rec.backups[r]...), r.agreedOffsets()
-	if rec.chance(30) {
+	r.kept, r.keptOffsets = pick(d.world, d.backups[r]...), r.agreedOffsets()
+	if d.chance(30) {
 		r.kept = r.salvageDisks()
 	}
-	rec.errands = slices.DeleteFunc(rec.errands, func(e *errand) bool {
+	d.errands = slices.DeleteFunc(d.errands, func(e *errand) bool {
 		if e.region == r {
 			e.answer = &replica.Answer{Err: replica.ErrUnknown}
-			rec.forgotten = append(rec.forgotten, e)
+			d.forgotten = append(d.forgotten, e)
 		}
 		return e.region == r
 	})
-	rec.books.strike(r.id)
+	d.books.strike(r.id)
 	r.restore()
 	r.witness.look(func(view *store.View) { r.loss = view.Totals().Loss })
 }
 
 // reopen follows the manual, though the trustees may not wait for any other region.
-func (rec *recovery) reopen(r *region) {
+func (d *disaster) reopen(r *region) {
 	fence := r.restartBehindFence()
-	rec.landABoat()
-	if rec.chance(50) {
-		rec.await(r.setCap(r.anyOther(), pick[charter.Amount](rec.world, 0, 40)))
+	d.landABoat()
+	if d.chance(50) {
+		d.await(r.setCap(r.anyOther(), pick[charter.Amount](d.world, 0, 40)))
 	}
-	if rec.chance(70) {
-		pick(rec.world, r.anyOther().press, func() { rec.voyage(5 * second) })()
-		rec.until(20*second, rec.allAmended)
-		rec.landABoat()
+	if d.chance(70) {
+		pick(d.world, r.anyOther().press, func() { d.voyage(5 * second) })()
+		d.until(20*second, d.allAmended)
+		d.landABoat()
 		r.correct()
 	}
 	r.reconcile(order.Reconcile{Fence: fence})
-	for _, lost := range rec.forgotten {
-		if lost.region == r && rec.chance(30) {
+	for _, lost := range d.forgotten {
+		if lost.region == r && d.chance(30) {
 			again := &errand{region: r, signed: lost.signed}
 			r.witness.errands[string(replica.ProposeOrders(lost.signed))] = again
 			again.send()
 		}
 	}
-	rec.pass(second)
+	d.pass(second)
 	// Meanwhile stranded exports are being asked about, and answered.
-	for range rec.IntN(3) {
-		rec.voyage(5 * second)
+	for range d.IntN(3) {
+		d.voyage(5 * second)
 		r.correct()
 	}
 }

@@ -141,7 +141,7 @@ func (s *story) tell() {
 	s.Settle()
 
 	fence := s.restore(before.Bytes())
-	due := audit.Corrections(s.Ports[0].Node.Charter(), 1, s.Confirmations()).Corrections
+	due := audit.Corrections(s.Ports[0].Node.Charter(), 1, s.confirmations()).Corrections
 	if len(due) != 4 {
 		s.Fatalf("the corrections are %+v", due)
 	}
@@ -204,4 +204,24 @@ func TestMakeTheStoppedNetwork(t *testing.T) {
 	s.check(packed.AddFS(os.DirFS(kept)))
 	s.check(packed.Close())
 	s.check(os.WriteFile(*to, archive.Bytes(), 0o644))
+}
+
+// confirmations returns each region's whole confirmation to the other.
+func (s *story) confirmations() *audit.Confirmations {
+	var held audit.Confirmations
+	for i, port := range s.Ports {
+		for _, outward := range []bool{true, false} {
+			for page := (ledger.Page{Peer: charter.RegionID(2 - i), Outward: outward}); ; {
+				unsigned, _, err := port.Node.Confirmation(page)
+				if err != nil {
+					break
+				}
+				sealed, err := port.Node.Confirm(nodetest.Patience(s), page)
+				s.check(err)
+				s.check(held.Add(port.Node.Charter(), sealed))
+				page.First = unsigned.Covers.End
+			}
+		}
+	}
+	return &held
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -330,3 +331,5 @@ func (d *disaster) enact(change charter.Amendment) {
 	}
 	d.Charter = amended
 }
+
+var approveAll = audit.ApproveAll

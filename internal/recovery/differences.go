@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -24,60 +25,6 @@ type Forgery struct {
 	Correction order.ExportCorrection
 }
 
-// past is what has befallen a region, as indexes of its streams with one peer.
-type past struct {
-	forgotBelow, robbedBelow uint64
-	// doubtedBelow is where its keys were last made void, other than by a mere restore.
-	doubtedBelow uint64
-}
-
-func pastOf(known *charter.Charter, region, peer charter.RegionID) (p past) {
-	for c := range known.History() {
-		before := c.At(max(c.Number, 1) - 1).Region(region)
-		after := c.Region(region)
-		if before == nil || c.Region(peer) == nil || after.Generation == before.Generation {
-			continue
-		}
-		floor := certificate.Floor(after.Generation + c.Region(peer).Generation)
-		newKeys := after.Epoch != before.Epoch
-		if newKeys {
-			p.robbedBelow = max(p.robbedBelow, floor)
-		}
-		if newKeys || after.FirstEpoch != before.FirstEpoch && c.MadeBy().Fence == 0 {
-			p.doubtedBelow = max(p.doubtedBelow, floor)
-		}
-		if !newKeys || c.MadeBy().Fence != 0 {
-			p.forgotBelow = max(p.forgotBelow, floor)
-		}
-	}
-	return p
-}
-
-// restarts are all the places in a region's streams with one peer at which it lost history, or its keys were made void.
-type restarts struct{ losses, cures []uint64 }
-
-func restartsOf(known *charter.Charter, region, peer charter.RegionID) (r restarts) {
-	for c := range known.History() {
-		before := c.At(max(c.Number, 1) - 1).Region(region)
-		if before != nil && before.Generation != c.Region(region).Generation {
-			p := pastOf(c, region, peer)
-			r.losses = append(r.losses, p.forgotBelow)
-			r.cures = append(r.cures, p.doubtedBelow)
-		}
-	}
-	return r
-}
-
-// lastBy returns the last of some places that is not above a rank, or zero.
-func lastBy(places []uint64, rank uint64) (last uint64) {
-	for _, place := range places {
-		if place <= rank {
-			last = max(last, place)
-		}
-	}
-	return last
-}
-
 // A cause is why a region's books belie what the peer was told in its name.
 type cause uint8
 
@@ -88,8 +35,8 @@ const (
 	neither // The trustees have said of no such thing.
 )
 
-func (p past) cause(export certificate.Entry) cause {
-	forgot, robbed := export.Index < p.forgotBelow, export.Index < p.robbedBelow
+func causeOf(p audit.Past, export certificate.Entry) cause {
+	forgot, robbed := export.Index < p.ForgotBelow, export.Index < p.RobbedBelow
 	switch {
 	case forgot && robbed:
 		return either
@@ -210,19 +157,19 @@ func earlier(a, b *certificate.Entry) (_, _ *certificate.Entry) {
 // compare takes an export as its source and its destination have it; either may lack it. Each
 // difference is one side's alone. An export in flight is neither's, since the destination will
 // answer from its books.
-func compare(sent, credited *certificate.Entry, source, destination past) (d difference, differ bool) {
+func compare(sent, credited *certificate.Entry, source, destination audit.Past) (d difference, differ bool) {
 	refunded := sent != nil && credited != nil && sent.State == certificate.Returned
 	switch {
-	case sent == nil && source.cause(*credited) == forged:
+	case sent == nil && causeOf(source, *credited) == forged:
 		return difference{Entry: *credited, remedy: order.UndoCredit, cause: forged}, true
 	case sent == nil:
-		return difference{Entry: *credited, remedy: order.ChargePayer, cause: source.cause(*credited)}, true
-	case refunded && destination.cause(*sent) == forged:
+		return difference{Entry: *credited, remedy: order.ChargePayer, cause: causeOf(source, *credited)}, true
+	case refunded && causeOf(destination, *sent) == forged:
 		return difference{Entry: *sent, remedy: order.UndoRefund, cause: forged}, true
 	case refunded:
-		return difference{Entry: *credited, remedy: order.ChargePayee, cause: destination.cause(*sent)}, true
+		return difference{Entry: *credited, remedy: order.ChargePayee, cause: causeOf(destination, *sent)}, true
 	case credited == nil && sent.State == certificate.Paid:
-		return difference{Entry: *sent, remedy: order.CreditPayee, cause: destination.cause(*sent)}, true
+		return difference{Entry: *sent, remedy: order.CreditPayee, cause: causeOf(destination, *sent)}, true
 	}
 	return difference{}, false
 }
@@ -268,7 +215,7 @@ type datedCure struct {
 func datedCures(known *charter.Charter, region, peer charter.RegionID) (cures []datedCure) {
 	for c := range known.History() {
 		if c.Cured() == region {
-			cures = append(cures, datedCure{pastOf(c, region, peer).robbedBelow, c.MadeBy().StolenSince})
+			cures = append(cures, datedCure{audit.PastOf(c, region, peer).RobbedBelow, c.MadeBy().StolenSince})
 		}
 	}
 	return cures

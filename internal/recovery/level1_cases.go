@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -16,11 +17,11 @@ import (
 // Where only one was, the payee's region finishes the job.
 
 // allowForLevel1 goes through the whole history, if it may have a correction of that level. A later one may have taken its row.
-func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
-	past := newDeep(j.known.At(0), books)
+func (j *judge) allowForLevel1(ctx context.Context, books audit.Books) error {
+	past := audit.NewLevel1Allowances(j.known.At(0), books)
 	corrected := j.view.Corrected()
 	if len(corrected) > 0 && !j.known.At(0).Switched() {
-		j.partial = j.partial || !ledger.InReach(func() { past.read(ctx) })
+		j.partial = j.partial || !ledger.InReach(func() { past.Read(ctx) })
 	}
 	voided := map[ledger.CaseKey]charter.Amount{}
 	for peer, with := range j.plan.compared {
@@ -34,37 +35,37 @@ func (j *judge) allowForLevel1(ctx context.Context, books Books) error {
 		if !d.OfPayee() {
 			continue
 		}
-		d.spared = past.level1.spared[payment{d.Account, d.Peer, d.Payment.Number, d.Payment.Mark}]
+		d.spared = past.Spared(d.CaseKey)
 		d.voided = min(voided[ledger.CaseKey{Peer: d.Peer, Payment: d.Payment}], d.refunded)
 		d.refunded -= d.voided
-		if passed := past.level1.settled[d.sale]; len(passed) > 0 {
+		if passed := past.Settled(d.sale.home, d.sale.payee, d.sale.amount, d.sale.name); len(passed) > 0 {
 			j.addPassedOn(d, passed)
 			d.closed, d.taken = d.closed || d.stands, 0 // The purse's payment stands for the sale, so there is nothing to honour.
 		}
 	}
 	sentHome := j.sentHomeByCorrections(corrected)
-	for id, uncharged := range past.level1.uncharged {
-		j.addForgedMoney(id, uncharged, sentHome[id], past.account(id).purse.histories)
+	for id, uncharged := range past.Uncharged() {
+		j.addForgedMoney(id, uncharged, sentHome[id], past.KeyHistories(id))
 	}
 	return ctx.Err()
 }
 
 // addPassedOn has a purse owe what it was given of a payment, for as long as that does not stand. This is a deal of
 // its own, under a number that no line has, so that it leaves the payee no more to refund of the purse's payment.
-func (j *judge) addPassedOn(of *deal, passed []passedOn) {
+func (j *judge) addPassedOn(of *deal, passed []audit.PassedOn) {
 	for _, p := range passed {
-		if p.credit != (payment{of.Account, of.Peer, of.Payment.Number, of.Payment.Mark}) {
+		if !p.IsOf(of.CaseKey) {
 			continue
 		}
-		name := charter.PaymentName{Source: j.region, Number: forgedMoney - p.line}
-		d := j.of(ledger.CaseKey{Account: of.Account, Peer: j.region, Payment: name}, p.purse)
+		name := charter.PaymentName{Source: j.region, Number: forgedMoney - p.Line}
+		d := j.of(ledger.CaseKey{Account: of.Account, Peer: j.region, Payment: name}, p.Purse)
 		if !d.touched {
 			d.touched, d.record = true, j.view.Case(d.CaseKey)
 			d.sent, d.closed = d.record.Paid, d.record.Waived > 0
 		}
 		d.waits = cmp.Or(d.waits, j.waits(of))
 		if !of.stands && !of.closed {
-			d.sent = bounded(d.sent + p.amount)
+			d.sent = bounded(d.sent + p.Amount)
 		}
 	}
 }

@@ -1,7 +1,8 @@
-package audit
+package recovery
 
 import (
 	"kestrelsound.coop/islandline/certificate"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"

@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"crypto/sha256"

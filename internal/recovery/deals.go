@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"cmp"
@@ -319,4 +319,21 @@ func (ds *deals) inOrder() []*deal {
 			cmp.Compare(a.Account, b.Account), cmp.Compare(a.Peer, b.Peer), cmp.Compare(a.Payment.Source, b.Payment.Source),
 			cmp.Compare(a.Payment.Number, b.Payment.Number), cmp.Compare(a.Payment.Mark, b.Payment.Mark))
 	})
+}
+
+// A sale is what a member owes for one till's code.
+type sale struct {
+	home   charter.Address
+	payee  charter.AccountID
+	amount charter.Amount
+	name   uint64
+}
+
+// bounded keeps a sum of amounts that may be forged from overflowing.
+func bounded(sum charter.Amount) charter.Amount {
+	return max(-charter.MaxAmount, min(sum, charter.MaxAmount))
+}
+
+func isLoad(purpose certificate.Purpose) bool {
+	return purpose == certificate.Purse || purpose == certificate.Grant
 }

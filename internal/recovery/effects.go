@@ -1,10 +1,11 @@
-package audit
+package recovery
 
 import (
 	"cmp"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -35,7 +36,7 @@ type Effect struct {
 }
 
 // Effects returns the greatest gain first. Without books it finds no debts.
-func Effects(corrections []order.ExportCorrection, books Books) (effects []Effect) {
+func Effects(corrections []order.ExportCorrection, books audit.Books) (effects []Effect) {
 	places := map[Party]int{}
 	for _, c := range corrections {
 		party, change := PartyTo(c), -c.Amount
@@ -61,7 +62,7 @@ func Effects(corrections []order.ExportCorrection, books Books) (effects []Effec
 	return effects
 }
 
-func (p Party) holds(books Books) charter.Amount {
+func (p Party) holds(books audit.Books) charter.Amount {
 	view := ledger.View{Reader: books}
 	account := view.Successor(p.Account)
 	if p.Home.Region != 0 {

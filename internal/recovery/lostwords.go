@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -35,12 +36,12 @@ func (w lostWords) notePurse(account charter.AccountID, openedBefore uint64, pro
 }
 
 // readLostWords goes through the slices that come with a peer's inward pages.
-func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostWords, []Missing) {
+func readLostWords(known *charter.Charter, ours audit.Past, theirs []filedPage) (lostWords, []Missing) {
 	words := lostWords{map[charter.AccountID]lostPurse{}, map[charter.AccountID][]charter.KeyHash{}, map[charter.AccountID][]charter.KeyHash{}}
 	pages := cursor{known: known, unread: theirs}
 	var verifier certificate.Verifier
 	var own certificate.Slice
-	for ours.forgotBelow > 0 && len(pages.unread) > 0 {
+	for ours.ForgotBelow > 0 && len(pages.unread) > 0 {
 		pages.turnPage()
 		if pages.missing != nil {
 			break
@@ -52,11 +53,11 @@ func readLostWords(known *charter.Charter, ours past, theirs []filedPage) (lostW
 			stream := own.Stream()
 			addressed := stream.Source == pages.page.Peer && stream.Destination == pages.page.Region
 			first := own.Records().First
-			if !addressed || first >= ours.forgotBelow {
+			if !addressed || first >= ours.ForgotBelow {
 				continue
 			}
 			// A cure says all true words again, but a loss may have come before they arrived.
-			words.add(&own, first < ours.robbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch)
+			words.add(&own, first < ours.RobbedBelow || own.Checkpoint().Epoch < known.Region(stream.Source).FirstEpoch)
 		}
 	}
 	return words, pages.missing

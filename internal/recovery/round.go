@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -63,7 +64,7 @@ var ErrNotSwitched = errors.New("the network has not switched to level 2, and th
 
 // Round works out what a region should book next. Books are the region's own, such as a backup that
 // has passed the deep audit. Without them it drafts only corrections. Decide gives the trustees' answers.
-func Round(ctx context.Context, known *charter.Charter, region charter.RegionID, held *Confirmations, books Books, decide func(Question) Answer) (*Draft, error) {
+func Round(ctx context.Context, known *charter.Charter, region charter.RegionID, held *Confirmations, books audit.Books, decide func(Question) Answer) (*Draft, error) {
 	if !known.Switched() {
 		return nil, ErrNotSwitched
 	}
@@ -164,7 +165,7 @@ func (d *Draft) draftCorrections(region charter.RegionID) {
 	d.Reconciled = slices.DeleteFunc(slices.Clone(d.Plan.Unreconciled), func(pair order.Pair) bool { return open[pair.Peer] })
 }
 
-func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Confirmations, books Books) error {
+func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Confirmations, books audit.Books) error {
 	view := ledger.View{Reader: books}
 	owed, err := Cases(ctx, known, books, &d.Plan)
 	if err != nil {
@@ -191,7 +192,7 @@ func (d *Draft) draftCases(ctx context.Context, known *charter.Charter, held *Co
 	return nil
 }
 
-func (d *Draft) draftCase(books Books, c Case) {
+func (d *Draft) draftCase(books audit.Books, c Case) {
 	view := ledger.View{Reader: books}
 	if peer, abroad := view.Peer(c.Other.Region); abroad && peer.Halted() && c.Adjustment.Kind == order.Settle {
 		c.Waits = "a stream with that region is halted"

@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -34,7 +35,7 @@ type Case struct {
 }
 
 // Unaudited are books that the deep audit could not check, since they lack a volume. Nothing that rests on them is proved.
-type Unaudited struct{ Books }
+type Unaudited struct{ audit.Books }
 
 // Owed is what a region's members owe.
 type Owed struct {
@@ -48,7 +49,7 @@ type Owed struct {
 }
 
 // Cases works from a region's books, and from the confirmations that a plan was made from. It changes nothing, and fails only if ctx ends.
-func Cases(ctx context.Context, known *charter.Charter, books Books, plan *Plan) (Owed, error) {
+func Cases(ctx context.Context, known *charter.Charter, books audit.Books, plan *Plan) (Owed, error) {
 	j := &judge{deals: readDeals(known, ledger.View{Reader: books}), known: known, plan: plan}
 	_, unaudited := books.(Unaudited)
 	j.partial = j.partial || unaudited

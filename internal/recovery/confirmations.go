@@ -1,4 +1,4 @@
-package audit
+package recovery
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 )
 
 // Confirmations are the verified pages of some regions' confirmations. A region's list all
@@ -75,7 +76,7 @@ func readPage(known *charter.Charter, file io.ReaderAt, offset int64) (read *pag
 // confirmed is all that one region's books say of its closed trade with another.
 type confirmed struct {
 	exports, imports []filedPage
-	past             past // of the region whose books these are
+	past             audit.Past // of the region whose books these are
 	cures            []datedCure
 }
 
@@ -104,7 +105,7 @@ func (c *Confirmations) books(known *charter.Charter, from, of charter.RegionID)
 	if len(outward)+len(inward) == 0 {
 		return books, []Missing{{from, of, why}}
 	}
-	books.past = pastOf(known, from, of)
+	books.past = audit.PastOf(known, from, of)
 	books.cures = datedCures(known, from, of)
 	var exportsEnd, importsEnd uint64
 	books.exports, exportsEnd = join(outward)

@@ -1,10 +1,11 @@
-package audit
+package recovery
 
 import (
 	"maps"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -12,8 +13,8 @@ import (
 
 // allowForTakingBack keeps out of dispute a refund that this region signed for and no longer lists, though it
 // has lost nothing. It took that back when the source forgot it, and a later restore there has remembered it.
-func (d *difference) allowForTakingBack(source past) {
-	if d.cause == neither && d.proved && d.Purpose == certificate.Refund && d.Index < source.forgotBelow {
+func (d *difference) allowForTakingBack(source audit.Past) {
+	if d.cause == neither && d.proved && d.Purpose == certificate.Refund && d.Index < source.ForgotBelow {
 		d.cause = forgotten
 		d.doubt("an earlier correction took that refund back")
 	}
