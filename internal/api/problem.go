@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/follower"
 	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -104,7 +105,7 @@ func (s *Server) problemOf(err error) *problem {
 		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
 	}
 	switch {
-	case errors.Is(err, node.ErrUnconfirmed):
+	case errors.Is(err, follower.ErrUnconfirmed):
 		return refuse(client.CodeNotCopied, "the order has been applied, but the backup follower is not known to have it, so a restore of the region may undo it").
 			hint("tell the region's operator, and send exactly the same again once the follower is back")
 	case errors.Is(err, replica.ErrUnknown), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):

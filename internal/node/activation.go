@@ -34,6 +34,6 @@ func (n *Node) Activate(ctx context.Context) error {
 	if _, err := n.runner.Propose(ctx, replica.ProposeActivation(charter.NewestLevel, nil), consensus.Urgent); err != nil {
 		return replica.ErrUnknown
 	}
-	_ = n.recordFollower(ctx) // The grant holds until the leader has done so.
+	_ = n.RecordFollower(ctx) // The grant holds until the leader has done so.
 	return nil
 }

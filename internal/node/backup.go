@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -292,4 +293,13 @@ func restore(config Config, backup io.Reader, then func(*store.Store) error) err
 		return errors.Join(err, os.RemoveAll(config.Dir().Store())) // so that it can be tried again
 	}
 	return nil
+}
+
+// FenceStatus returns nil unless the region is behind the fence of a restore.
+func (n *Node) FenceStatus() *client.Fence {
+	fence := n.Fence()
+	if !fence.Up {
+		return nil
+	}
+	return &client.Fence{Number: fence.Number, Generation: fence.Generation, WaitSeconds: int64(fence.WaitSeconds(n.Elapsed()))}
 }

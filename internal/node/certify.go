@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/follower"
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
@@ -20,15 +21,15 @@ const signingAttempts = 3
 //
 // With replica.ErrNotCopied it may return earlier ones. The caller must then see that no export passes its cancel.
 func (n *Node) Certify(ctx context.Context, streams ...certificate.Stream) (signed []certificate.SignedCheckpoint, err error) {
-	if n.isContradicted() {
-		return nil, ErrContradicted
+	if n.IsContradicted() {
+		return nil, follower.ErrContradicted
 	}
 	for range signingAttempts {
 		if signed, err = n.certify(ctx, streams); err == nil || errors.Is(err, replica.ErrNotCopied) {
 			break
 		}
 	}
-	if errors.Is(err, replica.ErrNotCopied) && !n.isContradicted() {
+	if errors.Is(err, replica.ErrNotCopied) && !n.IsContradicted() {
 		signed = n.copiedCheckpoints(streams)
 	}
 	return signed, err
@@ -59,7 +60,7 @@ func (n *Node) certify(ctx context.Context, streams []certificate.Stream) ([]cer
 	}
 	for i, checkpoint := range stale {
 		checkpoint.Quorum = quorums[i]
-		n.following.withheld.Delete(checkpoint.Stream)
+		n.withheld.Delete(checkpoint.Stream)
 		n.certified.Store(checkpoint.Stream, *checkpoint)
 	}
 	return signed, nil

@@ -16,6 +16,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica/agreement"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -98,7 +99,11 @@ func (n *Node) CheckFiles() error { return n.config.files.Check() }
 
 // PretendRunFor makes a region that knows of no backup so much older.
 func (n *Node) PretendRunFor(age time.Duration) {
-	n.backupNotes.notes.Store(&backupNotes{Made: backupMade{Elapsed: -age.Milliseconds()}})
+	notes := fmt.Appendf(nil, `{"made":{"elapsed":%d}}`, -age.Milliseconds())
+	if err := durable.WriteFile(filepath.Join(n.config.HomeDir, "backups.json"), notes, 0o600); err != nil {
+		panic(err)
+	}
+	n.LoadNotes()
 }
 
 // Flood has the node preverify the orders of this one's payer, as after a flood of copies.

@@ -3,15 +3,18 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/node/follower"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
 )
 
 func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	n := &Node{Replica: replicatest.Lone(f), life: context.Background()}
+	n.Tracker = follower.NewTracker(n.life, follower.Config{HomeDir: f.TempDir()}, n.Replica, nil, followerHost{n}, slog.Default())
 	n.donor = repair.NewDonor(n.Replica)
 	checkpoint, _ := n.Checkpoint(certificate.Stream{Source: 1, Destination: 2, Kind: certificate.Exports})
 	notes := []certificate.Note{checkpoint}

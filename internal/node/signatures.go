@@ -10,6 +10,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/node/follower"
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
@@ -27,7 +28,7 @@ func (n *Node) signForOthers(ctx context.Context, notes []certificate.Note) ([]c
 	if len(notes) == 0 {
 		return nil, nil
 	}
-	if err := n.awaitFollower(ctx, n.Store.Applied().Index, 0); err != nil && !errors.Is(err, errFollowerBehind) {
+	if err := n.AwaitFollower(ctx, n.Store.Applied().Index, 0); err != nil && !errors.Is(err, follower.ErrBehind) {
 		return nil, err
 	}
 	quorums, err := n.gatherSignatures(ctx, notes)
@@ -35,7 +36,7 @@ func (n *Node) signForOthers(ctx context.Context, notes []certificate.Note) ([]c
 		return nil, err
 	}
 	applied := n.Store.Applied().Index
-	if err := n.outwaitFollower(ctx, applied); err != nil {
+	if err := n.OutwaitFollower(ctx, applied); err != nil {
 		n.withholdCheckpoints(notes, quorums, applied)
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (n *Node) warnings() (warnings []Alarm) {
 	if n.config.WitnessDir == "" {
 		warn("no_mark_device", "with no second device for the mark, the region needs all five nodes to restart after a blackout, or an operator")
 	}
-	n.backupWarnings(warn)
+	n.BackupWarnings(warn)
 	return warnings
 }
 
@@ -98,7 +98,7 @@ func (n *Node) alarms(disk datadir.Space) (alarms []Alarm) {
 		raise("mark_unusable", "this node may be unable to prove its disk current when it next starts: %v", err)
 	}
 	n.diskAlarms(disk, raise)
-	n.backupAlarms(raise)
+	n.BackupAlarms(raise)
 	if aside := n.config.Dir().QuarantinedStores(); len(aside) > 0 {
 		raise("store_set_aside", "a corrupt store was set aside in %s: check the disk, and delete that once this node has caught up", filepath.Base(aside[0]))
 	}

@@ -17,7 +17,7 @@ import (
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
 	answers := n.submitSeconded(ctx, orders)
-	n.withholdUncopied(ctx, orders, answers)
+	n.WithholdUncopied(ctx, orders, answers)
 	return answers
 }
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `node.TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied`, `node.TestTheFollowersEntryOutlastsARestartUntilItIsLookedUp`
+- Test: `node.TestAnExcuseThatLosesAPaymentRaisesAnAlarmThoughTheFollowerHasDied`, `follower.TestTheFollowersEntryOutlastsARestartUntilItIsLookedUp`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: load
 - State: fixed
-- Test: `node.TestANodeThatOftenStallsStillFindsItsFollowerAbsent`
+- Test: `follower.TestANodeThatOftenStallsStillFindsItsFollowerAbsent`
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"context"
@@ -61,55 +61,55 @@ func (s *shownEntry) forget(entry consensus.Cursor) {
 }
 
 // heedProof needs no leader. It passes over a history that the region has already left.
-func (n *Node) heedProof(asked backup.Request) {
+func (t *Tracker) heedProof(asked backup.Request) {
 	entry := asked.ProvedEntry()
-	if _, feed := n.follower(); n.Leader() != 0 || feed == nil || !feed.IsGenuine(asked.Proof) || n.hasLeft(entry) {
+	if _, feed := t.inForce(); t.host.Leader() != 0 || feed == nil || !feed.IsGenuine(asked.Proof) || t.hasLeft(entry) {
 		return
 	}
-	n.runner.HearOfCommit(entry)
-	if err := n.following.shown.keep(entry); err != nil {
-		n.log.Warn("could not save the backup follower's last entry", "error", err)
+	t.runner.HearOfCommit(entry)
+	if err := t.following.shown.keep(entry); err != nil {
+		t.log.Warn("could not save the backup follower's last entry", "error", err)
 	}
 }
 
 // hasLeft reports whether the region knows already that it has forgotten an entry.
-func (n *Node) hasLeft(entry consensus.Cursor) bool {
-	return slices.ContainsFunc(n.backupNotes.read().Contradictions, func(c contradiction) bool {
+func (t *Tracker) hasLeft(entry consensus.Cursor) bool {
+	return slices.ContainsFunc(t.notebook.read().Contradictions, func(c contradiction) bool {
 		return c.Entry.ClusterID == entry.ClusterID && entry.Term <= c.Entry.Term && entry.Index <= c.Entry.Index
 	})
 }
 
 // HeedStranger is for the request of a key that may not follow. A rollback may have made the region forget
 // that it ever could, so an entry that the nodes once vouched for is looked up whoever brings it.
-func (n *Node) HeedStranger(ctx context.Context, asked backup.Request) error {
-	entry, genuine := backup.VouchedEntry(n.Store, asked)
-	if !genuine || entry.ClusterID != n.runner.Status().ClusterID || n.hasLeft(entry) {
+func (t *Tracker) HeedStranger(ctx context.Context, asked backup.Request) error {
+	entry, genuine := backup.VouchedEntry(t.replica.Store, asked)
+	if !genuine || entry.ClusterID != t.runner.Status().ClusterID || t.hasLeft(entry) {
 		return nil
 	}
-	if err := n.CatchUp(ctx); err != nil {
+	if err := t.host.CatchUp(ctx); err != nil {
 		return err
 	}
-	if log := n.runner.CommittedLog(ctx, 0); log.End() > 0 && errors.Is(log.Check(entry), consensus.ErrContradicted) {
-		return n.Contradict(ctx, asked.ProvedEntry())
+	if log := t.runner.CommittedLog(ctx, 0); log.End() > 0 && errors.Is(log.Check(entry), consensus.ErrContradicted) {
+		return t.Contradict(ctx, asked.ProvedEntry())
 	}
 	return nil
 }
 
-// checkShownEntry is a task. It notes a contradiction if the elected log lacks the entry.
-func (n *Node) checkShownEntry(ctx context.Context) {
-	entry := n.following.shown.read()
-	if entry.Index == 0 || n.Leader() == 0 || n.CatchUp(ctx) != nil {
+// CheckShownEntry is a task. It notes a contradiction if the elected log lacks the entry.
+func (t *Tracker) CheckShownEntry(ctx context.Context) {
+	entry := t.following.shown.read()
+	if entry.Index == 0 || t.host.Leader() == 0 || t.host.CatchUp(ctx) != nil {
 		return
 	}
-	log := n.runner.CommittedLog(ctx, 0)
+	log := t.runner.CommittedLog(ctx, 0)
 	if log.End() == 0 {
 		return // The node is stopping.
 	}
 	err := log.Check(entry)
 	if errors.Is(err, consensus.ErrContradicted) {
-		err = n.Contradict(ctx, entry)
+		err = t.Contradict(ctx, entry)
 	}
 	if err == nil {
-		n.following.shown.forget(entry)
+		t.following.shown.forget(entry)
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"reflect"
@@ -14,10 +14,10 @@ func TestNotesOfBackupsMergeAlikeInEitherOrder(t *testing.T) {
 	earlier := grantNumbered(9)
 	later := earlier.replacedBy(client.FollowerGrant{Number: 3}, 0)
 	first, second := consensus.Cursor{ClusterID: 7, Index: 10}, consensus.Cursor{ClusterID: 7, Index: 20}
-	a := backupNotes{earlier, backupMade{Number: 2, Time: 5}, []contradiction{{first, true}}}
-	b := backupNotes{later, backupMade{Number: 1, Time: 900}, []contradiction{{first, false}, {second, false}}}
-	want := backupNotes{b.Grant, a.Made, []contradiction{{first, true}, {second, false}}}
-	for _, got := range []backupNotes{a.merged(b, 0), b.merged(a, 0), want.merged(a, 0).merged(b, 0)} {
+	a := Notes{earlier, backupMade{Number: 2, Time: 5}, []contradiction{{first, true}}}
+	b := Notes{later, backupMade{Number: 1, Time: 900}, []contradiction{{first, false}, {second, false}}}
+	want := Notes{b.Grant, a.Made, []contradiction{{first, true}, {second, false}}}
+	for _, got := range []Notes{a.merged(b, 0), b.merged(a, 0), want.merged(a, 0).merged(b, 0)} {
 		if !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}

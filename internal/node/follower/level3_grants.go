@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"bytes"
@@ -75,8 +75,8 @@ func (g heldGrant) havingCopied(lineages ...consensus.ClusterID) heldGrant {
 }
 
 // followerNote is as far as this node has applied.
-func (n *Node) followerNote() (note ledger.FollowerNote, err error) {
-	err = n.ViewStale(func(view ledger.View) error {
+func (t *Tracker) followerNote() (note ledger.FollowerNote, err error) {
+	err = t.replica.ViewStale(func(view ledger.View) error {
 		note = view.FollowerNote()
 		return nil
 	})
@@ -84,81 +84,81 @@ func (n *Node) followerNote() (note ledger.FollowerNote, err error) {
 }
 
 // hasLapsed reports whether the nodes have lost a later grant, or this one's operator has left office.
-func (n *Node) hasLapsed(grant heldGrant, note ledger.FollowerNote) bool {
-	return !grant.continues(note.Grant) || !n.isOperator(grant.Operator)
+func (t *Tracker) hasLapsed(grant heldGrant, note ledger.FollowerNote) bool {
+	return !grant.continues(note.Grant) || !t.isOperator(grant.Operator)
 }
 
 // grantedFollower is awaited once it has had a whole copy of this lineage. A grant that has lapsed names no key.
-func (n *Node) grantedFollower(note ledger.FollowerNote) ledger.Follower {
-	own, grant := n.runner.Status().ClusterID, n.backupNotes.read().Grant
+func (t *Tracker) grantedFollower(note ledger.FollowerNote) ledger.Follower {
+	own, grant := t.runner.Status().ClusterID, t.notebook.read().Grant
 	mayBeOwn := func(lineage consensus.ClusterID) bool { return lineage != 0 && (lineage == own || own == 0) }
 	granted := ledger.Follower{
 		Number:  grant.Number,
 		Awaited: mayBeOwn(consensus.ClusterID(note.AwaitedIn)) || grant.continues(note.Grant) && slices.ContainsFunc(grant.Copied, mayBeOwn),
 	}
-	if !n.hasLapsed(grant, note) {
+	if !t.hasLapsed(grant, note) {
 		granted.Key, granted.Recipients, granted.Operator = grant.Follower, grant.Recipients, grant.Operator
 	}
 	return granted
 }
 
-func (n *Node) isOperator(key charter.Key) bool {
-	region := n.Charter().Region(n.Region())
+func (t *Tracker) isOperator(key charter.Key) bool {
+	region := t.replica.Charter().Region(t.replica.Region())
 	return region != nil && slices.Contains(region.Operators, key)
 }
 
 // keepGrant takes a verified grant in place of any earlier one.
-func (n *Node) keepGrant(ctx context.Context, grant client.FollowerGrant) error {
-	held, note, err := n.newestGrant(ctx)
+func (t *Tracker) keepGrant(ctx context.Context, grant client.FollowerGrant) error {
+	held, note, err := t.newestGrant(ctx)
 	if err != nil {
 		return err
 	}
-	inForce := !n.hasLapsed(held, note)
+	inForce := !t.hasLapsed(held, note)
 	if inForce && held.FollowerGrant != grant && grant.Number <= held.Number {
 		return fmt.Errorf("the grant must be numbered above %d", held.Number)
 	}
 	if !inForce || held.FollowerGrant != grant {
 		held = held.replacedBy(grant, note.Grant)
 	}
-	if err := n.addBackupNotes(ctx, backupNotes{Grant: held}); err != nil {
+	if err := t.addBackupNotes(ctx, Notes{Grant: held}); err != nil {
 		return err
 	}
-	if err := n.updateFollowerNote(ctx, 0); err != nil {
+	if err := t.updateFollowerNote(ctx, 0); err != nil {
 		return replica.ErrUnknown
 	}
-	if n.backupNotes.read().Grant.FollowerGrant != grant {
+	if t.notebook.read().Grant.FollowerGrant != grant {
 		return errors.New("another grant was made at the same time")
 	}
 	return nil
 }
 
 // newestGrant asks the other nodes first, since this one may have lost its notes, or been away.
-func (n *Node) newestGrant(ctx context.Context) (held heldGrant, note ledger.FollowerNote, err error) {
-	if err := n.CatchUp(ctx); err != nil {
+func (t *Tracker) newestGrant(ctx context.Context) (held heldGrant, note ledger.FollowerNote, err error) {
+	if err := t.host.CatchUp(ctx); err != nil {
 		return held, note, err
 	}
-	if heard := n.swapBackupNotes(ctx); heard < charter.Majority {
+	if heard := t.swapBackupNotes(ctx); heard < charter.Majority {
 		return held, note, fmt.Errorf("%w: fewer than three nodes said which follower is allowed", replica.ErrBusy)
 	}
-	note, err = n.followerNote()
-	return n.backupNotes.read().Grant, note, err
+	note, err = t.followerNote()
+	return t.notebook.read().Grant, note, err
 }
 
 // noteGrantCopied has the region wait for its follower from now on.
-func (n *Node) noteGrantCopied(ctx context.Context, lineage consensus.ClusterID) error {
-	if grant := n.backupNotes.read().Grant; grant.Follower != (charter.Key{}) && !slices.Contains(grant.Copied, lineage) {
-		if err := n.addBackupNotes(ctx, backupNotes{Grant: grant.havingCopied(lineage)}); err != nil {
+func (t *Tracker) noteGrantCopied(ctx context.Context, lineage consensus.ClusterID) error {
+	if grant := t.notebook.read().Grant; grant.Follower != (charter.Key{}) && !slices.Contains(grant.Copied, lineage) {
+		if err := t.addBackupNotes(ctx, Notes{Grant: grant.havingCopied(lineage)}); err != nil {
 			return err
 		}
 	}
-	return n.updateFollowerNote(ctx, lineage)
+	return t.updateFollowerNote(ctx, lineage)
 }
 
 // updateFollowerNote returns once the ledger names the grant that is in force, and any lineage of which its follower has a whole copy.
-func (n *Node) updateFollowerNote(ctx context.Context, copied consensus.ClusterID) error {
-	for n.Level() == charter.Level3 {
-		was, err := n.followerNote()
-		grant := n.backupNotes.read().Grant
+func (t *Tracker) updateFollowerNote(ctx context.Context, copied consensus.ClusterID) error {
+	for t.replica.Level() == charter.Level3 {
+		was, err := t.followerNote()
+		grant := t.notebook.read().Grant
 		next := ledger.FollowerNote{Grant: grant.id()}
 		if grant.Follower != (charter.Key{}) {
 			next.AwaitedIn = cmp.Or(uint64(copied), was.AwaitedIn)
@@ -166,7 +166,7 @@ func (n *Node) updateFollowerNote(ctx context.Context, copied consensus.ClusterI
 		if err != nil || next == was || !grant.continues(was.Grant) {
 			return err
 		}
-		if _, err := n.runner.Propose(ctx, replica.ProposeFollowerNote(was, next), consensus.Urgent); consensus.Failure(err) != nil {
+		if _, err := t.runner.Propose(ctx, replica.ProposeFollowerNote(was, next), consensus.Urgent); consensus.Failure(err) != nil {
 			return replica.BusyOrUnknown(err)
 		}
 	}

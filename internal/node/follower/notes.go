@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"cmp"
@@ -25,7 +25,8 @@ import (
 
 const backupNotesFile = "backups.json"
 
-type backupNotes struct {
+// Notes are what one node knows of that.
+type Notes struct {
 	Grant          heldGrant       `json:"grant,omitzero"`
 	Made           backupMade      `json:"made,omitzero"`
 	Contradictions []contradiction `json:"contradictions,omitempty"`
@@ -48,7 +49,7 @@ type contradiction struct {
 const maxContradictions = 256
 
 // merged returns the newer of each note. noted is the id of the grant that the ledger names.
-func (own backupNotes) merged(heard backupNotes, noted uint64) backupNotes {
+func (own Notes) merged(heard Notes, noted uint64) Notes {
 	if heard.Grant.outranks(own.Grant, noted) {
 		own.Grant = heard.Grant
 	} else if heard.Grant.id() == own.Grant.id() {
@@ -70,7 +71,7 @@ func (own backupNotes) merged(heard backupNotes, noted uint64) backupNotes {
 }
 
 // unaccepted returns the contradictions that stop a cluster id from certifying.
-func (own backupNotes) unaccepted(clusterID consensus.ClusterID) (open []contradiction) {
+func (own Notes) unaccepted(clusterID consensus.ClusterID) (open []contradiction) {
 	for _, c := range own.Contradictions {
 		if !c.Accepted && c.Entry.ClusterID == clusterID {
 			open = append(open, c)
@@ -79,51 +80,51 @@ func (own backupNotes) unaccepted(clusterID consensus.ClusterID) (open []contrad
 	return open
 }
 
-// A backupNotebook is a node's copy of the notes. Readers never wait for its disk.
-type backupNotebook struct {
-	notes atomic.Pointer[backupNotes]
+// A notebook is a node's copy of the notes. Readers never wait for its disk.
+type notebook struct {
+	notes atomic.Pointer[Notes]
 
 	mu      sync.Mutex
 	unsaved bool
 }
 
 // read returns notes that must not be changed. The zero notebook has empty ones.
-func (book *backupNotebook) read() *backupNotes { return cmp.Or(book.notes.Load(), &noBackupNotes) }
+func (book *notebook) read() *Notes { return cmp.Or(book.notes.Load(), &noBackupNotes) }
 
-var noBackupNotes backupNotes
+var noBackupNotes Notes
 
 func (c Config) backupNotesPath() string { return filepath.Join(c.HomeDir, backupNotesFile) }
 
-func (c Config) readBackupNotes() (notes backupNotes, err error) {
+func (c Config) readBackupNotes() (notes Notes, err error) {
 	text, err := durable.ReadFile(c.backupNotesPath())
 	if err == nil {
 		err = json.Unmarshal(text, &notes)
 	}
-	if err == nil && notes.Grant.Number > 0 && !notes.Grant.Verify(c.Charter.Network, c.Region) {
+	if err == nil && notes.Grant.Number > 0 && !notes.Grant.Verify(c.Network, c.Region) {
 		err = errors.New("the follower's grant is damaged")
 	}
 	if err != nil {
-		return backupNotes{}, err
+		return Notes{}, err
 	}
 	return notes, nil
 }
 
-func (n *Node) loadBackupNotes() {
-	notes, err := n.config.readBackupNotes()
+// LoadNotes reads the notes from the home.
+func (t *Tracker) LoadNotes() {
+	notes, err := t.config.readBackupNotes()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
+		t.log.Warn("this node's notes of backups are unreadable, so it learns them again from the others", "error", err)
 	}
-	n.backupNotes.notes.Store(&notes)
-	n.following.shown.load(n.config.HomeDir)
+	t.notebook.notes.Store(&notes)
 }
 
 // hearBackupNotes acts on what it hears even if that cannot be saved. It tries to save it again the next time.
-func (n *Node) hearBackupNotes(heard backupNotes) error {
-	note, err := n.followerNote()
+func (t *Tracker) hearBackupNotes(heard Notes) error {
+	note, err := t.followerNote()
 	if err != nil {
 		return err
 	}
-	book := &n.backupNotes
+	book := &t.notebook
 	book.mu.Lock()
 	defer book.mu.Unlock()
 	before := *book.read()
@@ -132,47 +133,47 @@ func (n *Node) hearBackupNotes(heard backupNotes) error {
 		return nil
 	}
 	book.notes.Store(&after)
-	n.follower() // Another follower ends the last one's claim.
+	t.inForce() // Another follower ends the last one's claim.
 	text, err := json.Marshal(after)
 	if err == nil {
-		err = durable.WriteFile(n.config.backupNotesPath(), text, 0o600)
+		err = durable.WriteFile(t.config.backupNotesPath(), text, 0o600)
 	}
 	book.unsaved = err != nil
 	return err
 }
 
 // addBackupNotes returns once this node has saved some news, and the others in reach have heard it.
-func (n *Node) addBackupNotes(ctx context.Context, news backupNotes) error {
-	err := n.hearBackupNotes(news)
-	n.gossipBackupNotes(ctx)
+func (t *Tracker) addBackupNotes(ctx context.Context, news Notes) error {
+	err := t.hearBackupNotes(news)
+	t.gossipBackupNotes(ctx)
 	if err != nil {
 		return fmt.Errorf("saving this node's notes of backups: %w", err)
 	}
 	return nil
 }
 
-func (n *Node) gossipBackupNotes(ctx context.Context) {
-	if !reflect.DeepEqual(*n.backupNotes.read(), backupNotes{}) {
-		n.swapBackupNotes(ctx)
+func (t *Tracker) gossipBackupNotes(ctx context.Context) {
+	if !reflect.DeepEqual(*t.notebook.read(), Notes{}) {
+		t.swapBackupNotes(ctx)
 	}
 }
 
-// spreadBackupNotes is a task. The ledger may have yet to name the follower that is in force.
-func (n *Node) spreadBackupNotes(ctx context.Context) {
-	n.saveRecipients()
-	if n.gossipBackupNotes(ctx); n.Leads() {
-		_ = n.recordFollower(ctx) // It is soon due again.
+// SpreadBackupNotes is a task. The ledger may have yet to name the follower that is in force.
+func (t *Tracker) SpreadBackupNotes(ctx context.Context) {
+	t.saveRecipients()
+	if t.gossipBackupNotes(ctx); t.host.Leads() {
+		_ = t.RecordFollower(ctx) // It is soon due again.
 	}
 }
 
 // swapBackupNotes returns how many nodes took part, this one included.
-func (n *Node) swapBackupNotes(ctx context.Context) int {
-	return 1 + n.tellPeers(ctx, backupNews{Notes: n.backupNotes.read()})
+func (t *Tracker) swapBackupNotes(ctx context.Context) int {
+	return 1 + t.tellPeers(ctx, News{Notes: t.notebook.read()})
 }
 
-// backupNews is what a peerRequest carries.
-type backupNews struct {
-	Notes    *backupNotes      `json:"notes,omitempty"`
+// News is what the nodes tell each other.
+type News struct {
+	Notes    *Notes            `json:"notes,omitempty"`
 	Follower *followerProgress `json:"follower,omitempty"`
 }
 
@@ -180,18 +181,18 @@ type backupNews struct {
 const gossipTimeout = 500 * time.Millisecond
 
 // tellPeers returns how many answered, and takes in the notes that they answer with.
-func (n *Node) tellPeers(ctx context.Context, news backupNews) int {
+func (t *Tracker) tellPeers(ctx context.Context, news News) int {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	var telling sync.WaitGroup
 	var answered atomic.Int32
-	for _, peer := range n.runner.Status().Peers {
+	for _, peer := range t.runner.Status().Peers {
 		if !peer.Heard {
 			continue
 		}
 		telling.Go(func() {
-			if replied, err := n.tryAsk(ctx, peer.ID, peerRequest{Backups: news}); err == nil {
-				n.hearOfBackups(backupNews{Notes: replied.BackupNotes})
+			if theirs, err := t.host.Tell(ctx, peer.ID, news); err == nil {
+				t.Hear(News{Notes: theirs})
 				answered.Add(1)
 			}
 		})
@@ -200,13 +201,17 @@ func (n *Node) tellPeers(ctx context.Context, news backupNews) int {
 	return int(answered.Load())
 }
 
-func (n *Node) hearOfBackups(news backupNews) {
+// Hear takes in what a peer tells.
+func (t *Tracker) Hear(news News) {
 	if news.Follower != nil {
-		n.hearProgress(*news.Follower)
+		t.hearProgress(*news.Follower)
 	}
 	if news.Notes != nil {
-		if err := n.hearBackupNotes(*news.Notes); err != nil {
-			n.log.Debug("could not save the notes of backups", "error", err)
+		if err := t.hearBackupNotes(*news.Notes); err != nil {
+			t.log.Debug("could not save the notes of backups", "error", err)
 		}
 	}
 }
+
+// BackupNotes returns what to answer a peer's notes with. They must not be changed.
+func (t *Tracker) BackupNotes() *Notes { return t.notebook.read() }

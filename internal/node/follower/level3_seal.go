@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"context"
@@ -44,11 +44,11 @@ func sealedText(follower charter.Key, at consensus.Cursor) []byte {
 }
 
 // grantSeal returns nil if the region has had no order yet.
-func (n *Node) grantSeal() (cipher.AEAD, error) {
-	if known := n.following.seal.Load(); known != nil {
+func (t *Tracker) grantSeal() (cipher.AEAD, error) {
+	if known := t.following.seal.Load(); known != nil {
 		return *known, nil
 	}
-	secret, err := n.Store.LastingSecret("islandline follower's grant v1")
+	secret, err := t.replica.Store.LastingSecret("islandline follower's grant v1")
 	if secret == nil {
 		return nil, err
 	}
@@ -58,39 +58,39 @@ func (n *Node) grantSeal() (cipher.AEAD, error) {
 	}
 	seal, err := cipher.NewGCMWithRandomNonce(block)
 	if err == nil {
-		n.following.seal.Store(&seal)
+		t.following.seal.Store(&seal)
 	}
 	return seal, err
 }
 
 // ExchangeGrant takes back the sealed grant that a key has kept, if that is known to be later than the region's.
 // It returns what the key is to keep. Any but the follower keeps what it has, and so does that once the ledger names it.
-func (n *Node) ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error) {
-	if n.Level() >= charter.GateFollowerCard {
+func (t *Tracker) ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error) {
+	if t.replica.Level() >= charter.GateFollowerCard {
 		return sealed, nil
 	}
-	seal, err := n.grantSeal()
+	seal, err := t.grantSeal()
 	if err != nil {
 		return nil, err
 	}
 	shown := readSealedGrant(sealed)
 	kept, opened := shown.open(seal, key)
-	if !n.backupNotes.read().Grant.continues(kept.id()) {
-		err = n.takeBackGrant(ctx, kept, shown.at)
-	} else if !opened && shown.isSigned(n.Charter().Region(n.Region()), key) {
-		err = n.checkSealedEntry(ctx, shown.at)
+	if !t.notebook.read().Grant.continues(kept.id()) {
+		err = t.takeBackGrant(ctx, kept, shown.at)
+	} else if !opened && shown.isSigned(t.replica.Charter().Region(t.replica.Region()), key) {
+		err = t.checkSealedEntry(ctx, shown.at)
 	}
-	held := n.backupNotes.read().Grant
-	if err != nil || seal == nil || kept.id() == held.id() || held.Follower != key || !n.IsFollower(key) {
+	held := t.notebook.read().Grant
+	if err != nil || seal == nil || kept.id() == held.id() || held.Follower != key || !t.IsFollower(key) {
 		return sealed, err
 	}
-	now, err := n.runner.CommittedLog(ctx, 0).CursorAt(n.Store.Applied().Consensus)
+	now, err := t.runner.CommittedLog(ctx, 0).CursorAt(t.replica.Store.Applied().Consensus)
 	if err != nil {
 		return nil, err
 	}
 	grant, err := json.Marshal(held)
 	text := sealedText(held.Follower, now)
-	return sealedGrant{now, n.peers.OwnSecret().Sign(text), seal.Seal(nil, nil, grant, text)}.bytes(), err
+	return sealedGrant{now, t.host.TLSSecret().Sign(text), seal.Seal(nil, nil, grant, text)}.bytes(), err
 }
 
 func (g sealedGrant) open(seal cipher.AEAD, follower charter.Key) (kept heldGrant, opened bool) {
@@ -110,29 +110,29 @@ func (g sealedGrant) isSigned(region *charter.Region, follower charter.Key) bool
 }
 
 // checkSealedEntry notes a contradiction if the log lacks an entry that a node once vouched for.
-func (n *Node) checkSealedEntry(ctx context.Context, entry consensus.Cursor) error {
-	if err := n.CatchUp(ctx); err != nil {
+func (t *Tracker) checkSealedEntry(ctx context.Context, entry consensus.Cursor) error {
+	if err := t.host.CatchUp(ctx); err != nil {
 		return err
 	}
-	switch log := n.runner.CommittedLog(ctx, 0); {
+	switch log := t.runner.CommittedLog(ctx, 0); {
 	case log.End() == 0: // The node is stopping.
 		return replica.ErrBusy
 	case errors.Is(log.Check(entry), consensus.ErrContradicted):
-		return n.Contradict(ctx, entry)
+		return t.Contradict(ctx, entry)
 	}
 	return nil
 }
 
-func (n *Node) takeBackGrant(ctx context.Context, kept heldGrant, sealedAt consensus.Cursor) error {
-	held, note, err := n.newestGrant(ctx)
+func (t *Tracker) takeBackGrant(ctx context.Context, kept heldGrant, sealedAt consensus.Cursor) error {
+	held, note, err := t.newestGrant(ctx)
 	if err == nil {
-		err = n.checkSealedEntry(ctx, sealedAt)
+		err = t.checkSealedEntry(ctx, sealedAt)
 	}
 	if err != nil || !kept.isLaterThan(held, note.Grant) {
 		return err
 	}
-	if err := n.addBackupNotes(ctx, backupNotes{Grant: kept}); err != nil {
-		n.log.Warn("the follower has brought its grant back", "error", err) // It holds, and is saved later.
+	if err := t.addBackupNotes(ctx, Notes{Grant: kept}); err != nil {
+		t.log.Warn("the follower has brought its grant back", "error", err) // It holds, and is saved later.
 	}
 	return nil
 }

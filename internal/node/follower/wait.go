@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"context"
@@ -24,34 +24,35 @@ const (
 	longestLag = 2 * time.Minute
 )
 
-var errFollowerBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
+// ErrBehind means that the follower is heard from, so waiting longer may help.
+var ErrBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
 
-func (n *Node) awaitsFollower() (bool, error) {
-	_, named, err := n.readFollower()
+func (t *Tracker) awaitsFollower() (bool, error) {
+	_, named, err := t.readFollower()
 	return named.Awaited, err
 }
 
 // FollowerIsMissed reports whether exports and the receipts of revocations are held up by a follower that is away.
-func (n *Node) FollowerIsMissed() bool {
-	f := &n.following
+func (t *Tracker) FollowerIsMissed() bool {
+	f := &t.following
 	f.mu.Lock()
 	awaited := f.named.Awaited
 	f.mu.Unlock()
 	return awaited && f.isAbsent()
 }
 
-// awaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.
-func (n *Node) awaitFollower(ctx context.Context, index uint64, patience time.Duration) error {
-	if awaits, err := n.awaitsFollower(); !awaits {
+// AwaitFollower is awaitCopy in a region that awaits its follower. Any other goes on at once.
+func (t *Tracker) AwaitFollower(ctx context.Context, index uint64, patience time.Duration) error {
+	if awaits, err := t.awaitsFollower(); !awaits {
 		return err
 	}
-	return n.awaitCopy(ctx, index, patience)
+	return t.awaitCopy(ctx, index, patience)
 }
 
-// outwaitFollower is awaitFollower for as long as the follower is heard from.
-func (n *Node) outwaitFollower(ctx context.Context, index uint64) (err error) {
+// OutwaitFollower is AwaitFollower for as long as the follower is heard from.
+func (t *Tracker) OutwaitFollower(ctx context.Context, index uint64) (err error) {
 	for range longestLag / copiedTimeout {
-		if err = n.awaitFollower(ctx, index, copiedTimeout); !errors.Is(err, errFollowerBehind) || ctx.Err() != nil {
+		if err = t.AwaitFollower(ctx, index, copiedTimeout); !errors.Is(err, ErrBehind) || ctx.Err() != nil {
 			break
 		}
 	}
@@ -60,40 +61,40 @@ func (n *Node) outwaitFollower(ctx context.Context, index uint64) (err error) {
 
 // awaitCopy returns nil once the follower holds the log as far as an entry that this node has applied.
 // Nothing is copied in a region that has contradicted it, since the trustees may yet restore the other history.
-func (n *Node) awaitCopy(ctx context.Context, index uint64, patience time.Duration) error {
+func (t *Tracker) awaitCopy(ctx context.Context, index uint64, patience time.Duration) error {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		advanced := n.following.advanced.Next()
-		n.follower() // Another follower ends the last one's claim.
-		switch progress := n.following.latest(); {
-		case n.isContradicted():
+		advanced := t.following.advanced.Next()
+		t.inForce() // Another follower ends the last one's claim.
+		switch progress := t.following.latest(); {
+		case t.IsContradicted():
 			return ErrContradicted
-		case progress.Index >= index && n.isOwnHistory(ctx, progress):
+		case progress.Index >= index && t.isOwnHistory(ctx, progress):
 			return nil
-		case n.following.isAbsent():
+		case t.following.isAbsent():
 			return fmt.Errorf("%w: it is away, or has no sound copy", replica.ErrNotCopied)
-		case !broadcast.Await(waiting, n.life, advanced):
-			return errFollowerBehind
+		case !broadcast.Await(waiting, t.life, advanced):
+			return ErrBehind
 		}
 	}
 }
 
 // isOwnHistory checks a claim against this node's log, since the node that heard it may have been put back to another moment.
-func (n *Node) isOwnHistory(ctx context.Context, progress followerProgress) bool {
+func (t *Tracker) isOwnHistory(ctx context.Context, progress followerProgress) bool {
 	ctx, cancel := context.WithTimeout(ctx, followerHeartbeat)
 	defer cancel()
-	log := n.runner.CommittedLog(ctx, max(progress.Index, 1)-1)
+	log := t.runner.CommittedLog(ctx, max(progress.Index, 1)-1)
 	return !progress.Contradicted && progress.ClusterID == log.ClusterID() && (progress.Head.Index == 0 || log.Check(progress.Head) == nil)
 }
 
 // AwaitCopied reports whether the follower soon holds all that any node had acknowledged before the call.
-func (n *Node) AwaitCopied(ctx context.Context) (client.Copied, error) {
-	if err := n.CatchUp(ctx); err != nil {
+func (t *Tracker) AwaitCopied(ctx context.Context) (client.Copied, error) {
+	if err := t.host.CatchUp(ctx); err != nil {
 		return client.Copied{}, err
 	}
-	_, feed := n.follower()
-	copied := feed != nil && n.awaitCopy(ctx, n.Store.Applied().Index, copiedTimeout) == nil
-	awaited, err := n.awaitsFollower()
-	return client.Copied{Copied: copied, Following: feed != nil, Awaited: awaited, Lineage: n.runner.Status().ClusterID.String()}, err
+	_, feed := t.inForce()
+	copied := feed != nil && t.awaitCopy(ctx, t.replica.Store.Applied().Index, copiedTimeout) == nil
+	awaited, err := t.awaitsFollower()
+	return client.Copied{Copied: copied, Following: feed != nil, Awaited: awaited, Lineage: t.runner.Status().ClusterID.String()}, err
 }

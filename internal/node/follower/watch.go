@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"context"
@@ -20,15 +20,15 @@ const (
 )
 
 // NoteBackup records that a backup has just been made durable.
-func (n *Node) NoteBackup(ctx context.Context) error {
-	last := n.backupNotes.read().Made
-	return n.addBackupNotes(ctx, backupNotes{Made: backupMade{last.Number + 1, n.Now(), n.Elapsed()}})
+func (t *Tracker) NoteBackup(ctx context.Context) error {
+	last := t.notebook.read().Made
+	return t.addBackupNotes(ctx, Notes{Made: backupMade{last.Number + 1, t.host.Now(), t.host.Elapsed()}})
 }
 
 // backupAge goes by whichever of the region's clocks has moved more. A region that has had no backup
 // is as old as it has run, so a new one has a day in which to be given its first.
-func (n *Node) backupAge() (age time.Duration, made bool) {
-	return n.backupNotes.read().Made.age(n.Now(), n.Elapsed())
+func (t *Tracker) backupAge() (age time.Duration, made bool) {
+	return t.notebook.read().Made.age(t.host.Now(), t.host.Elapsed())
 }
 
 func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, made bool) {
@@ -40,39 +40,40 @@ func (last backupMade) age(now charter.Time, elapsed int64) (age time.Duration, 
 }
 
 // BackupStatus returns what this node has heard of its region's backups.
-func (n *Node) BackupStatus() *client.BackupStatus {
-	notes := n.backupNotes.read()
-	age, _ := n.backupAge()
-	named, _ := n.follower()
-	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: named.Number, Follower: n.followerStatus()}
+func (t *Tracker) BackupStatus() *client.BackupStatus {
+	notes := t.notebook.read()
+	age, _ := t.backupAge()
+	named, _ := t.inForce()
+	return &client.BackupStatus{Last: notes.Made.Time, AgeSeconds: int64(age.Seconds()), GrantNumber: named.Number, Follower: t.followerStatus()}
 }
 
-func (n *Node) backupOverdue() bool {
-	age, _ := n.backupAge()
+func (t *Tracker) backupOverdue() bool {
+	age, _ := t.backupAge()
 	return age > maxBackupAge
 }
 
-func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
-	if n.isContradicted() {
+// BackupAlarms raises those that are due.
+func (t *Tracker) BackupAlarms(raise func(code, format string, args ...any)) {
+	if t.IsContradicted() {
 		raise("backup_contradicted", "the region has forgotten payments that its backup follower holds, and certifies nothing: "+
 			"restore it from the follower's copy, or run `islandline backup accept-loss`")
 	}
-	if n.backupOverdue() {
+	if t.backupOverdue() {
 		raise("backup_overdue", "no backup is known to have been made in the last %.0f hours: run `islandline backup make`, and see why the timer did not", maxBackupAge.Hours())
 	}
-	if n.following.latest().Damaged {
+	if t.following.latest().Damaged {
 		raise("follower_copy_damaged", "the backup follower has found its copy damaged, and a fire could lose payments until it has fetched a new base")
 	}
-	named, feed := n.follower()
-	if n.FollowerIsMissed() {
+	named, feed := t.inForce()
+	if t.FollowerIsMissed() {
 		raise("follower_awaited", "no payment to or from another region settles, and no revocation, freeze or recovery is confirmed, until the backup follower is back: "+
 			"%s. To go on without one, run `islandline backup allow --none`", followerAdvice(named, feed != nil))
 	}
-	if !named.Awaited && n.needsFollower() {
+	if !named.Awaited && t.needsFollower() {
 		raise("no_follower", "%s", noFollower)
 	}
-	isDue := named.Awaited || n.Level() < charter.GateFollowerCard // Otherwise no_follower says it.
-	if follower := n.followerStatus(); isDue && follower != nil && follower.LagMillis > maxFollowerLag.Milliseconds() && !n.following.latest().Damaged {
+	isDue := named.Awaited || t.replica.Level() < charter.GateFollowerCard // Otherwise no_follower says it.
+	if follower := t.followerStatus(); isDue && follower != nil && follower.LagMillis > maxFollowerLag.Milliseconds() && !t.following.latest().Damaged {
 		raise("backup_follower_behind", "the backup follower is more than a minute behind, so a fire would lose payments: see its log")
 	}
 }
@@ -80,8 +81,8 @@ func (n *Node) backupAlarms(raise func(code, format string, args ...any)) {
 const noFollower = "the region waits for no backup follower, so a fire or a rollback can undo payments and revocations that it has confirmed"
 
 // needsFollower spares a region that has only installed this program, which must leave it healthy.
-func (n *Node) needsFollower() bool {
-	return !n.config.NoFollower && n.Level() >= charter.GateFollowerCard
+func (t *Tracker) needsFollower() bool {
+	return !t.config.NoFollower && t.replica.Level() >= charter.GateFollowerCard
 }
 
 func followerAdvice(named ledger.Follower, isFed bool) string {
@@ -94,28 +95,20 @@ func followerAdvice(named ledger.Follower, isFed bool) string {
 	return "the nodes have no backup key to encrypt its copy to, so run `islandline backup allow`"
 }
 
-func (n *Node) backupWarnings(warn func(code, text string)) {
-	named, feed := n.follower()
-	if feed != nil && !n.isOperator(named.Operator) { // Her key may have been stolen, and the copy open only for the thief.
+// BackupWarnings gives those that are due.
+func (t *Tracker) BackupWarnings(warn func(code, text string)) {
+	named, feed := t.inForce()
+	if feed != nil && !t.isOperator(named.Operator) { // Her key may have been stolen, and the copy open only for the thief.
 		warn("follower_keys_inherited", "the follower's copy is encrypted to keys that were chosen by an operator who has left office")
 	}
 	switch {
-	case n.config.NoFollower:
-	case !named.Awaited && !n.needsFollower():
+	case t.config.NoFollower:
+	case !named.Awaited && !t.needsFollower():
 		warn("no_follower", noFollower)
-	case named.Key != named.Card && n.Charter().NetworkLevel() >= charter.GateFollowerCard:
+	case named.Key != named.Card && t.replica.Charter().NetworkLevel() >= charter.GateFollowerCard:
 		warn("follower_not_in_charter", fmt.Sprintf("the key %s follows the log on an operator's word alone", named.Key))
 	}
-	if _, made := n.backupAge(); !made && !n.backupOverdue() {
+	if _, made := t.backupAge(); !made && !t.backupOverdue() {
 		warn("no_backup", "no node knows of any backup, which is an alarm once the region has run for 26 hours")
 	}
-}
-
-// FenceStatus returns nil unless the region is behind the fence of a restore.
-func (n *Node) FenceStatus() *client.Fence {
-	fence := n.Fence()
-	if !fence.Up {
-		return nil
-	}
-	return &client.Fence{Number: fence.Number, Generation: fence.Generation, WaitSeconds: int64(fence.WaitSeconds(n.Elapsed()))}
 }

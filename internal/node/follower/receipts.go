@@ -1,4 +1,4 @@
-package node
+package follower
 
 import (
 	"context"
@@ -20,26 +20,26 @@ func needsCopy(signed *order.Signed, receipt ledger.Receipt) bool {
 }
 
 // ConfirmCopied is for a receipt that has just been read from the ledger. It returns nil once that may be shown.
-func (n *Node) ConfirmCopied(ctx context.Context, signed *order.Signed, receipt ledger.Receipt) error {
+func (t *Tracker) ConfirmCopied(ctx context.Context, signed *order.Signed, receipt ledger.Receipt) error {
 	if !needsCopy(signed, receipt) {
 		return nil
 	}
-	return n.confirmCopied(ctx, signed, copiedTimeout)
+	return t.confirmCopied(ctx, signed, copiedTimeout)
 }
 
-func (n *Node) confirmCopied(ctx context.Context, signed *order.Signed, patience time.Duration) error {
-	switch err := n.awaitFollower(ctx, n.decidedBy(signed), patience); {
+func (t *Tracker) confirmCopied(ctx context.Context, signed *order.Signed, patience time.Duration) error {
+	switch err := t.AwaitFollower(ctx, t.decidedBy(signed), patience); {
 	case err == nil:
 		return nil
-	case errors.Is(err, errFollowerBehind):
+	case errors.Is(err, ErrBehind):
 		return replica.ErrUnknown
 	}
 	return ErrUnconfirmed
 }
 
-// withholdUncopied puts an error beside each receipt that may not be shown yet. A batch that has other orders
+// WithholdUncopied puts an error beside each receipt that may not be shown yet. A batch that has other orders
 // does not wait, since they may be payments. Its sender asks again for the rest.
-func (n *Node) withholdUncopied(ctx context.Context, orders []*order.Signed, answers []replica.Answer) {
+func (t *Tracker) WithholdUncopied(ctx context.Context, orders []*order.Signed, answers []replica.Answer) {
 	var places []int
 	for i, signed := range orders {
 		if answers[i].Err == nil && needsCopy(signed, answers[i].Receipt) {
@@ -55,6 +55,6 @@ func (n *Node) withholdUncopied(ctx context.Context, orders []*order.Signed, ans
 	}
 	deadline := time.Now().Add(patience)
 	for _, place := range places {
-		answers[place].Err = n.confirmCopied(ctx, orders[place], time.Until(deadline))
+		answers[place].Err = t.confirmCopied(ctx, orders[place], time.Until(deadline))
 	}
 }
