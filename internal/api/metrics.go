@@ -52,8 +52,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("relayed_parcels_total", "Parcels that the node took for other regions.", c.courier.Status().Taken.Relayed)
 	usage := c.http.Usage()
 	own.gauge("connections_open", "Clients that are connected, idle or not.", float64(usage.Connections))
-	own.gauge("dials_waiting", "Those of them whose handshakes have yet to begin.", float64(usage.DialsWaiting))
-	own.counter("hedges_refused_total", "Dials of this node by name that were reset, since it had a backlog.", usage.HedgesRefused)
+	own.gauge("dials_waiting", "Those of them whose handshakes have yet to begin, and for which members wait.", float64(usage.DialsWaiting))
+	own.gauge("dials_held", "Hedges that get only idle time, since a node that they have tried is serving.", float64(usage.DialsHeld))
+	own.counter("hedges_refused_total", "Dials that were reset before their handshakes, since this node had no time for them.", usage.DialsRefused)
 	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(usage.Requests))
 	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.accounts.Held()+c.programs.accounts.Held()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",

@@ -10,8 +10,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/limit/fair"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -106,7 +106,7 @@ type monitor interface {
 	Clock() charter.Time
 	Disputed() bool
 	Lagging() bool
-	IsLastResort(fair.Host) bool
+	Absent() door.Nodes
 	IsLearner() bool
 }
 

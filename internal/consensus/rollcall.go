@@ -1,26 +1,26 @@
 package consensus
 
-import "kestrelsound.coop/islandline/internal/consensus/flow"
+import (
+	"time"
 
-// A node that has answered no roll call for rollTicks is absent.
-const rollTicks = 5
+	"kestrelsound.coop/islandline/internal/consensus/flow"
+)
 
-// A roll holds the ticks of the first and the latest of a run of calls.
-type roll struct{ first, latest int64 }
+const (
+	// RollInterval is how often CallRoll is due, for as long as a silence must be known within 150 ms.
+	RollInterval = 20 * time.Millisecond
+	// A node is probed from the second call that it misses, so it has 100 ms to answer: twice a busy host's stall.
+	// Calls are counted, and not time, so a node that was itself stopped blames nobody.
+	mostMissedCalls = 6
+)
 
-// CallRoll returns the voters that serve clients, this one among them, and has the others report at once.
-// Followers otherwise hear each other only once a second. Called every 100 ms, it knows of a silence in 300.
-func (c *Core) CallRoll() (serving []NodeID) {
-	limit := c.detector.Stretch(rollTicks)
-	if c.now-c.roll.latest > limit {
-		c.roll.first = c.now
-	}
-	c.roll.latest = c.now
-	c.probe()
-	serving = []NodeID{c.self.id}
+// Serving returns the voters that serve clients, this one among them. Followers hear each
+// other only once a second, so unless the roll is being called it is slow to miss one.
+func (c *Core) Serving() []NodeID {
+	serving := []NodeID{c.self.id}
 	for _, id := range c.members.Voters {
 		p := c.peer(id)
-		silent := !c.heardWithin(p, presentTicks) || c.now-max(p.heard, c.roll.first) > limit
+		silent := !c.heardWithin(p, presentTicks) || p.missedCalls > c.detector.Stretch(mostMissedCalls)
 		// One that sends its clients elsewhere reports no load: see tickLoad.
 		if p != c.self && !silent && p.Load != (flow.Load{}) {
 			serving = append(serving, id)
@@ -29,8 +29,24 @@ func (c *Core) CallRoll() (serving []NodeID) {
 	return serving
 }
 
-// CallRoll is as in Core.
-func (r *Runner) CallRoll() (serving []NodeID) {
-	r.step(func(c *Core) { serving = c.CallRoll() })
+// CallRoll has the voters report that have been silent since the last call.
+func (c *Core) CallRoll() {
+	for _, id := range c.members.Voters {
+		if p := c.peer(id); p != c.self {
+			if p.missedCalls++; p.missedCalls > 1 {
+				c.send(c.envelope(probeMessage, id))
+			}
+		}
+	}
+}
+
+// Serving is as in Core, and first calls the roll if call is set.
+func (r *Runner) Serving(call bool) (serving []NodeID) {
+	r.step(func(c *Core) {
+		if call {
+			c.CallRoll()
+		}
+		serving = c.Serving()
+	})
 	return serving
 }

@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-// rollAfter calls the roll every 100 ms for so long, and returns the last answer.
+// rollAfter calls the roll for so long, and returns the last answer.
 func (n *member) rollAfter(ms int64) (serving []NodeID) {
-	for range ms / 100 {
-		n.run(100)
-		n.step(func(c *Core) { serving = c.CallRoll() })
+	for range ms / RollInterval.Milliseconds() {
+		n.run(RollInterval.Milliseconds())
+		n.step(func(c *Core) { c.CallRoll(); serving = c.Serving() })
 	}
 	return serving
 }
@@ -23,18 +23,36 @@ func TestARollCallSoonMissesASilentFollowerAndOneThatSendsItsClientsAway(t *test
 	}
 	r.payEvery(5)
 	r.run(warmUpMs + 700)
-	for range 10 {
-		if serving := caller.rollAfter(100); len(serving) != 5 {
+	for range 50 {
+		if serving := caller.rollAfter(20); len(serving) != 5 {
 			t.Fatalf("only %v serve", serving)
 		}
 	}
 	freeze(silent)
-	if serving := caller.rollAfter(400); len(serving) != 4 || slices.Contains(serving, silent.id) {
+	if serving := caller.rollAfter(140); len(serving) != 4 || slices.Contains(serving, silent.id) {
 		t.Errorf("%v serve, and node %d is silent", serving, silent.id)
 	}
 	slow.extraDiskMs = 50
 	if serving := caller.rollAfter(1000); len(serving) != 3 || slices.Contains(serving, slow.id) {
 		t.Errorf("%v serve, and node %d is slow", serving, slow.id)
+	}
+}
+
+func TestARollCallMissesNobodyOnABusyHost(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	_, caller, a, b, _ := r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1, 0)
+	}
+	r.payEvery(5)
+	r.run(warmUpMs + 700)
+	a.stall(35, 120)
+	b.stall(35, 120)
+	for range 1000 {
+		if serving := caller.rollAfter(20); len(serving) != 5 {
+			t.Fatalf("only %v serve", serving)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"syscall"
 	"testing"
@@ -58,26 +59,6 @@ func (p pair) acceptAfter(k knock, waited time.Duration) {
 	p.acceptPeeked(k.socket, hello, waited)
 }
 
-// ageWhenGreeted stops the clock, has a dial wait and then greeted, and returns how old it was taken to be.
-func ageWhenGreeted(t *testing.T, name string, waited time.Duration) time.Duration {
-	const now = time.Hour
-	p := serve(t, 8, echo)
-	p.admission.now = func() time.Duration { return now }
-	unjam := p.jam()
-	defer unjam()
-	k := p.knock(1, name, 0)
-	p.acceptAfter(k, waited)
-	eventually(t, "the dial to wait", func() bool { return p.Usage().DialsWaiting == 1 })
-	p.admission.mu.Lock()
-	came := p.admission.backlog.common.dials[0].came
-	p.admission.mu.Unlock()
-	unjam()
-	if err := <-k.greeted; err != nil {
-		t.Errorf("a dial of %s heard %v", name, err)
-	}
-	return now - came
-}
-
 // jam takes every place in admission control, until it is ended.
 func (p pair) jam() (end func()) {
 	var held []*dial
@@ -92,80 +73,58 @@ func (p pair) jam() (end func()) {
 	})
 }
 
+func hostAt(n int) fair.Host {
+	return fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 32))
+}
+
+// stopClock keeps dials from growing old while a test runs.
+func (p pair) stopClock() { p.admission.now = func() time.Duration { return time.Hour } }
+
 func TestAfterAStallAFirstDialIsGreetedAndItsHedgeIsResetWithoutATurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
-	first, hedge := p.knock(1, "nodeholm.test", 0), p.knock(1, p.config.HedgeName, staleAfter+10*time.Millisecond)
-	p.accept(hedge.socket)
+	p.stopClock()
+	unjam := p.jam()
+	defer unjam()
+	first, hedge := p.knock(1, "skerry.test", 0), p.knock(1, hedgeName, 0)
+	p.acceptAfter(first, 10*time.Second)
+	p.acceptAfter(hedge, 10*time.Second)
 	if err := <-hedge.greeted; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the hedge heard %v", err)
 	}
 	if totals := p.config.Cores.Totals(schedule.Handshake); totals != (schedule.Totals{}) {
 		t.Errorf("it cost %+v", totals)
 	}
-	p.accept(first.socket)
+	unjam()
 	if err := <-first.greeted; err != nil {
 		t.Errorf("the first dial heard %v", err)
 	}
 }
 
-func TestAPromptHedgeIsGreetedWithAHeadStart(t *testing.T) {
+func TestASpareDialIsHeldAndMakesRoomForANeededOne(t *testing.T) {
 	t.Parallel()
-	for _, waited := range []time.Duration{0, staleAfter} {
-		if age := ageWhenGreeted(t, hedgeName, waited); age != waited+headStart {
-			t.Errorf("after %v it counted as %v old", waited, age)
-		}
-	}
-}
-
-func TestADialOfAnyOtherNameIsAsOldAsItsHello(t *testing.T) {
-	t.Parallel()
-	for _, name := range []string{"skerry.test", "nodeholm.test"} {
-		for _, waited := range []time.Duration{0, 2 * freshFor, 2 * staleAfter} {
-			if age := ageWhenGreeted(t, name, waited); age != waited {
-				t.Errorf("after %v a dial of %s counted as %v old", waited, name, age)
-			}
-		}
-	}
-}
-
-func TestACrowdedServerKeepsAHedgeBehindFirstDialsIfItIsTheLastResort(t *testing.T) {
-	t.Parallel()
-	p := serve(t, 8, echo)
-	ours, theirs := p.knock(2, p.config.HedgeName, 0), p.knock(3, p.config.HedgeName, 0)
-	p.config.IsLastResort = func(host fair.Host) bool { return host == fair.HostOf(ours.socket) }
+	p := serve(t, 2, echo)
+	p.stopClock()
 	unjam := p.jam()
 	defer unjam()
-	crowd := make([]dial, longBacklogPerCore*p.admission.cores)
-	for i := range crowd {
-		crowd[i] = dial{host: hostAt(i), came: p.admission.now()}
-		p.admission.join(&crowd[i])
+	first, hedge, next := p.knock(1, "skerry.test", 0), p.knock(2, hedgeName, 0), p.knock(3, "skerry.test", 0)
+	p.acceptAfter(first, 0)
+	p.acceptAfter(hedge, 0)
+	eventually(t, "one to wait, and one to be held", func() bool { return p.Usage().DialsWaiting == 1 && p.Usage().DialsHeld == 1 })
+	p.acceptAfter(next, 0)
+	if err := <-hedge.greeted; err == nil {
+		t.Error("the hedge was greeted")
 	}
-	p.accept(theirs.socket)
-	if err := <-theirs.greeted; !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("another server's host heard %v", err)
-	}
-	p.accept(ours.socket)
-	accepted := p.admission.now()
-	eventually(t, "the hedge to wait", func() bool { return p.Usage().DialsWaiting == len(crowd)+1 })
-	gone, leave := context.WithCancel(t.Context())
-	leave()
-	for i := range crowd {
-		_ = p.admission.await(gone, &crowd[i])
-	}
-	p.admission.mu.Lock()
-	isStale := p.admission.backlog.common.dials[0].isStale(accepted)
-	p.admission.mu.Unlock()
 	unjam()
-	if err := <-ours.greeted; err != nil || !isStale || p.Usage().HedgesRefused != 1 {
-		t.Errorf("its own heard %v; stale: %t; %+v", err, isStale, p.Usage())
+	if err := errors.Join(<-first.greeted, <-next.greeted); err != nil {
+		t.Errorf("the first dials heard %v", err)
 	}
 }
 
 func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
-	k := p.knock(1, "skerry.test", staleAfter+10*time.Millisecond)
+	k := p.knock(1, "skerry.test", mayHaveLeftAfter+10*time.Millisecond)
 	k.hangUp()
 	eventually(t, "the hang-up", func() bool { return hasHungUp(k.socket) })
 	p.accept(k.socket)
@@ -178,6 +137,7 @@ func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
 func TestADialThatItsWalletIsAboutToGiveUpIsResetWithoutATurn(t *testing.T) {
 	t.Parallel()
 	p := serve(t, 8, echo)
+	defer p.jam()()
 	k := p.knock(1, "skerry.test", 0)
 	p.acceptAfter(k, 24*time.Second)
 	if err := <-k.greeted; !errors.Is(err, syscall.ECONNRESET) {

@@ -12,23 +12,8 @@
 // # New connections
 //
 // A phone that waits dials other nodes, and a browser never cancels a dial, so slowness multiplies
-// TLS handshakes. The kernel therefore queues up to 65,536 connections, and the server judges each
-// before its handshake.
-//
-//   - One that asks for the region's hostname, as a phone's first attempt does, is kept until its
-//     turn, so that the phone need make no other.
-//   - One that asks for a node by name, as a hedged attempt does, is given a head start. But it is
-//     reset if the backlog is long or it is stale.
-//
-// Connections go in order while they are fresh, and newest first after 60 ms. This is adaptive
-// LIFO, so a backlog does not delay those who come after it. Connections over 1.5 s old are stale.
-// They go oldest first, in all the time that the others leave. After 15 s a connection goes before
-// all others, and one whose turn comes only after 23 s is reset.
-//
-// While nodes are silent or catching up, the phones that dialled them can come in only by a hedge.
-// The other nodes then divide clients' addresses between them by a hash, and each is the last
-// resort of its share. It keeps their hedges among the stale connections, where it would have reset
-// them. So each phone has one place in one queue.
+// TLS handshakes. The kernel therefore queues up to 65,536 connections. The server accepts them
+// all, and package door says which has its handshake next, which is held, and which is reset.
 //
 // # Backpressure
 //

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/schedule"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // A recording is a client that has said all that it will, and hears nothing.
@@ -76,7 +78,7 @@ func FuzzRequestsAreCutWhereNetHTTPWouldCutThem(f *testing.F) {
 	defer s.Shutdown(f.Context())
 	f.Fuzz(func(t *testing.T, arrived []byte) {
 		ours = nil
-		c := s.newConn(recording{said: bytes.NewReader(arrived)}, hostAt(1))
+		c := s.newConn(recording{said: bytes.NewReader(arrived)}, fair.Host{})
 		defer c.Close()
 		c.visit = visit{Conn: c.Conn, conn: c, requests: regular}
 		_ = s.http1.ServeConn(&c.visit) // What counts is what reached the Handler.

@@ -13,8 +13,12 @@ import (
 // maxHandshakeBytes is several times what a browser sends in a handshake.
 const maxHandshakeBytes = 16 << 10
 
+// mayHaveLeftAfter is when it becomes worth asking the kernel whether a dial's client has hung up.
+const mayHaveLeftAfter = time.Second
+
 var (
 	errLongHandshake = errors.New("the handshake is too long")
+	errRefused       = errors.New("the door had no turn for it")
 	errGaveUp        = errors.New("the client had given up before its turn")
 )
 
@@ -109,8 +113,7 @@ func (c *conn) awaitPlace() error {
 			return err
 		}
 	}
-	now := admission.now()
-	if c.server.closing.Err() != nil || now-dial.came > expiredAfter || dial.isStale(now) && hasHungUp(c.Conn) {
+	if c.server.closing.Err() != nil || admission.now()-dial.came > mayHaveLeftAfter && hasHungUp(c.Conn) {
 		admission.leave()
 		return errGaveUp
 	}

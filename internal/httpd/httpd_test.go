@@ -16,10 +16,15 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-const hedgeName = "node3.skerry.test"
+const hedgeName = "tried-2.node3.skerry.test"
+
+func triedOf(hello []byte) door.Nodes {
+	return door.Tried(hello, []byte("node3.skerry.test"), func(id uint64) door.Nodes { return 1 << id })
+}
 
 // A pair is one handler behind a Server and behind net/http.
 type pair struct {
@@ -34,7 +39,7 @@ func serve(t testing.TB, connections int, handler http.HandlerFunc) pair {
 	standard.StartTLS()
 	t.Cleanup(standard.Close)
 	s := New(Config{
-		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, HedgeName: hedgeName,
+		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, Tried: triedOf,
 		Certificate: func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil },
 	})
 	listener, err := Listen(t.Context(), "127.0.0.1:0")

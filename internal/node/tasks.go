@@ -51,7 +51,7 @@ func (n *Node) startTasks() {
 	n.every(ingress.MaxStaleness/4, func(ctx context.Context) { n.freshness.Refresh(ctx, n.catchUpSeconded) })
 	n.every(time.Second, n.keepInTouch)
 	n.every(250*time.Millisecond, n.reportPenalty)
-	n.every(attendanceEvery, func(context.Context) { n.attendance.update(n.runner.CallRoll) })
+	n.workers.Go(n.takeAttendance)
 	n.every(agreement.JudgeMs*time.Millisecond, n.compareDigests)
 	n.every(agreement.JudgeMs*time.Millisecond, n.keepVerdict)
 }

@@ -1,0 +1,203 @@
+// Package door decides which new connection has its handshake next, which is held, and
+// which is closed. It has no socket, lock or clock, so a model can run it as it is.
+//
+// A phone that waits dials other nodes, and a browser never cancels a dial. So a node that
+// is slow for a moment is sent several handshakes for each one that is wanted, and they
+// would keep it slow. A dial therefore says, before its handshake, which nodes its request
+// has tried. It is needed if all of those are absent, and otherwise spare. So each request
+// has one needed dial: its first to a node that serves.
+//
+// Dials wait in four lines, and each line has the time that those before it leave.
+//
+//   - Fresh: needed, and new.
+//   - Late: needed, but left by a stall or a burst. They delay nobody who came after that.
+//   - Spare: new, and most likely for a request that another node is answering.
+//   - Held: spare, and no longer new. A reset would only bring another dial, and the roll
+//     may yet make this one needed.
+//
+// In a line, hosts take turns, and a few turns are kept for the late and the spare. So a
+// client that lies, or dials without end, gains one turn in each round for each address that it has.
+//
+// A node whose fresh line does not empty is overloaded. It closes the dials that grow late,
+// which a wallet takes for "busy".
+package door
+
+import (
+	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
+)
+
+// The model in this package's tests chose these: see journal/needed-hedges.md.
+const (
+	// Dials go in order for freshFor, which shares a short deficit among all. A crush takes half as long again to clear.
+	freshFor = time.Second
+	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
+	lateFor = 23 * time.Second
+	// heldFor is about as long as a wallet pauses once it has tried three nodes.
+	heldFor = 5 * time.Second
+	// overloadedAfter is longer than the largest burst takes.
+	overloadedAfter = 2 * time.Second
+	// One turn in so many is kept for late dials, and for spare ones, or a liar could starve them.
+	// A crowded node wastes most of the latter, which costs it a hundredth of its payments.
+	lateTurnEvery, spareTurnEvery = 8, 64
+)
+
+// Nodes is a set of a region's nodes, with a bit for each.
+type Nodes uint32
+
+// Unknown is what a hedge has tried if it does not say. While any node is absent such a hedge may
+// be needed, and most are not, so it waits among the late dials.
+const Unknown Nodes = 1 << 31
+
+// A Dial is a connection that waits for its handshake.
+type Dial[C any] struct {
+	conn  C
+	host  fair.Host
+	tried Nodes
+	came  time.Duration
+	place[C]
+}
+
+// A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
+type Door[C any] struct {
+	fresh, late, spare, held line[C]
+	// refused are yet to be closed.
+	refused line[C]
+	absent  Nodes
+	turns   uint
+	// crowdedSince is when the fresh line was last empty.
+	crowdedSince, now time.Duration
+}
+
+// New returns an empty Door, at which no node is absent.
+func New[C any]() *Door[C] { return new(Door[C]) }
+
+// Add queues a connection. came is when its hello reached the kernel.
+func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Duration) *Dial[C] {
+	d.age(now)
+	dial := &Dial[C]{conn: conn, host: host, tried: tried, came: came}
+	d.lineFor(dial).add(dial)
+	return dial
+}
+
+func (d *Door[C]) isNeeded(dial *Dial[C]) bool {
+	return dial.tried&^d.absent == 0 || dial.tried == Unknown && d.absent != 0
+}
+
+func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
+	switch age, needed := d.now-dial.came, d.isNeeded(dial); {
+	case needed && age <= freshFor && dial.tried != Unknown:
+		return &d.fresh
+	case needed && age <= lateFor:
+		return &d.late
+	case !needed && age <= freshFor:
+		return &d.spare
+	case !needed && age <= heldFor:
+		return &d.held
+	}
+	return &d.refused
+}
+
+// age moves on the dials that have grown too old for their lines.
+func (d *Door[C]) age(now time.Duration) {
+	d.now = now
+	if d.fresh.len() == 0 {
+		d.crowdedSince = now
+	}
+	for dial := range d.fresh.takeOlder(now - freshFor) {
+		if dial.came-d.crowdedSince > overloadedAfter {
+			d.refused.add(dial)
+		} else {
+			d.late.add(dial)
+		}
+	}
+	for dial := range d.late.takeOlder(now - lateFor) {
+		d.refused.add(dial)
+	}
+	for dial := range d.spare.takeOlder(now - freshFor) {
+		d.held.add(dial)
+	}
+	for dial := range d.held.takeOlder(now - heldFor) {
+		d.refused.add(dial)
+	}
+}
+
+// SetAbsent says which nodes do not serve. Dials that have tried only those become needed.
+func (d *Door[C]) SetAbsent(absent Nodes) {
+	gone := absent &^ d.absent
+	d.absent = absent
+	if gone == 0 {
+		return
+	}
+	for _, from := range [...]*line[C]{&d.held, &d.spare} {
+		for dial := range from.all {
+			if d.isNeeded(dial) {
+				from.remove(dial)
+				d.lineFor(dial).add(dial)
+			}
+		}
+	}
+}
+
+// Next removes the connection whose handshake is next, if any waits.
+func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
+	d.age(now)
+	d.turns++
+	first := &d.fresh
+	switch {
+	case d.turns%spareTurnEvery == 0:
+		first = &d.spare
+	case d.turns%lateTurnEvery == 0:
+		first = &d.late
+	}
+	for _, from := range [...]*line[C]{first, &d.fresh, &d.late, &d.spare, &d.held} {
+		if from.len() > 0 {
+			return d.release(from.next())
+		}
+	}
+	return conn, false
+}
+
+// Expired removes a connection that is to be closed, if there is one.
+func (d *Door[C]) Expired(now time.Duration) (conn C, ok bool) {
+	d.age(now)
+	return d.release(d.refused.oldest())
+}
+
+// Evict removes the connection that is worth least, for a server that has no room. That is a held one if
+// there is any. Otherwise it is one of the host that has most in a line, and among equals a spare one, or a late one.
+func (d *Door[C]) Evict() (conn C, ok bool) {
+	for _, from := range [...]*line[C]{&d.refused, &d.held} {
+		if from.len() > 0 {
+			return d.release(from.surplus())
+		}
+	}
+	from := &d.spare
+	for _, other := range [...]*line[C]{&d.late, &d.fresh} {
+		if other.mostOfOneHost() > from.mostOfOneHost() {
+			from = other
+		}
+	}
+	return d.release(from.surplus())
+}
+
+// Remove forgets a dial. It does nothing if the dial has left already.
+func (d *Door[C]) Remove(dial *Dial[C]) { d.release(dial) }
+
+func (d *Door[C]) release(dial *Dial[C]) (conn C, ok bool) {
+	if dial == nil || dial.line == nil {
+		return conn, false
+	}
+	dial.line.remove(dial)
+	return dial.conn, true
+}
+
+// Len counts all the dials, each of which has an open file.
+func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.held.len() + d.refused.len() }
+
+// Needed counts the dials for which members are waiting.
+func (d *Door[C]) Needed() int { return d.fresh.len() + d.late.len() }
+
+// Fresh counts those of them that can still be answered in time.
+func (d *Door[C]) Fresh() int { return d.fresh.len() }

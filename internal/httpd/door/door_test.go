@@ -1,0 +1,159 @@
+package door
+
+import (
+	"crypto/tls"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A bench is a Door whose connections are names, each from a host of its own unless it says otherwise.
+type bench struct {
+	*Door[string]
+	now   time.Duration
+	hosts int
+}
+
+func newBench() *bench { return &bench{Door: New[string](), now: time.Minute} }
+
+func (b *bench) add(name string, tried Nodes, age time.Duration) *Dial[string] {
+	b.hosts++
+	return b.Add(name, hostAt(b.hosts), tried, b.now-age, b.now)
+}
+
+func (b *bench) addFromOneHost(names ...string) {
+	for _, name := range names {
+		b.Add(name, hostAt(0), 0, b.now, b.now)
+	}
+}
+
+func (b *bench) next() (string, bool)    { return b.Next(b.now) }
+func (b *bench) expired() (string, bool) { return b.Expired(b.now) }
+
+func wantOrder(t *testing.T, take func() (string, bool), want string) {
+	t.Helper()
+	var got []string
+	for name, ok := take(); ok; name, ok = take() {
+		got = append(got, name)
+	}
+	if !slices.Equal(got, strings.Fields(want)) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func (b *bench) addOneOfEach() {
+	b.SetAbsent(0b001)
+	b.add("held", 0b010, 2*second)
+	b.add("late", 0, 10*second)
+	b.add("spare", 0b011, 0)
+	b.add("needed", 0b001, 0)
+	b.add("unknown", Unknown, 0)
+	b.add("first", 0, 0)
+}
+
+func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
+	b := newBench()
+	if b.addOneOfEach(); b.Len() != 6 || b.Needed() != 4 || b.Fresh() != 2 {
+		t.Errorf("%d wait, %d are needed and %d fresh", b.Len(), b.Needed(), b.Fresh())
+	}
+	wantOrder(t, b.next, "needed first late unknown spare held")
+}
+
+func TestNeededDialsAreTheLastToBeEvicted(t *testing.T) {
+	b := newBench()
+	b.addOneOfEach()
+	wantOrder(t, b.Evict, "held spare unknown late first needed")
+}
+
+func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
+	b := newBench()
+	b.add("held", 0b001, 2*second)
+	b.add("both", 0b011, 0)
+	b.add("unknown", Unknown, 0)
+	b.add("one", 0b001, 0)
+	if b.Needed() != 0 {
+		t.Errorf("%d are needed while all serve", b.Needed())
+	}
+	b.SetAbsent(0b001)
+	wantOrder(t, b.next, "one held unknown both")
+}
+
+func TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst(t *testing.T) {
+	for take, want := range map[string]string{"next": "a1 b c a2 a3", "evict": "a3 a2 c b a1"} {
+		b := newBench()
+		b.addFromOneHost("a1", "a2", "a3")
+		b.add("b", 0, 0)
+		b.add("c", 0, 0)
+		wantOrder(t, map[string]func() (string, bool){"next": b.next, "evict": b.Evict}[take], want)
+	}
+}
+
+func TestAHostThatDialsWithoutEndStarvesNeitherTheLateNorTheSpare(t *testing.T) {
+	b := newBench()
+	b.add("late", 0, 10*second)
+	b.add("spare", 1, 0)
+	for range spareTurnEvery {
+		b.addFromOneHost("liar")
+		b.next()
+	}
+	wantOrder(t, b.next, "liar liar")
+}
+
+func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
+	b := newBench()
+	b.add("ancient", 0, time.Minute)
+	b.add("first", 0, 0)
+	b.add("spare", 1, 0)
+	b.Remove(b.add("gone", 0, 0))
+	b.now += heldFor
+	wantOrder(t, b.expired, "ancient")
+	b.now += lateFor - heldFor
+	wantOrder(t, b.expired, "spare")
+	b.now++
+	wantOrder(t, b.expired, "first")
+	wantOrder(t, b.next, "")
+}
+
+func TestOnlyANodeThatStaysCrowdedRefusesTheDialsThatGrowLate(t *testing.T) {
+	b := newBench()
+	for _, name := range strings.Fields("a b c d e f") {
+		b.add(name, 0, 0)
+		b.now += overloadedAfter / 3
+	}
+	b.now += 10 * second
+	b.add("stalled", 0, 10*second)
+	wantOrder(t, b.expired, "e f")
+	wantOrder(t, b.next, "a b c d stalled")
+}
+
+func helloFor(name string) []byte {
+	client, server := net.Pipe()
+	defer server.Close()
+	go tls.Client(client, &tls.Config{ServerName: name}).Handshake()
+	hello := make([]byte, 4096)
+	n, _ := server.Read(hello)
+	return hello[:n]
+}
+
+func TestAHelloSaysWhichNodesItsClientHasTried(t *testing.T) {
+	// The length of the second's own name is the byte for a dot.
+	for _, host := range []string{"skerry.test", strings.Repeat("s", '.'-len("node3..test")) + ".test"} {
+		nodeOf := func(id uint64) Nodes { return map[uint64]Nodes{2: 1, 3: 2, 4294967295: 4}[id] }
+		for prefix, want := range map[string]Nodes{
+			"": 0, "first.node3.": 0, "node3.": Unknown, "node13.": 0, "tried.node3.": 0, "other-2.node3.": 0,
+			"tried-2.node3.": 1, "tried-2-3-4294967295.node3.": 7, "tried-2-7.node3.": 1, "tried--99999999999999999999-3.node3.": 2,
+		} {
+			hello := helloFor(prefix + host)
+			if got := Tried(hello, []byte("node3."+host), nodeOf); got != want {
+				t.Errorf("%s%s has tried %b, want %b", prefix, host, got, want)
+			}
+			for cut := range hello {
+				if got := Tried(hello[:cut], []byte("node3."+host), nodeOf); got != 0 && got != want {
+					t.Errorf("%d bytes for %s%s have tried %b", cut, prefix, host, got)
+				}
+			}
+		}
+	}
+}

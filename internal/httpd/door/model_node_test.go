@@ -1,0 +1,177 @@
+package door
+
+import (
+	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
+)
+
+// Processor time, which adds up to the 1.1 ms that a payment takes in the drills. Every node applies each order.
+const (
+	acceptCost, closeCost = 10 * time.Microsecond, 10 * time.Microsecond
+	handshakeCost         = 500 * time.Microsecond
+	scanCost, orderCost   = 150 * time.Microsecond, 230 * time.Microsecond
+	applyCost             = 40 * time.Microsecond
+	cores                 = 2
+	// peak is the payments a second that fill five nodes.
+	peak = int(5 * cores * time.Second / (acceptCost + closeCost + handshakeCost + scanCost + orderCost + 5*applyCost))
+)
+
+const (
+	// files is a node's limit on connections, less those of its tills.
+	files       = 16384 - 1200
+	acceptQueue = 65536
+	// A beat has so many handshakes at most, and stops at the smaller number once no fresh dial waits.
+	handshakesInABeat, idleHandshakesInABeat = 16, 4
+)
+
+type span struct{ from, until time.Duration }
+
+// A connection tells its client when it has been greeted, or has been closed before that.
+type connection struct {
+	node             *node
+	host             fair.Host
+	tried            Nodes
+	came             time.Duration
+	greeted, refused func()
+	// kept is set while a member who has scanned may yet pay over it.
+	kept bool
+}
+
+type request struct {
+	isOrder bool
+	answer  func()
+}
+
+// A node is an event loop. In each beat it accepts all that has come, answers requests, and then greets a few dials.
+type node struct {
+	*region
+	bit    Nodes
+	door   *Door[*connection]
+	pauses []span // in order
+
+	kernel   []*connection
+	requests []request
+	owed     time.Duration
+	running  bool
+	// thinking are the connections that have been kept, oldest first, and kept counts those that still are.
+	// Any other that has been greeted is closed first when room is short, so it counts for nothing.
+	thinking []*connection
+	kept     int
+
+	handshakes int
+}
+
+func (n *node) dial(c *connection) {
+	if len(n.kernel) >= acceptQueue / *shrink {
+		n.after(time.Second, func() { n.dial(c) }) // The phone's kernel sends it again.
+		return
+	}
+	c.node, c.came = n, n.now
+	n.kernel = append(n.kernel, c)
+	n.wake()
+}
+
+func (n *node) ask(r request) {
+	n.requests = append(n.requests, r)
+	n.wake()
+}
+
+func (n *node) wake() {
+	if !n.running {
+		n.running = true
+		n.at(n.finish(0), n.beat)
+	}
+}
+
+// finish returns when work that is begun now will be done.
+func (n *node) finish(work time.Duration) time.Duration {
+	for len(n.pauses) > 0 && n.pauses[0].until <= n.now {
+		n.pauses = n.pauses[1:]
+	}
+	at, left := n.now, work*time.Duration(*shrink)/cores
+	for _, pause := range n.pauses {
+		if pause.from > at+left {
+			break
+		}
+		left -= max(0, pause.from-at)
+		at = max(at, pause.until)
+	}
+	return at + left
+}
+
+func (n *node) beat() {
+	n.door.SetAbsent(n.absent &^ n.bit)
+	var done []func()
+	n.accept()
+	for _, r := range n.requests {
+		done = append(done, r.answer)
+		if n.owed += scanCost; r.isOrder {
+			n.owed += orderCost - scanCost
+		}
+	}
+	n.requests = nil
+	for i := 0; i < max(1, idleHandshakesInABeat / *shrink) || i < handshakesInABeat / *shrink && n.door.Fresh() > 0; i++ {
+		if c, ok := n.door.Next(n.now); ok {
+			done = append(done, c.greeted)
+			n.owed += handshakeCost + closeCost
+			n.handshakes++
+		}
+	}
+	if n.running = n.owed > 0; n.running {
+		n.at(n.finish(n.owed), func() {
+			for _, tell := range done {
+				n.after(oneWay, tell)
+			}
+			n.beat()
+		})
+	}
+	n.owed = 0
+}
+
+func (n *node) accept() {
+	for _, c := range n.kernel {
+		n.owed += acceptCost
+		n.door.Add(c, c.host, c.tried, c.came, n.now)
+		for limit := files / *shrink; n.door.Len()+n.kept > limit; {
+			if n.door.Len() > limit/8 {
+				evicted, _ := n.door.Evict()
+				n.refuse(evicted)
+			} else {
+				n.release(n.thinking[0])
+				n.thinking = n.thinking[1:]
+			}
+		}
+	}
+	n.kernel = nil
+	for c, ok := n.door.Expired(n.now); ok; c, ok = n.door.Expired(n.now) {
+		n.refuse(c)
+	}
+}
+
+func (n *node) refuse(c *connection) {
+	n.owed += closeCost
+	n.after(oneWay, c.refused)
+}
+
+func (n *node) keep(c *connection) {
+	c.kept = true
+	n.kept++
+	n.thinking = append(n.thinking, c)
+}
+
+func (n *node) release(c *connection) {
+	if c.kept {
+		c.kept = false
+		n.kept--
+	}
+}
+
+// commit charges every node that serves for applying an order.
+func (r *region) commit() {
+	for _, n := range r.nodes {
+		if r.absent&n.bit == 0 {
+			n.owed += applyCost
+		}
+	}
+}

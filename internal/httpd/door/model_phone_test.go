@@ -1,0 +1,166 @@
+package door
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
+)
+
+// The wallet's constants.
+const (
+	stepsApart, nodesAsked   = 80 * ms, 3
+	firstPause, longestPause = 6 * time.Second, 12 * time.Second
+	// After leastLife a copy no longer keeps another from being sent.
+	leastLife                        = 12 * time.Second
+	readLasts, scanLasts, orderLasts = 8 * time.Second, 30 * time.Second, 2 * time.Minute
+	thinking                         = 4 * time.Second
+	// tolerable is the wait that a member is promised.
+	tolerable = 300 * ms
+)
+
+// A phone scans, thinks and pays.
+type phone struct {
+	*region
+	host fair.Host
+	// onlyReads makes one request. An old page never says what it has tried.
+	onlyReads, isOld bool
+	unreachable      Nodes
+
+	due, done, heardBusy time.Duration
+}
+
+func (p *phone) wait() time.Duration {
+	if p.onlyReads || p.done == never {
+		return p.done - p.due
+	}
+	return p.done - p.due - thinking
+}
+
+func (p *phone) scan() {
+	if p.onlyReads {
+		p.hedge(false, readLasts, nil, func(*connection) { p.done = p.now })
+		return
+	}
+	p.hedge(false, scanLasts, nil, func(c *connection) {
+		c.node.keep(c)
+		p.after(thinking, func() { p.hedge(true, orderLasts, c, func(*connection) { p.done = p.now }) })
+	})
+}
+
+// A hedge is one request, through as many nodes as it takes. Each copy has a dial of its own, which nothing cancels.
+type hedge struct {
+	*phone
+	isOrder, committed, over bool
+	until                    time.Duration
+	answered                 func(*connection)
+
+	untried []*node
+	tried   Nodes
+	// inFlight are the moments at which copies were sent, oldest first.
+	inFlight []time.Duration
+	pause    time.Duration
+	// timers counts those that have been set. Only the last is heeded.
+	timers int
+}
+
+// hedge sends its first copy over open, if that is given and the node has kept it.
+func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answered func(*connection)) {
+	h := &hedge{phone: p, isOrder: isOrder, until: p.now + lasts, answered: answered, pause: firstPause}
+	for _, i := range p.rand.Perm(len(p.nodes)) {
+		h.untried = append(h.untried, p.nodes[i])
+	}
+	if open != nil {
+		i := slices.Index(h.untried, open.node)
+		h.untried[0], h.untried[i] = h.untried[i], h.untried[0]
+	}
+	h.step(open)
+}
+
+func (h *hedge) step(open *connection) {
+	if h.over = h.over || h.now > h.until; h.over {
+		return
+	}
+	hasRoom := len(h.inFlight) < nodesAsked || h.now-h.inFlight[len(h.inFlight)-nodesAsked] >= leastLife
+	if hasRoom && len(h.untried) > 0 {
+		h.sendCopy(open)
+	}
+	if bits.OnesCount(uint(h.tried)) < nodesAsked {
+		h.stepAfter(stepsApart)
+	} else {
+		h.backOff()
+	}
+}
+
+func (h *hedge) stepAfter(wait time.Duration) {
+	h.timers++
+	mine := h.timers
+	h.after(wait, func() {
+		if mine == h.timers {
+			h.step(nil)
+		}
+	})
+}
+
+func (h *hedge) backOff() {
+	h.stepAfter(h.pause/2 + time.Duration(h.rand.Int64N(int64(h.pause))))
+	h.pause = min(h.pause*2, longestPause)
+}
+
+func (h *hedge) sendCopy(open *connection) {
+	to, sent := h.untried[0], h.now
+	c := &connection{host: h.host, tried: h.tried}
+	if h.isOld && h.tried != 0 {
+		c.tried = Unknown
+	}
+	h.untried = h.untried[1:]
+	h.tried |= to.bit
+	h.inFlight = append(h.inFlight, sent)
+	c.greeted = func() { h.ask(c) }
+	c.refused = func() { h.refused(to, sent) }
+	switch {
+	case open != nil && open.kept:
+		to.release(open)
+		h.ask(open)
+	case h.unreachable&to.bit == 0:
+		h.after(3*oneWay, func() { to.dial(c) })
+	}
+}
+
+func (h *hedge) ask(c *connection) {
+	if h.over {
+		return
+	}
+	finish := func() {
+		if !h.over && h.now <= h.until {
+			h.over = true
+			h.answered(c)
+		}
+	}
+	answer := finish
+	if h.isOrder {
+		answer = func() {
+			if !h.committed {
+				h.committed = true
+				h.commit()
+			}
+			h.after(commitTakes, finish)
+		}
+	}
+	h.after(oneWay, func() { c.node.ask(request{h.isOrder, answer}) })
+}
+
+// refused goes at once to a node that has not been tried, if there is one.
+func (h *hedge) refused(by *node, sent time.Duration) {
+	if h.over {
+		return
+	}
+	h.heardBusy = min(h.heardBusy, h.now)
+	i := slices.Index(h.inFlight, sent)
+	h.inFlight = slices.Delete(h.inFlight, i, i+1)
+	h.untried = append(h.untried, by)
+	if bits.OnesCount(uint(h.tried)) < nodesAsked {
+		h.step(nil)
+	}
+}

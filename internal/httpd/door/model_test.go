@@ -1,0 +1,187 @@
+package door
+
+import (
+	"container/heap"
+	"flag"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
+)
+
+// The model is five nodes with real Doors, and phones that follow the wallet's rules, on a
+// clock of its own. Rates, cores and limits are given at full size, and shrink together.
+var (
+	shrink = flag.Int("shrink", 8, "how many times smaller than a full region the model is")
+	seed   = flag.Uint64("seed", 1, "the model's seed")
+)
+
+const (
+	ms    = time.Millisecond
+	never = time.Hour
+	// oneWay is the time from a phone to a node, and commitTakes from a node's taking an order to its receipt.
+	oneWay, commitTakes = 1 * ms, 20 * ms
+)
+
+type region struct {
+	now    time.Duration
+	events events
+	serial int
+	rand   *rand.Rand
+
+	nodes  [5]*node
+	phones []*phone
+	// absent is what the roll says.
+	absent Nodes
+}
+
+func newRegion() *region {
+	r := &region{rand: rand.New(rand.NewPCG(*seed, 0))}
+	for i := range r.nodes {
+		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection]()}
+	}
+	return r
+}
+
+type event struct {
+	at     time.Duration
+	serial int
+	do     func()
+}
+
+type events []event
+
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].serial < e[j].serial
+}
+func (e *events) Push(next any) { *e = append(*e, next.(event)) }
+func (e *events) Pop() any {
+	last := (*e)[len(*e)-1]
+	*e = (*e)[:len(*e)-1]
+	return last
+}
+
+func (r *region) at(moment time.Duration, do func()) {
+	r.serial++
+	heap.Push(&r.events, event{moment, r.serial, do})
+}
+
+func (r *region) after(wait time.Duration, do func()) { r.at(r.now+wait, do) }
+
+// run ends when nothing is left to happen.
+func (r *region) run() {
+	for len(r.events) > 0 && r.events[0].at < never {
+		next := heap.Pop(&r.events).(event)
+		r.now = next.at
+		next.do()
+	}
+}
+
+// arrivals calls arrive at random moments, so many times a second.
+func (r *region) arrivals(perSecond int, from, until time.Duration, arrive func()) {
+	next := from + time.Duration(r.rand.ExpFloat64()*float64(*shrink)*float64(time.Second)/float64(perSecond))
+	if next < until {
+		r.at(next, func() {
+			arrive()
+			r.arrivals(perSecond, next, until, arrive)
+		})
+	}
+}
+
+// members pay from addresses of their own. prepare may change each phone before it begins.
+func (r *region) members(perSecond int, from, until time.Duration, prepare ...func(*phone)) {
+	r.arrivals(perSecond, from, until, func() {
+		p := &phone{region: r, host: hostAt(1000 + len(r.phones)), due: r.now, done: never, heardBusy: never}
+		r.phones = append(r.phones, p)
+		for _, change := range prepare {
+			change(p)
+		}
+		p.scan()
+	})
+}
+
+// silence stops nodes, as a pause or a cut does. The roll misses them as late as it may.
+func (r *region) silence(from, until time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		n.pauses = append(n.pauses, span{from, until})
+		if len(nodes) < len(r.nodes) {
+			r.at(from+150*ms, func() { r.absent |= n.bit })
+			r.at(until+150*ms, func() { r.absent &^= n.bit })
+		}
+	}
+}
+
+// steal takes a fifth of each node's time, in stalls of 10 to 50 ms.
+func (r *region) steal(until time.Duration) {
+	for _, n := range r.nodes {
+		for at := time.Duration(0); at < until; {
+			stall := 10*ms + time.Duration(r.rand.Int64N(int64(40*ms)))
+			at += time.Duration(r.rand.ExpFloat64() * float64(120*ms))
+			n.pauses = append(n.pauses, span{at, at + stall})
+			at += stall
+		}
+		slices.SortFunc(n.pauses, func(a, b span) int { return int(a.from - b.from) })
+	}
+}
+
+func hostAt(n int) fair.Host {
+	return fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 32))
+}
+
+// p99 is of the waits of the phones that were due in a span, and that count.
+func (r *region) p99(from, until time.Duration, counts ...func(*phone) bool) time.Duration {
+	waits := []time.Duration{0}
+	for _, p := range r.dueIn(from, until) {
+		if len(counts) == 0 || counts[0](p) {
+			waits = append(waits, p.wait())
+		}
+	}
+	slices.Sort(waits)
+	return waits[len(waits)*99/100].Round(ms)
+}
+
+func (r *region) dueIn(from, until time.Duration) []*phone {
+	first := func(moment time.Duration) int {
+		i, _ := slices.BinarySearchFunc(r.phones, moment, func(p *phone, at time.Duration) int { return int(p.due - at) })
+		return i
+	}
+	return r.phones[first(from):first(until)]
+}
+
+// worstWindow is the highest p99 of any ten seconds.
+func (r *region) worstWindow() (worst time.Duration) {
+	for from := time.Duration(0); from == 0 || from+9*time.Second < r.phones[len(r.phones)-1].due; from += time.Second {
+		worst = max(worst, r.p99(from, from+10*time.Second))
+	}
+	return worst
+}
+
+// recovery is the drills' recovery_s: how long after from the last slow tenth of a second ended.
+func (r *region) recovery(from time.Duration) (took time.Duration) {
+	for at := from; at < r.phones[len(r.phones)-1].due; at += 100 * ms {
+		if r.p99(at, at+100*ms) >= tolerable {
+			took = at + 100*ms - from
+		}
+	}
+	return took
+}
+
+// lastAnswer is when the last of the phones that were due in a span had its receipt.
+func (r *region) lastAnswer(from, until time.Duration) (last time.Duration) {
+	for _, p := range r.dueIn(from, until) {
+		last = max(last, p.done)
+	}
+	return last.Round(ms)
+}
+
+func (r *region) handshakesEach() float64 {
+	handshakes := 0
+	for _, n := range r.nodes {
+		handshakes += n.handshakes
+	}
+	return float64(handshakes) / float64(len(r.phones))
+}
