@@ -3,8 +3,9 @@ package api
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"strings"
+
+	"github.com/danielgtaylor/huma/v2/queryparam"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -29,22 +30,45 @@ const (
 // identify returns the pass that the request bears, if the route wants one.
 // What its key may do is asked afresh each time, so revoking it is immediate.
 func (s *Server) identify(ctx context.Context, header string, need access) (client.Pass, error) {
-	if need == anyone || need == optional && header == "" {
-		return client.Pass{}, nil
+	shown, err := s.readPass(header, need)
+	if err == nil {
+		err = s.openInTurn(ctx, shown)
 	}
-	scheme, text, _ := strings.Cut(header, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return client.Pass{}, refuse(client.CodeNoPass, "this needs a pass").
-			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
-	}
-	pass, err := s.openPass(ctx, text)
 	if err != nil {
 		return client.Pass{}, err
 	}
-	if err := s.checkTime(pass); err != nil {
+	return s.judgePass(shown, need)
+}
+
+// readPass returns nil if the request may do without one, and does.
+func (s *Server) readPass(header string, need access) (*shownPass, error) {
+	if need == anyone || need == optional && header == "" {
+		return nil, nil
+	}
+	scheme, text, _ := strings.Cut(header, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, refuse(client.CodeNoPass, "this needs a pass").
+			hint("send Authorization: Bearer KEY.UNTIL.SIGNATURE")
+	}
+	shown, err := s.passes.read(text)
+	if err != nil {
+		return nil, refuse(client.CodeBadPass, "%v", err)
+	}
+	return shown, nil
+}
+
+// judgePass comes once what readPass returned has been opened.
+func (s *Server) judgePass(shown *shownPass, need access) (client.Pass, error) {
+	if shown == nil {
+		return client.Pass{}, nil
+	}
+	if !shown.genuine {
+		return client.Pass{}, refuse(client.CodeBadPass, "%v", client.ErrPassUnsigned)
+	}
+	if err := s.checkTime(shown.Pass); err != nil {
 		return client.Pass{}, err
 	}
-	return pass, need.judge(s.region(), pass.Key)
+	return shown.Pass, need.judge(s.region(), shown.Key)
 }
 
 // authorization returns a request's header of that name. A member's read may have its
@@ -52,11 +76,19 @@ func (s *Server) identify(ctx context.Context, header string, need access) (clie
 // A URL is more often logged than a header is, so officers' routes do not allow it.
 func authorization(r *http.Request, need access) string {
 	header := r.Header.Get("Authorization")
-	if header != "" || need > member || r.Method != http.MethodGet {
+	if need > member || r.Method != http.MethodGet {
 		return header
 	}
-	if pass := queryOf(r, "pass"); pass != "" {
-		return "Bearer " + pass
+	return orPassIn(r.URL.RawQuery, header)
+}
+
+// orPassIn returns an Authorization header, or for want of one what a query puts in its place.
+func orPassIn(query, header string) string {
+	if header != "" {
+		return header
+	}
+	if pass := queryparam.Get(query, "pass"); pass != "" {
+		return passPrefix + pass
 	}
 	return ""
 }
@@ -78,45 +110,20 @@ func (s *Server) checkTime(pass client.Pass) error {
 	return untimely.hint("sign another that ends within a day after the time given here")
 }
 
-// openPass makes a read with a new pass wait its turn as a stranger, before any
+// openInTurn makes a read with a new pass wait its turn as a stranger, before any
 // work is spent on it. Otherwise a crowd of readers would fill the cores with
 // checking passes for reads that then wait until nobody wants them.
-func (s *Server) openPass(ctx context.Context, text string) (client.Pass, error) {
-	pass, err := s.passes.read(text)
-	if err != nil {
-		return client.Pass{}, refuse(client.CodeBadPass, "%v", err)
-	}
-	if !pass.opened {
-		err = s.openInTurn(ctx, pass)
-	}
-	if err != nil {
-		return client.Pass{}, err
-	}
-	if !pass.genuine {
-		return client.Pass{}, refuse(client.CodeBadPass, "%v", client.ErrPassUnsigned)
-	}
-	return pass.Pass, nil
-}
-
-// openInTurn lets the scans that came on one beat share a check. Other reads' passes are not
-// offered, since a stranger could have payers spend their turns on any number of those.
 func (s *Server) openInTurn(ctx context.Context, pass *shownPass) error {
-	if callerOf(ctx).class != schedule.Payment {
-		return s.work(ctx, func() error {
-			s.passes.openAll([]*shownPass{pass})
-			return nil
-		})
+	if !pass.isUnopened() {
+		return nil
 	}
-	s.passes.offer(pass)
-	defer s.passes.withdraw(pass)
-	runtime.Gosched()
 	return s.work(ctx, func() error {
 		s.passes.open(pass)
 		return nil
 	})
 }
 
-// A caller is whoever made a request. Only that request's goroutine may use it.
+// A caller is whoever made a request. Only one goroutine at a time may use it.
 type caller struct {
 	host fair.Host
 	pass client.Pass // zero until a good one is found
@@ -127,6 +134,9 @@ type caller struct {
 	class     schedule.Class
 	core      *schedule.Turn
 	keepsCore bool
+	// inCompany is set while it shares a goroutine with others. That holds its turn for it, and must
+	// not be kept waiting: see errWouldWait.
+	inCompany bool
 
 	// since is from before the request read anything, and hasRead is set while what it read awaits a second.
 	since   node.Standing
@@ -134,6 +144,19 @@ type caller struct {
 }
 
 type callerKey struct{}
+
+// An asker is a context that names a caller, and shares its deadline with others.
+type asker struct {
+	context.Context
+	caller
+}
+
+func (a *asker) Value(key any) any {
+	if key == (callerKey{}) {
+		return &a.caller
+	}
+	return a.Context.Value(key)
+}
 
 func callerOf(ctx context.Context) *caller {
 	if who, ok := ctx.Value(callerKey{}).(*caller); ok {

@@ -67,7 +67,7 @@ func interrupt(w http.ResponseWriter) {
 	controller.SetWriteDeadline(longAgo)
 }
 
-var jsonHeader, binaryHeader, noStoreHeader = []string{jsonType}, []string{binaryType}, []string{"no-store"}
+var jsonHeader, binaryHeader = []string{jsonType}, []string{binaryType}
 
 func writeJSON(w http.ResponseWriter, content any) error {
 	w.Header()["Content-Type"] = jsonHeader

@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/queryparam"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/fair"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -56,19 +56,14 @@ func (s *Server) addFeedRoutes() {
 		{Name: "after", In: "query", Description: "The last seq already seen", Schema: &huma.Schema{Type: huma.TypeInteger}},
 		{Name: "history", In: "query", Description: "That line's history", Schema: &huma.Schema{Type: huma.TypeString}},
 	}
-	s.handle(route{
+	s.members.add(memberRoute{room: s.programs, route: route{
 		pattern: "GET /v1/accounts/{address}/feed", name: "feed", summary: "Follow history as it commits: an event for each line",
 		access: member, reads: true, gives: eventsType,
-	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		return s.serveFeed(ctx, w, r, &feed{room: s.programs})
-	}, parameters...)
-	s.handle(route{
+	}}, parameters...)
+	s.members.add(memberRoute{room: s.screens, route: route{
 		pattern: "GET /v1/accounts/{address}/live", name: "live", summary: "Keep a screen up to date: the account, its newest lines, and each line as it commits",
 		access: member, reads: true, gives: eventsType,
-	}, func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		standby := queryOf(r, "standby") == "true"
-		return s.serveFeed(ctx, w, r, &feed{room: s.screens, skips: true, standby: standby, quiet: !standby && queryOf(r, "quiet") == "true"})
-	}, append(parameters, &huma.Param{
+	}}, append(parameters, &huma.Param{
 		Name: "standby", In: "query", Description: "Skip all imports, and beat seldom", Schema: &huma.Schema{Type: huma.TypeBoolean},
 	}, &huma.Param{
 		Name: "quiet", In: "query", Description: "Stay silent for up to two seconds, and not one", Schema: &huma.Schema{Type: huma.TypeBoolean},
@@ -77,64 +72,34 @@ func (s *Server) addFeedRoutes() {
 
 const eventsType = "text/event-stream"
 
-func (s *Server) serveFeed(ctx context.Context, w http.ResponseWriter, r *http.Request, f *feed) (err error) {
-	defer leaveCore(ctx)
-	query := r.URL.Query()
-	asked := cmp.Or(r.Header.Get("Last-Event-ID"), cmp.Or(query.Get("after"), "0")+"@"+query.Get("history"))
-	if f.sent.UnmarshalText([]byte(asked)) != nil {
+// askForFeed reads what feed a call wants.
+func (m *members) askForFeed(c *call) (err error) {
+	f := &feed{server: m.server, feeder: m.feeder, client: c.client, room: c.route.room, skips: c.route.room == m.server.screens}
+	f.standby = f.skips && queryparam.Get(c.query, "standby") == "true"
+	f.quiet = f.skips && !f.standby && queryparam.Get(c.query, "quiet") == "true"
+	after := queryparam.Get(c.query, "after")
+	if f.sent.UnmarshalText([]byte(cmp.Or(c.lastEvent, cmp.Or(after, "0")+"@"+queryparam.Get(c.query, "history")))) != nil {
 		return refuse(client.CodeMalformed, "after is the seq of a line")
 	}
-	f.fromNewest = r.Header.Get("Last-Event-ID") == "" && query.Get("after") == ""
-	f.account, err = s.localAccount(r.PathValue("address"))
-	if err != nil {
+	f.fromNewest = c.lastEvent == "" && after == ""
+	if f.account, err = m.server.localAccount(c.address); err != nil {
 		return err
 	}
-	who := callerOf(ctx)
-	f.server = s
-	f.who = caller{pass: who.pass, host: who.host, class: who.class, since: who.since}
-	if err := f.open(ctx); err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", eventsType)
-	w.Header().Set("Cache-Control", "no-store")
-	httpd.Detach(w, r, f.follow)
-	return nil
-}
-
-// open makes the one linearizable read that a feed needs. Unless it fails, the feed must be closed.
-func (f *feed) open(ctx context.Context) error {
-	s := f.server
 	if f.standby && f.room.accounts.Held() >= standbyFeeds {
 		return errBusy
 	}
-	if err := s.awaitCatchUp(ctx); err != nil {
-		return err
-	}
-	defer leaveCore(ctx)
-	var followed ledger.Account
-	begin := s.entitled(ctx, f.account, s.mayFollow, func(view *store.View, account ledger.Account) error {
-		followed = account
-		return f.begin(view, account)
-	})
-	err := s.inView(ctx, begin, func(read func(*store.View) error) (err error) {
+	f.who.caller = caller{pass: c.pass, host: c.host, class: schedule.Read, since: c.since}
+	c.feed = f
+	return nil
+}
+
+// open makes the one linearizable read that a feed needs. The node must have caught up.
+func (f *feed) open(ctx context.Context) error {
+	s := f.server
+	return s.inView(ctx, s.entitled(ctx, f.account, s.mayFollow, f.begin), func(read func(*store.View) error) (err error) {
 		f.watch, err = s.node.Watch(f.account, f.who.pass.Key, read)
 		return err
 	})
-	if !s.second(ctx) {
-		err = errUnavailable
-	} else if err == nil {
-		s.heartbeats.confirm()
-	}
-	if err == nil && f.standby {
-		f.watch.IgnoreImports()
-	}
-	if err == nil {
-		err = f.takePermit(followed)
-	}
-	if err != nil && f.watch != nil {
-		f.close()
-	}
-	return err
 }
 
 // awaitCatchUp is catchUp with a short wait. A node is seldom behind for long, and to be
@@ -162,36 +127,37 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 		return refuse(client.CodeNotFound, "the history has only %d lines", count)
 	}
 	f.sent.History, f.home = view.HistoryName(), account.Home
-	f.opening = newPiece()
+	f.isPurse, f.isStopped = account.Visitor(), account.Stopped()
+	f.next = newPiece()
 	if f.skips {
-		f.opening.addEvent("account", f.server.summary(view, account))
+		f.next.addEvent("account", f.server.summary(view, account))
 		screenful := count - min(count, client.Screenful)
 		if f.fromNewest {
 			f.sent.Seq = screenful
 		} else if count-f.sent.Seq > feedPage {
-			f.skipTo(f.opening, screenful, false)
+			f.skipTo(f.next, screenful, false)
 		}
 	}
-	f.addPage(f.opening, view, feedPage)
+	f.addPage(f.next, view, feedPage)
 	return nil
 }
 
-func (f *feed) takePermit(account ledger.Account) error {
+func (f *feed) takePermit() error {
 	if f.watch.Earlier() >= keyFeeds {
 		return errBusy
 	}
 	most := int64(accountFeeds)
-	if account.Visitor() {
+	if f.isPurse {
 		most = purseFeeds
-		f.homePermit = f.room.homes.TryEnter(account.Home.Region, math.MaxInt64, f.watch.End)
+		f.homePermit = f.room.homes.TryEnter(f.home.Region, math.MaxInt64, f.watch.End)
 		if f.homePermit == nil {
 			return errBusy
 		}
 	}
-	if account.Stopped() {
+	if f.isStopped {
 		most = frozenFeeds
 	}
-	f.permit = f.room.accounts.TryEnter(account.ID, most, f.watch.End)
+	f.permit = f.room.accounts.TryEnter(f.account, most, f.watch.End)
 	if f.permit == nil {
 		return errBusy
 	}

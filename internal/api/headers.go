@@ -1,10 +1,38 @@
 package api
 
 import (
+	"net/http"
+	"strconv"
+
 	"github.com/danielgtaylor/huma/v2"
 
 	"kestrelsound.coop/islandline/client"
 )
+
+// A fieldSetter is given the fields of an answer's header.
+type fieldSetter func(name, value string)
+
+func setIn(w http.ResponseWriter) fieldSetter {
+	return func(name, value string) { w.Header()[name] = []string{value} }
+}
+
+// commonFields are those of every answer.
+func (s *Server) commonFields(set fieldSetter) {
+	set(client.EraHeader, strconv.Itoa(int(s.node.Era())))
+	set(client.TimeHeader, strconv.FormatInt(int64(s.node.Now()), 10))
+	set(client.MaxLevelHeader, strconv.Itoa(int(s.node.MaxLevel())))
+	set(client.GenerationHeader, strconv.FormatUint(uint64(s.node.Generation()), 10))
+	published := s.publication()
+	set(client.NodeHeader, published.nodeHeader)
+	set(client.BriefHeader, published.briefHeader)
+}
+
+// crossOriginFields let any page call any node: a request's only authority is what it signs or bears, never a cookie.
+func crossOriginFields(set fieldSetter) {
+	set("Access-Control-Allow-Origin", "*")
+	set("Access-Control-Expose-Headers", client.TimeHeader+", "+client.EraHeader+", "+client.NodeHeader+", "+
+		client.GenerationHeader+", "+client.BriefHeader+", "+client.MaxLevelHeader)
+}
 
 // answerHeaders declares, for the OpenAPI document, the headers that every answer has.
 func answerHeaders() map[string]*huma.Param {

@@ -24,6 +24,8 @@ type heartbeats struct {
 	// confirmed is when a feed last opened, which may be before that check has first passed.
 	confirmed atomic.Pointer[time.Time]
 
+	due []*feed // only for step
+
 	mu sync.Mutex // guards the wheels
 	// Programs that read /feed are promised a quicker beat than screens need.
 	programs, screens, standbys wheel
@@ -36,12 +38,6 @@ type wheel struct {
 }
 
 type slot map[*feed]struct{}
-
-// A place is where a feed is in a wheel.
-type place struct {
-	slot slot
-	feed *feed
-}
 
 func newHeartbeats(currentWithin func(time.Duration) bool) *heartbeats {
 	return &heartbeats{
@@ -77,28 +73,34 @@ func (h *heartbeats) run(ctx context.Context) {
 	}
 }
 
-// step wakes even quiet feeds if they are ending.
+// step wakes even quiet feeds if they are ending. It sends bare heartbeats itself, so that
+// they wait for no turn at a core and no second.
 func (h *heartbeats) step(ending bool) {
 	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.programs.step(ending)
-	h.screens.step(ending)
-	h.standbys.step(ending)
+	h.due = h.programs.step(h.due[:0], ending)
+	h.due = h.screens.step(h.due, ending)
+	h.due = h.standbys.step(h.due, ending)
+	h.mu.Unlock()
+	for _, f := range h.due {
+		f.beat()
+	}
+	clear(h.due)
 }
 
-func (w *wheel) step(ending bool) {
+func (w *wheel) step(due []*feed, ending bool) []*feed {
 	w.last = (w.last + 1) % len(w.slots)
 	for f := range w.slots[w.last] {
 		f.watch.NextRound()
 		if f.isDue(ending) {
-			f.watch.Wake()
+			due = append(due, f)
 		}
 	}
+	return due
 }
 
 // join puts a feed in the slot that will be woken last. If a crowd has just joined that,
 // it takes an emptier one, or tills that came back together would beat together for ever.
-func (h *heartbeats) join(f *feed) place {
+func (h *heartbeats) join(f *feed) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w := &h.programs
@@ -114,13 +116,13 @@ func (h *heartbeats) join(f *feed) place {
 		}
 	}
 	chosen[f] = struct{}{}
-	return place{chosen, f}
+	f.slot = chosen
 }
 
-func (h *heartbeats) leave(p place) {
+func (h *heartbeats) leave(f *feed) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	delete(p.slot, p.feed)
+	delete(f.slot, f)
 }
 
 // confirm notes that a quorum has just found the node up to date.

@@ -13,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
@@ -63,6 +64,7 @@ type reader interface {
 // A submitter puts orders and cargo to the log.
 type submitter interface {
 	Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer
+	SubmitEach(ctx context.Context, orders []*order.Signed, deliver ingress.Delivery)
 	Import(ctx context.Context, raw []byte) (ledger.Counts, error)
 	Notice(ctx context.Context, raw []byte) error
 }

@@ -20,10 +20,14 @@ import (
 )
 
 func (s *Server) addOrderRoutes() {
-	s.handle(route{pattern: "POST /v1/payments", name: "pay", summary: "Pay an address in any region",
-		showsBalance: true, takes: client.Payment{}, gives: client.Receipt{}}, s.submitOne(smallBody, s.parsePayment))
-	s.handle(route{pattern: "POST /v1/orders", name: "order", summary: "Give any signed order",
-		showsBalance: true, takes: binaryType, gives: client.Receipt{}}, s.submitOne(order.MaxBytes+smallBody, order.Parse))
+	s.members.add(memberRoute{maxBody: smallBody, parse: s.parsePayment, route: route{
+		pattern: "POST /v1/payments", name: "pay", summary: "Pay an address in any region",
+		showsBalance: true, takes: client.Payment{}, gives: client.Receipt{},
+	}})
+	s.members.add(memberRoute{maxBody: order.MaxBytes + smallBody, parse: order.Parse, route: route{
+		pattern: "POST /v1/orders", name: "order", summary: "Give any signed order",
+		showsBalance: true, takes: binaryType, gives: client.Receipt{},
+	}})
 	s.handle(route{pattern: "POST /v1/batches", name: "batch", summary: "Give up to 1,024 signed orders, and get a verdict on each",
 		showsBalance: true, takes: binaryType, gives: binaryType}, s.submitBatch)
 }
@@ -62,59 +66,6 @@ func (s *Server) parsePayment(body []byte) (*order.Signed, error) {
 	}.With(order.Signer{Key: payment.Key, Signature: payment.Signature})
 }
 
-func (s *Server) submitOne(limit int64, parse func([]byte) (*order.Signed, error)) handler {
-	return func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-		body, err := s.readBody(w, r, limit)
-		if err != nil {
-			return err
-		}
-		ctx, release := s.holding(ctx, body)
-		defer release()
-		receipt, err := s.decide(ctx, s.senderOf(r), body, parse)
-		if err != nil {
-			return err
-		}
-		if r.Header["Origin"] != nil {
-			httpd.ExpectNoMore(ctx) // A phone is put away once it has its receipt.
-		}
-		return writeReceipt(w, receipt)
-	}
-}
-
-// writeReceipt is writeJSON, which would parse again all that a receipt has encoded.
-func writeReceipt(w http.ResponseWriter, receipt *client.Receipt) error {
-	text, err := receipt.MarshalJSON()
-	if err == nil {
-		w.Header()["Content-Type"] = jsonHeader
-		w.Write(append(text, '\n'))
-	}
-	return err
-}
-
-// decide has the one order in a body carried out.
-func (s *Server) decide(ctx context.Context, from *sender, body []byte, parse func([]byte) (*order.Signed, error)) (*client.Receipt, error) {
-	signed, err := parse(body)
-	if errors.Is(err, charter.ErrAddress) {
-		// The payee's region may be newer than this node's charter.
-		if err = s.catchUp(ctx); err == nil {
-			signed, err = parse(body)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	from.offerPasses()
-	defer from.withdrawPasses()
-	verdict := s.verdict(from, signed, s.submit(ctx, signed)[0])
-	if verdict.Problem != nil && verdict.Problem.Code == client.CodeIDConflict {
-		return nil, s.explainConflict(ctx, from, signed, *verdict.Problem)
-	}
-	if verdict.Problem != nil {
-		return nil, (*problem)(verdict.Problem)
-	}
-	return &verdict.Receipt, nil
-}
-
 func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	body, err := s.readBody(w, r, client.MaxBatchBytes)
 	if err != nil {
@@ -124,7 +75,7 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 	defer release()
 	var orders []*order.Signed
 	var unreadable []*problem // for each place in the batch
-	from := s.senderOf(r)
+	from := s.senderOf(r.Header.Get("Authorization"), r.URL.RawQuery)
 	callerOf(ctx).class = schedule.Batch
 	err = s.work(ctx, func() (err error) {
 		orders, unreadable, err = s.parseBatch(from.takePasses(body))
@@ -137,11 +88,14 @@ func (s *Server) submitBatch(ctx context.Context, w http.ResponseWriter, r *http
 		return err
 	}
 	answers := s.submit(ctx, orders...)
+	if slices.ContainsFunc(answers, isNews) {
+		httpd.Refund(ctx)
+	}
 	out := make([]byte, 0, 40*len(unreadable))
 	for _, why := range unreadable {
 		verdict := client.Verdict{Problem: (*client.Problem)(why)}
 		if why == nil {
-			verdict, orders, answers = s.verdict(from, orders[0], answers[0]), orders[1:], answers[1:]
+			verdict, orders, answers = s.verdict(&from, orders[0], answers[0]), orders[1:], answers[1:]
 		}
 		out = verdict.Append(out)
 	}
@@ -178,10 +132,8 @@ func (s *Server) submit(ctx context.Context, orders ...*order.Signed) []replica.
 		answers = s.node.Submit(ingress.WithCaller(ctx, callerOf(ctx).host), orders...)
 	}
 	s.meter.count(answers, time.Since(start))
-	if slices.ContainsFunc(answers, isNews) {
-		httpd.Refund(ctx) // Its payer's budget has been charged.
-	}
 	return answers
 }
 
+// isNews reports whether a payer's budget has been charged, so that the connection need not be.
 func isNews(answer replica.Answer) bool { return answer.Err == nil && !answer.Replayed }

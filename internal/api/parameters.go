@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -16,12 +15,9 @@ func addressInPath() *huma.Param {
 	return &huma.Param{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}}
 }
 
-// queryOf returns one parameter, or nothing, and builds no map of them all.
-func queryOf(r *http.Request, name string) string { return queryparam.Get(r.URL.RawQuery, name) }
-
 // flagIn returns false for a parameter that is not given.
-func flagIn(r *http.Request, name string) (bool, error) {
-	text := queryOf(r, name)
+func flagIn(query, name string) (bool, error) {
+	text := queryparam.Get(query, name)
 	if text == "" {
 		return false, nil
 	}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"time"
 
@@ -10,51 +9,37 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
 // scanAge is how old the name and state that a scan shows may be. The ledger judges the payment itself.
 const scanAge = time.Second
 
-var payeeRoute = route{
-	pattern: "GET /v1/payees/{address}", name: "payee", summary: "Confirm an address before paying it",
-	access: optional, reads: true, urgent: true, gives: client.Payee{},
-}
-
 func (s *Server) addPayeeRoute() {
-	s.handle(payeeRoute, s.servePayee, addressInPath(), &huma.Param{
+	s.members.add(memberRoute{route: route{
+		pattern: "GET /v1/payees/{address}", name: "payee", summary: "Confirm an address before paying it",
+		access: optional, reads: true, gives: client.Payee{},
+	}}, addressInPath(), &huma.Param{
 		Name: "recent", In: "query", Schema: &huma.Schema{Type: huma.TypeBoolean},
 		Description: "A name and a state that are up to a second old will do. That is quicker, and suits a payer about to pay",
 	})
 }
 
-func (s *Server) servePayee(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-	defer leaveCore(ctx)
-	if s.node.Lagging() {
-		httpd.ExpectNoMore(ctx)
+// scan makes the body of a scan's answer, which is yet to be seconded.
+func (m *members) scan(c *call) error {
+	if m.node.Lagging() {
+		c.client.ExpectNoMore()
 		return errUnavailable // The payment would be turned away too, so the phone may as well move now.
 	}
-	recent, err := flagIn(r, "recent")
+	recent, err := flagIn(c.query, "recent")
 	if err != nil {
 		return err
 	}
-	payee, err := s.findPayee(ctx, r.PathValue("address"), recent)
-	if err != nil {
-		return err
+	payee, err := m.server.findPayee(c, c.address, recent)
+	if err == nil {
+		c.body, err = m.server.encode(c, c.route.route, &payee)
 	}
-	body, err := s.encode(ctx, payeeRoute, &payee)
-	if err != nil {
-		return err
-	}
-	leaveCore(ctx)
-	if !s.second(ctx) {
-		return errUnavailable
-	}
-	w.Header()["Content-Type"] = jsonHeader
-	w.Header()["Cache-Control"] = noStoreHeader
-	w.Write(body)
-	return nil
+	return err
 }
 
 // findPayee catches up unless a recent answer will do. Even then it does so before it
@@ -64,6 +49,9 @@ func (s *Server) findPayee(ctx context.Context, address string, recent bool) (cl
 		if payee, stranger, err := s.peekPayee(ctx, address); err == nil && !stranger {
 			return payee, nil
 		}
+	}
+	if callerOf(ctx).inCompany {
+		return client.Payee{}, errWouldWait
 	}
 	if err := s.catchUp(ctx); err != nil {
 		return client.Payee{}, err
@@ -119,6 +107,9 @@ func (s *Server) peekPayee(ctx context.Context, text string) (out client.Payee, 
 }
 
 func (s *Server) firstAccountOf(ctx context.Context, key charter.Key) (first charter.AccountID, found bool, err error) {
+	if callerOf(ctx).inCompany {
+		return 0, false, errWouldWait
+	}
 	err = s.peek(ctx, func(view *store.View) error {
 		if sound, _ := s.accountsOf(view, key); len(sound) > 0 {
 			first = sound[0]

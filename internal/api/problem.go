@@ -143,15 +143,20 @@ var errFailed = &problem{
 	Detail: "the node failed, and its log says why", Hint: errUnknown.Hint,
 }
 
-func (s *Server) writeProblem(w http.ResponseWriter, err error) {
-	p := s.problemOf(err)
-	w.Header().Set("Content-Type", problemType)
+// fields are those of the header that goes with it.
+func (p *problem) fields(set fieldSetter) {
+	set("Content-Type", problemType)
 	if p.Status == http.StatusUnauthorized {
-		w.Header().Set("WWW-Authenticate", "Bearer")
+		set("Www-Authenticate", "Bearer")
 	}
 	if p.RetryAfter != 0 {
-		w.Header().Set("Retry-After", strconv.Itoa(p.RetryAfter))
+		set("Retry-After", strconv.Itoa(p.RetryAfter))
 	}
+}
+
+func (s *Server) writeProblem(w http.ResponseWriter, err error) {
+	p := s.problemOf(err)
+	p.fields(setIn(w))
 	w.WriteHeader(p.Status)
 	json.NewEncoder(w).Encode(p)
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -79,6 +80,14 @@ func (s *Server) withholdsBalance(from *sender, signed *order.Signed, answer rep
 		return nil
 	})
 	return !may, err
+}
+
+// needsNoBooks reports whether a payment's verdict is sure to be found without a view, and so without a disk.
+func needsNoBooks(signed *order.Signed, answer replica.Answer) bool {
+	if answer.Err != nil {
+		return !errors.Is(answer.Err, ledger.ErrIDReused)
+	}
+	return !answer.Replayed && len(signed.Signers) == 1 && signed.Account != charter.Treasury
 }
 
 // firstGiver returns the account for which an order was decided. That may be a purse which the order's own has replaced.

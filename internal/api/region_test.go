@@ -53,6 +53,7 @@ type region struct {
 	certificate *tls.Certificate
 	stops       map[charter.NodeID]func()
 	couriers    map[charter.NodeID]*courier.Courier
+	servers     map[charter.NodeID]*api.Server
 	// busyBytes, between and beneath are for the servers that are started from now on.
 	busyBytes int64
 	between   func(courier.Node) courier.Node
@@ -100,7 +101,7 @@ func startRegionsAt(t testing.TB, level charter.Level, chartered, running int) (
 			Region: nodetest.Found(t, network, id+1), officers: network.Regions[id+1],
 			t: t, ctx: nodetest.Patience(t), http: plain, certificate: certificate, stops: map[charter.NodeID]func(){},
 			couriers: map[charter.NodeID]*courier.Courier{}, between: func(n courier.Node) courier.Node { return n },
-			beneath: func(n api.Node) api.Node { return n },
+			beneath: func(n api.Node) api.Node { return n }, servers: map[charter.NodeID]*api.Server{},
 		}
 		r.Populate(dave, opening)
 		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool { return r.Any().SetPaused(ctx, true) == nil })
@@ -143,6 +144,7 @@ func (r *region) serve(id charter.NodeID) {
 		Node: r.beneath(r.Nodes[id]), Cores: r.Nodes[id].Cores, Courier: carrier, Rehearsal: id != 5, Connections: connections, BusyBytes: r.busyBytes,
 		Certificate: func() (*tls.Certificate, error) { return r.certificate, nil },
 	})
+	r.servers[id] = server
 	listener := must(httpd.Listen(context.Background(), r.Nodes[id].Charter().Region(r.ID).Node(id).API))(r.t)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.Serve(listener) })

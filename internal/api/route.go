@@ -25,8 +25,6 @@ type route struct {
 	// reads is set if the route only reads the store. It then takes one turn at a core, and
 	// keeps it from finding its answer until it has encoded it, so no page waits in memory.
 	reads bool
-	// urgent is set if a member cannot pay without it.
-	urgent bool
 	// streams is set if the route takes as long as its client keeps up.
 	streams bool
 	// local is set if an officer's route concerns only this node. It must work with
@@ -64,10 +62,6 @@ func (r route) operation() huma.Operation {
 // admit checks a request's pass, and returns the context to answer it in.
 func (s *Server) admit(ctx context.Context, route route, r *http.Request) (context.Context, error) {
 	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read, since: s.node.Standing()}
-	// Or one stranger could ask all day, and leave handshakes a fifth of the cores.
-	if route.urgent && httpd.ClaimUrgency(ctx) {
-		who.class = schedule.Payment
-	}
 	if route.access >= overseer && !route.local {
 		who.office = route.access
 	}
@@ -168,6 +162,12 @@ type handler func(context.Context, http.ResponseWriter, *http.Request) error
 // handle adds a route that reads and writes for itself: one that streams, or is
 // too hot to parse twice.
 func (s *Server) handle(route route, answer handler, parameters ...*huma.Param) {
+	s.describe(route, parameters...)
+	s.mux.HandleFunc(route.pattern, s.guard(route, answer))
+}
+
+// describe puts a route in the OpenAPI document.
+func (s *Server) describe(route route, parameters ...*huma.Param) {
 	operation := route.operation()
 	operation.Parameters = append(operation.Parameters, parameters...)
 	operation.Responses = s.responses(route.gives)
@@ -175,7 +175,6 @@ func (s *Server) handle(route route, answer handler, parameters ...*huma.Param) 
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: s.content(route.takes, jsonType)}
 	}
 	s.api.OpenAPI().AddOperation(&operation)
-	s.mux.HandleFunc(route.pattern, s.guard(route, answer))
 }
 
 func (s *Server) guard(route route, answer handler) http.HandlerFunc {

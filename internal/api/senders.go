@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/danielgtaylor/huma/v2/queryparam"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -15,23 +16,27 @@ import (
 // A sender is whoever posts orders, with the passes that it shows. No order needs one,
 // so a bad one is ignored. Only the balance on a receipt depends on them.
 //
-// A lone order's pass is opened when it has a receipt, or with that of another which has: see passChecker.
+// A lone order's pass is opened when it has a receipt, with those of the others in its beat.
 // That takes no turn at a core: the order has had one for as much work, and a decided order must not
 // be shed. A batch's are opened beforehand, in turns.
 type sender struct {
 	server *Server
-	shown  map[charter.Key]*shownPass
+	// borne is the pass of the request itself, and listed has those with which a batch begins.
+	borne  *shownPass
+	listed map[charter.Key]*shownPass
 }
 
 const passPrefix = "Bearer "
 
 // senderOf takes the pass from the header, or from the URL, which spares a page the CORS preflight.
-func (s *Server) senderOf(r *http.Request) *sender {
-	from := &sender{server: s}
-	if text, ok := strings.CutPrefix(r.Header.Get("Authorization"), passPrefix); ok {
-		from.show(text)
-	} else if r.URL.RawQuery != "" {
-		from.show(queryOf(r, "pass"))
+func (s *Server) senderOf(header, query string) sender {
+	text, inHeader := strings.CutPrefix(header, passPrefix)
+	if !inHeader {
+		text = queryparam.Get(query, "pass")
+	}
+	from := sender{server: s}
+	if text != "" {
+		from.borne, _ = s.passes.read(text)
 	}
 	return from
 }
@@ -57,28 +62,16 @@ func (from *sender) show(text string) {
 	if err != nil {
 		return
 	}
-	if from.shown == nil {
-		from.shown = map[charter.Key]*shownPass{}
+	if from.listed == nil {
+		from.listed = map[charter.Key]*shownPass{}
 	}
-	from.shown[pass.Key] = pass
-}
-
-// offerPasses lets other requests open the sender's passes along with their own, until withdrawPasses.
-func (from *sender) offerPasses() {
-	for _, pass := range from.shown {
-		from.server.passes.offer(pass)
-	}
-}
-
-func (from *sender) withdrawPasses() {
-	for _, pass := range from.shown {
-		from.server.passes.withdraw(pass)
-	}
+	from.listed[pass.Key] = pass
 }
 
 // openPasses opens them all, a few in each turn at a core.
 func (from *sender) openPasses(ctx context.Context) error {
-	unopened := slices.DeleteFunc(slices.Collect(maps.Values(from.shown)), func(pass *shownPass) bool { return pass.opened })
+	unopened := append(slices.Collect(maps.Values(from.listed)), from.borne)
+	unopened = slices.DeleteFunc(unopened, func(pass *shownPass) bool { return !pass.isUnopened() })
 	for some := range slices.Chunk(unopened, passesAtOnce) {
 		err := from.server.work(ctx, func() error {
 			from.server.passes.openAll(some)
@@ -93,6 +86,9 @@ func (from *sender) openPasses(ctx context.Context) error {
 
 // holds reports whether the sender has shown a good pass of a key.
 func (from *sender) holds(key charter.Key) bool {
-	pass := from.shown[key]
+	pass := from.listed[key]
+	if pass == nil && from.borne != nil && from.borne.Key == key {
+		pass = from.borne
+	}
 	return pass != nil && from.server.checkTime(pass.Pass) == nil && from.server.passes.open(pass)
 }

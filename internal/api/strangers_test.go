@@ -68,6 +68,7 @@ func TestWhatStrangersSendWaitsForACoreAndNotForEver(t *testing.T) {
 	for _, request := range []string{
 		fmt.Sprintf(withBody, "/v1/batches"), fmt.Sprintf(withBody, "/v1/notices"),
 		fmt.Sprintf(withPass, r.address(alice)), fmt.Sprintf(withPass, r.address(alice)+"/live"),
+		"GET /v1/payees/" + r.address(bob) + "?recent=true HTTP/1.1\r\nHost: r1\r\n\r\n",
 	} {
 		waiting[request] = r.usedTill(r.client.Nodes()[0])
 	}
@@ -106,15 +107,17 @@ func TestACertificateKeepsNoCoreWhileOtherNodesSign(t *testing.T) {
 func TestOnlyAnAccountsFirstFeedsAreToldAheadOfHandshakes(t *testing.T) {
 	r := start(t)
 	feeds := r.hoarder(1<<16).follow(bob, r.Member(bob), 32)
-	urgent := r.turnsFor(schedule.Sale, func() {
+	var urgent uint64
+	tell := func() {
 		r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
 		for _, feed := range feeds {
 			lines := bufio.NewScanner(feed)
 			for lines.Scan() && !strings.HasPrefix(lines.Text(), "data:") {
 			}
 		}
-	})
-	if urgent > 8 {
-		t.Errorf("%d of %d went first", urgent, len(feeds))
+	}
+	asReaders := r.turnsFor(schedule.Read, func() { urgent = r.turnsFor(schedule.Sale, tell) })
+	if urgent > 8 || asReaders < uint64(len(feeds)-8) {
+		t.Errorf("%d turns went first, and only %d of %d feeds waited as readers", urgent, asReaders, len(feeds))
 	}
 }

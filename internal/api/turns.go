@@ -35,7 +35,7 @@ func limited(ctx context.Context, limiter *schedule.Turns, work func() error) er
 // work runs a request's computation in its turn at a core, or returns errBusy.
 func (s *Server) work(ctx context.Context, compute func() error) (err error) {
 	who := callerOf(ctx)
-	if who.core == nil {
+	if who.core == nil && !who.inCompany {
 		who.core, err = s.cores.Acquire(ctx, jobOf(ctx, who.class))
 		if err != nil {
 			return errBusy

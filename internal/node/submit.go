@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -16,9 +17,44 @@ import (
 // Submit carries out orders, each at most once however often it is sent, and
 // returns when their outcomes are on a majority of the region's disks.
 func (n *Node) Submit(ctx context.Context, orders ...*order.Signed) []replica.Answer {
-	answers := n.submitSeconded(ctx, orders)
-	n.WithholdUncopied(ctx, orders, answers)
+	if !n.takesOrders() {
+		return allBusy(len(orders))
+	}
+	since := n.Standing()
+	answers := n.orders.Submit(ctx, orders...)
+	n.withhold(ctx, since, orders, answers)
 	return answers
+}
+
+// SubmitEach is Submit for many senders' lone orders: see [ingress.Orders.SubmitEach].
+func (n *Node) SubmitEach(ctx context.Context, orders []*order.Signed, deliver ingress.Delivery) {
+	if !n.takesOrders() {
+		for place := range orders {
+			deliver([]int{place}, allBusy(1))
+		}
+		return
+	}
+	since, some := n.Standing(), make([]*order.Signed, 0, len(orders))
+	n.orders.SubmitEach(ctx, orders, func(places []int, answers []replica.Answer) {
+		some = some[:0]
+		for _, place := range places {
+			some = append(some, orders[place])
+		}
+		n.withhold(ctx, since, some, answers)
+		deliver(places, answers)
+	})
+}
+
+func (n *Node) takesOrders() bool { return !n.Unseconded() }
+
+func allBusy(orders int) []replica.Answer {
+	return slices.Repeat([]replica.Answer{{Err: replica.ErrBusy}}, orders)
+}
+
+// withhold is the two waits between an order's outcome and its answer: for a peer's digest, and sometimes for the follower.
+func (n *Node) withhold(ctx context.Context, since Standing, orders []*order.Signed, answers []replica.Answer) {
+	n.withholdUnseconded(ctx, since, orders, answers)
+	n.WithholdUncopied(ctx, orders, answers)
 }
 
 // Import takes in one slice, or certificate, and returns when it is applied. It

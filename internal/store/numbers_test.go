@@ -44,7 +44,7 @@ func TestAnAccountWithADrawnNumberIsWatchedAndOutlastsARestart(t *testing.T) {
 		return m.entry(m.sign(payer, key, order.Pay{To: charter.Address{Region: home, Account: payee}, Amount: amount}))
 	}
 	m.run(pay(buyer, keyOf(buyer, 0), drawn, 10), closeVolume, pay(drawn, key, stall, 3))
-	if news, _ := take(w); len(news.Postings) != 2 || news.Postings[1].Balance != 7 {
+	if news, _ := take(&watcher{Watch: w}); len(news.Postings) != 2 || news.Postings[1].Balance != 7 {
 		t.Errorf("its watch heard %+v", news)
 	}
 

@@ -14,18 +14,23 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-func watch(t *testing.T, s *Store, account charter.AccountID, device byte) *Watch {
-	w := check(s.Watch(account, keyOf(account, device), func(*View) error { return nil }))
+// A watcher notes when its watch wakes it.
+type watcher struct {
+	*Watch
+	woken bool
+}
+
+func watch(t *testing.T, s *Store, account charter.AccountID, device byte) *watcher {
+	w := &watcher{Watch: check(s.Watch(account, keyOf(account, device), func(*View) error { return nil }))}
+	w.woken = w.Ended()
+	w.OnWake(func() { w.woken = true })
 	t.Cleanup(w.Close)
 	return w
 }
 
 // take returns a watch's news, and whether it had been woken.
-func take(w *Watch) (news News, woken bool) {
-	woken = len(w.woken) > 0
-	if woken {
-		<-w.woken
-	}
+func take(w *watcher) (news News, woken bool) {
+	woken, w.woken = w.woken, false
 	w.Take(func(taken News) {
 		news = News{Postings: slices.Clone(taken.Postings), Last: taken.Last, Overflowed: taken.Overflowed}
 	})
@@ -87,7 +92,7 @@ func TestAWatchIsGivenJustWhatTheHistoryGainsAfterItsView(t *testing.T) {
 	defer w.Close()
 	for index := 80; index <= 300; index += 5 {
 		st.mustPlay(t, s, index)
-		news, _ := take(w)
+		news, _ := take(&watcher{Watch: w})
 		got = append(got, news.Postings...)
 		w.NextRound()
 	}
@@ -141,7 +146,7 @@ func TestAWatchIsGivenNothingOfTheCommitThatRevokesItsKey(t *testing.T) {
 	stranger := watch(t, m.Store, stall, 2)
 	m.run(m.entry(m.sign(stall, keyOf(stall, 0), order.RevokeKey{Key: keyOf(stall, 1)})), m.sales(1, "")[0])
 	m.run(m.sales(1, "")...)
-	for _, w := range []*Watch{thief, stranger} {
+	for _, w := range []*watcher{thief, stranger} {
 		if news, woken := take(w); !w.Ended() || !woken || news.Last > 0 {
 			t.Errorf("a key with no right was given %+v; ended %t, woken %t", news, w.Ended(), woken)
 		}
@@ -170,7 +175,7 @@ func TestAWatchEndsWhenItsRegionStopsOrStartsTakingPayments(t *testing.T) {
 
 func TestWatchesThatNobodyReadsHoldBoundedBytesAndCostOthersNoSale(t *testing.T) {
 	m := newMarket(t)
-	var stalled []*Watch
+	var stalled []*watcher
 	for range 2 * sharedBytes / mostBytes {
 		stalled = append(stalled, watch(t, m.Store, stall, 0))
 	}

@@ -25,6 +25,9 @@ type Turn struct {
 	turns    *Turns
 	answered chan struct{} // made only if it has to wait
 	granted  bool
+	// One of DoEach is sent to ready once it is answered, and has its job's place.
+	ready chan *Turn
+	place int
 }
 
 // NewTurns returns Turns with so much room.
@@ -124,6 +127,8 @@ func (t *Turns) dispatch(now time.Duration) {
 		turn.granted = !shed
 		if turn.answered != nil {
 			close(turn.answered)
+		} else if turn.ready != nil {
+			turn.ready <- turn
 		}
 	}
 }

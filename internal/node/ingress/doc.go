@@ -12,6 +12,9 @@
 //	batch.go      check signatures in a batch, propose it, and deal out the answers
 //	finish.go     complete the rare answers that need old history, or a second node
 //
+// [Orders.SubmitEach], in lone.go, takes many senders' payments through the same stages at once. It hands
+// back any order for which a stage would wait.
+//
 // [Imports] does the same for other regions' slices, in the log's bulk lane, so that a
 // backlog never holds up a payment. [Notices] takes amendments and statements.
 //

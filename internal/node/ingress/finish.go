@@ -12,6 +12,22 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// isUnfinished reports whether finish has anything to do.
+func isUnfinished(answer replica.Answer) bool {
+	switch answer.Err.(type) {
+	case *ledger.Wanted, ledger.AnsweredLongAgo:
+		return true
+	}
+	return false
+}
+
+func (o *Orders) finish(ctx context.Context, signed *order.Signed, answer replica.Answer) replica.Answer {
+	if !isUnfinished(answer) {
+		return answer
+	}
+	return o.recallInTurn(ctx, signed, o.finishOrder(ctx, signed, answer))
+}
+
 // finishOrder sees an order through, if its answer is that it wanted exhibits.
 func (o *Orders) finishOrder(ctx context.Context, signed *order.Signed, answer replica.Answer) replica.Answer {
 	if _, wants := answer.Err.(*ledger.Wanted); !wants {

@@ -40,17 +40,22 @@ func newOrderQueue(batchDelay func() time.Duration) *orderQueue {
 // put never waits: admission has bounded what can be here. A lone order stands in its payer's
 // line, so that phones behind one router do not share one. After repeated bad signatures, that
 // payer's orders are verified before they are queued.
-func (q *orderQueue) put(ctx context.Context, r *request) {
-	sender := schedule.Sender{Group: r.payerOf(0)}
-	if len(r.orders) > 1 {
-		sender = claimant(ctx, r.payerOf(0))
+func (q *orderQueue) put(ctx context.Context, requests ...*request) {
+	if len(requests) == 0 {
+		return
 	}
-	r.job = schedule.Job{Class: schedule.Payment, Sender: sender, Size: r.work, Patience: queueTimeout, Owner: r}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.scheduler.Add(&r.job, time.Since(q.began))
-	first := q.gathered == 0
-	q.gathered += len(r.orders)
+	first, now := q.gathered == 0, time.Since(q.began)
+	for _, r := range requests {
+		sender := schedule.Sender{Group: r.payerOf(0)}
+		if len(r.orders) > 1 {
+			sender = claimant(ctx, r.payerOf(0))
+		}
+		r.job = schedule.Job{Class: schedule.Payment, Sender: sender, Size: r.work, Patience: queueTimeout, Owner: r}
+		q.scheduler.Add(&r.job, now)
+		q.gathered += len(r.orders)
+	}
 	switch wait := q.batchDelay(); {
 	case wait == 0 || q.gathered >= enoughOrders:
 		q.wake()
