@@ -34,7 +34,7 @@ func TestABeatsRequestsShareOneSubmissionAndOneBarrier(t *testing.T) {
 			return false
 		}
 		for i, p := range phones {
-			if !p.shows([]string{`"name"`, `"balance"`, "event: account"}[i%3]) {
+			if !p.shows([]string{`"state":"open"`, `"balance"`, "event: account"}[i%3]) {
 				t.Fatalf("%s was answered %s", offers[i].Line, p.code())
 			}
 			if i%3 == 2 {
@@ -58,7 +58,7 @@ func TestAForgeryInABeatGainsNothingAndSpoilsNoOthersAnswer(t *testing.T) {
 		)
 		return r.await(phones...)
 	})
-	for i, want := range []string{"bad_pass", "bad_pass", `"balance_withheld":true`, "bad_signature", `"name"`, "event: account", `"balance":`} {
+	for i, want := range []string{"bad_pass", "bad_pass", `"balance_withheld":true`, "bad_signature", `"state":"open"`, "event: account", `"balance":`} {
 		if !phones[i].shows(want) {
 			t.Errorf("request %d was not told %s, and has the code %q", i, want, phones[i].code())
 		}
@@ -79,7 +79,8 @@ func TestASlowRequestDelaysNoOtherInItsBeat(t *testing.T) {
 		slow, quick := phones[:3], phones[3:]
 		nodetest.Eventually(t, "the quick ones", func(context.Context) bool {
 			overtook = quick[0].isAnswered() && quick[1].isAnswered()
-			return overtook || spy.lone.Load() > 1 || spy.barriers.Load() > 2 // They have gone on alone too.
+			unfit := spy.lone.Load() > 1 || spy.barriers.Load() > 2 || slices.ContainsFunc(slow, (*phone).isAnswered)
+			return overtook || unfit
 		})
 		overtook = overtook && r.await(quick...) && !slices.ContainsFunc(slow, (*phone).isAnswered)
 		open()
