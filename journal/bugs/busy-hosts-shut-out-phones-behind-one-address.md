@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `httpd.TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause`
+- Test: `door.TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst`, `door.TestMembersDoNotNoticeTwoSilentNodes`
 
 ## How it showed
 

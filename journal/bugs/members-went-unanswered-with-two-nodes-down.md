@@ -2,7 +2,7 @@
 
 - Kind: load
 - State: fixed
-- Test: `httpd.TestNoDialWaitsForAsLongAsAnOverloadLasts`, `httpd.TestAStallsBacklogTakesAllIdleTimeAndHoldsUpNoFreshDial`, `httpd.TestADialThatItsWalletIsAboutToGiveUpIsResetWithoutATurn`, `consensus.TestARollCallSoonMissesASilentFollowerAndOneThatSendsItsClientsAway`, `consensus.TestABusyNodeDoesNotSendItsClientsToIdleOnesThatAreCatchingUp`, `consensus.TestABareMajorityWithNothingToSpareTakesOnlyATrickleOfBulk`
+- Test: `door.TestMembersDoNotNoticeTwoSilentNodes`, `door.TestAfterAStallNewMembersAreServedAtOnceAndTheStalledSoonAfter`, `door.TestDialsAreClosedOnlyOnceTheyAreOfNoUse`, `consensus.TestARollCallSoonMissesASilentFollowerAndOneThatSendsItsClientsAway`, `consensus.TestABusyNodeDoesNotSendItsClientsToIdleOnesThatAreCatchingUp`, `consensus.TestABareMajorityWithNothingToSpareTakesOnlyATrickleOfBulk`
 
 ## How it showed
 

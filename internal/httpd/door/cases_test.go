@@ -120,7 +120,7 @@ func (r *region) wantCrushBorne(t *testing.T, end time.Duration) {
 		}
 		if due[kind]++; p.due+p.wait() < end {
 			answered[kind]++
-		} else if p.due > 2*overloadedAfter && p.due < end-5*second {
+		} else if p.due > 2*second && p.due < end-5*second { // By then there is no room.
 			longestSilence = max(longestSilence, p.heardBusy-p.due)
 		}
 	}

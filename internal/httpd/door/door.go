@@ -18,8 +18,8 @@
 // In a line, hosts take turns, and a few turns are kept for the late and the spare. So a
 // client that lies, or dials without end, gains one turn in each round for each address that it has.
 //
-// A node whose fresh line does not empty is overloaded. It closes the dials that grow late,
-// which a wallet takes for "busy".
+// A dial is reset when it is too old to be of use, or when there is no room for it. A wallet
+// takes that for "busy".
 package door
 
 import (
@@ -36,8 +36,6 @@ const (
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
 	heldFor = 5 * time.Second
-	// overloadedAfter is longer than the largest burst takes.
-	overloadedAfter = 2 * time.Second
 	// One turn in so many is kept for late dials, and for spare ones, or a liar could starve them.
 	// A crowded node wastes most of the latter, which costs it a hundredth of its payments.
 	lateTurnEvery, spareTurnEvery = 8, 64
@@ -66,8 +64,7 @@ type Door[C any] struct {
 	refused line[C]
 	absent  Nodes
 	turns   uint
-	// crowdedSince is when the fresh line was last empty.
-	crowdedSince, now time.Duration
+	now     time.Duration
 }
 
 // New returns an empty Door, at which no node is absent.
@@ -102,15 +99,8 @@ func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 // age moves on the dials that have grown too old for their lines.
 func (d *Door[C]) age(now time.Duration) {
 	d.now = now
-	if d.fresh.len() == 0 {
-		d.crowdedSince = now
-	}
 	for dial := range d.fresh.takeOlder(now - freshFor) {
-		if dial.came-d.crowdedSince > overloadedAfter {
-			d.refused.add(dial)
-		} else {
-			d.late.add(dial)
-		}
+		d.late.add(dial)
 	}
 	for dial := range d.late.takeOlder(now - lateFor) {
 		d.refused.add(dial)

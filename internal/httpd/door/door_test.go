@@ -116,18 +116,6 @@ func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
 	wantOrder(t, b.next, "")
 }
 
-func TestOnlyANodeThatStaysCrowdedRefusesTheDialsThatGrowLate(t *testing.T) {
-	b := newBench()
-	for _, name := range strings.Fields("a b c d e f") {
-		b.add(name, 0, 0)
-		b.now += overloadedAfter / 3
-	}
-	b.now += 10 * second
-	b.add("stalled", 0, 10*second)
-	wantOrder(t, b.expired, "e f")
-	wantOrder(t, b.next, "a b c d stalled")
-}
-
 func helloFor(name string) []byte {
 	client, server := net.Pipe()
 	defer server.Close()
