@@ -3,8 +3,6 @@ package certificate
 import (
 	"iter"
 	"slices"
-
-	"kestrelsound.coop/islandline/charter"
 )
 
 // ExportsIn yields a run of the slice's exports, with their indexes. Each is valid until
@@ -35,12 +33,31 @@ func (s *Slice) DetailedIn(run Interval) []Export {
 	return s.exports.detailed[from:to]
 }
 
-// AppendPayees appends those of a run of the slice's exports.
-func (s *Slice) AppendPayees(to []charter.AccountID, run Interval) []charter.AccountID {
-	for _, payee := range s.exports.columns[payeeColumn][run.First-s.header.Records.First:][:run.Len()] {
-		to = append(to, charter.AccountID(payee))
+// Payees returns those of a run of the slice's exports. They must not be changed.
+func (s *Slice) Payees(run Interval) []uint64 {
+	return s.exports.columns[payeeColumn][run.First-s.header.Records.First:][:run.Len()]
+}
+
+// Payments are consecutive exports by column, each a payment with at most a short memo. They must not be changed.
+type Payments struct {
+	Payers, Payees, Amounts []uint64
+
+	memos []span
+	text  string
+}
+
+// Memo returns that of one of them.
+func (p *Payments) Memo(row int) string { return p.memos[row].memoIn(p.text) }
+
+// PaymentsIn returns the exports with which a run begins, up to the first that is anything more.
+func (s *Slice) PaymentsIn(run Interval) Payments {
+	t := &s.exports
+	first, end := int(run.First-s.header.Records.First), int(run.End-s.header.Records.First)
+	if next, _ := slices.BinarySearch(t.detailedAt, first); next < len(t.detailedAt) {
+		end = min(end, t.detailedAt[next])
 	}
-	return to
+	c := &t.columns
+	return Payments{c[payerColumn][first:end], c[payeeColumn][first:end], c[amountColumn][first:end], t.memos[first:end], t.text}
 }
 
 // Exports returns the records of a slice of exports, from Records().First on.

@@ -21,6 +21,7 @@ type forgetful struct {
 }
 
 func (*forgetful) Post(*ledger.Posting)                     {}
+func (*forgetful) PostImports(*ledger.Imports)              {}
 func (*forgetful) PutReceipt(*order.Signed, ledger.Receipt) {}
 
 func (f *forgetful) Put(t ledger.Table, key, value []byte) {

@@ -1,6 +1,10 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+)
 
 // LimitGaps lowers the limit on a stream's gaps until the test ends.
 func LimitGaps(t *testing.T, gaps int) {
@@ -24,3 +28,12 @@ func LimitAdmitted(t *testing.T, members uint64) (was uint64) {
 	t.Cleanup(func() { maxAdmitted = was })
 	return was
 }
+
+// CreditOneByOne has a ledger take no short cut with ordinary payments.
+func CreditOneByOne(l *Ledger) { l.oneByOne = true }
+
+// Indebt has an account owe something, as after a correction.
+func Indebt(l *Ledger, account charter.AccountID, amount charter.Amount) { l.addDebt(account, amount) }
+
+// FillHoldings leaves a region so much room below the bound on what it may hold.
+func FillHoldings(l *Ledger, room charter.Amount) { l.summary.Holdings = charter.MaxAmount - room }

@@ -91,7 +91,7 @@ func (l *Ledger) post(p Posting) {
 	l.enter(&l.posting)
 }
 
-// enter is the only way that a balance changes. It fills in the time and the balance.
+// enter is the only way that a balance changes, but for [Ledger.creditOrdinary]. It fills in the time and the balance.
 func (l *Ledger) enter(p *Posting) {
 	slot := l.Slot(p.Account)
 	balance := &l.balances[slot]

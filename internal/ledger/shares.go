@@ -26,12 +26,20 @@ const smallPart = 1 << 24
 // A third region's purses may fill only half of it. Their money may be forged, and the
 // peer that they are visiting must not be shut out for carrying it.
 func (l *Ledger) fitsShare(from *peer, export *certificate.Export) bool {
-	share := charter.MaxAmount / charter.Amount(sharesPerPeer*len(l.peers))
-	brought := l.broughtBy(from)
+	share, brought := l.share(), l.broughtBy(from)
 	if home := export.Home.Region; home != 0 && home != l.summary.Region {
 		return brought+export.Amount <= share/2
 	}
-	return brought+export.Amount <= share-share/4 || export.Amount <= (share-brought)/smallPart
+	return l.fitsAnyPayment(from, export.Amount) || export.Amount <= (share-brought)/smallPart
+}
+
+func (l *Ledger) share() charter.Amount {
+	return charter.MaxAmount / charter.Amount(sharesPerPeer*len(l.peers))
+}
+
+// fitsAnyPayment reports whether a sum stays out of the part that is kept for small payments.
+func (l *Ledger) fitsAnyPayment(from *peer, sum charter.Amount) bool {
+	return l.broughtBy(from)+sum <= l.share()-l.share()/4
 }
 
 // broughtBy returns how much of the holdings may have come from a peer. Trade that goes

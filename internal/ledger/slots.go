@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/sys/prefetch"
 )
 
 // Slots lead from an account's number to its slot: how many accounts were opened before it.
@@ -36,6 +39,28 @@ func (s *Slots) Of(number charter.AccountID) (slot int, found bool) {
 		return 0, false // It may have been added since this copy was made.
 	}
 	return slot, true
+}
+
+// noSlot stands for that of a number which has none.
+const noSlot = math.MaxUint32
+
+// appendAll is Of for many numbers. It asks for their entries first, so that the misses of the cache overlap.
+func (s *Slots) appendAll(slots []uint32, numbers []uint64) []uint32 {
+	const step = 32 // About as many misses as a core can have under way.
+	for some := range slices.Chunk(numbers, step) {
+		var homes [step]uint32
+		for i, number := range some {
+			homes[i] = uint32(s.home(charter.AccountID(number)))
+		}
+		prefetch.Elements(s.table, homes[:len(some)])
+		for _, number := range some {
+			slot, found := s.Of(charter.AccountID(number))
+			if slots = append(slots, uint32(slot)); !found {
+				slots[len(slots)-1] = noSlot
+			}
+		}
+	}
+	return slots
 }
 
 // home is where the search for a number begins. The factor, 2^64 over the golden ratio, parts consecutive ones.

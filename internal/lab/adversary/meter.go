@@ -100,6 +100,12 @@ func (m *meter) Post(line *ledger.Posting) {
 	m.Books.Post(line)
 }
 
+func (m *meter) PostImports(imports *ledger.Imports) {
+	for _, line := range imports.Postings() {
+		m.Post(line)
+	}
+}
+
 func (m *meter) PutReceipt(signed *order.Signed, receipt ledger.Receipt) {
 	m.count(&m.written, signed.Size())
 	m.Books.PutReceipt(signed, receipt)

@@ -160,6 +160,13 @@ func (b *Books) Post(p *ledger.Posting) {
 	b.Events[len(b.Events)-1].Posting.Seq = uint64(len(b.history[p.Account]))
 }
 
+// PostImports implements ledger.Books.
+func (b *Books) PostImports(imports *ledger.Imports) {
+	for _, p := range imports.Postings() {
+		b.Post(p)
+	}
+}
+
 func (b *Books) Archived(number uint64) []byte { return b.Kept[number] }
 
 // Posted implements ledger.Books.
