@@ -35,6 +35,12 @@ const (
 
 	// GateDatedCapCounts keeps when each count under a cap began, so that forgotten deliveries can make room in it.
 	GateDatedCapCounts = Level4
+
+	// GateLinesInOnePage keeps all of a line in one page of history, and an import's in a short form.
+	GateLinesInOnePage = Level4
+
+	// GateMarkedLines keeps the lowest level of an account's index in its lines, and not in its row.
+	GateMarkedLines = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

@@ -101,7 +101,10 @@ func (f *frozenBooks) chain(account charter.AccountID) (c chain) {
 	defer now.close()
 	for end := f.head.history.end(); c.last >= end; {
 		later := now.linkAt(c.last, account)
-		c = chain{count: c.count - 1, balance: later.Balance - later.Amount, indexEntry: indexEntry{last: later.previous}}
+		c = chain{count: c.count - 1, balance: later.Balance - later.Amount, indexEntry: indexEntry{last: later.previous}, bundle: c.bundle}
+		if later.marked {
+			c.bundle = later.mark.before
+		}
 	}
 	f.knownAccount, f.knownChain = account, &c
 	return c

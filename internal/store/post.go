@@ -1,7 +1,9 @@
 package store
 
 import (
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/sys/prefetch"
 )
 
@@ -25,14 +27,44 @@ func (b *books) PostImports(imports *ledger.Imports) {
 }
 
 func (b *books) post(p *ledger.Posting, slot int) {
-	b.because(p.Time, &p.Order, p.Memo)
 	chain := b.growTo(slot)
-	at := b.write(func(page []byte, at place) []byte { return appendLink(page, at, p, b.head.cause, chain.last) })
-	chain.extend(at, p.Time, p.Balance)
+	marked := (chain.count+1)%stride == 0 && b.marksStride(chain)
+	chain.extend(b.writeLine(p, chain, marked), p.Time, p.Balance)
 	if b.watchers.wants(p, slot) {
 		b.watchers.hear(p, chain.count, b.ledger.IsFromOwnPurse(p))
 	}
-	if chain.count%stride == 0 {
+	if marked {
+		if bundle, full := chain.bundleStride(); full {
+			b.addIndexEntry(p.Account, chain.count/bundleLines, bundle)
+		}
+	} else if chain.count%stride == 0 {
 		b.addIndexEntry(p.Account, chain.count/stride, chain.indexEntry)
 	}
+}
+
+// writeLine puts the next line of a chain in the history log, after its cause, and returns where.
+func (b *books) writeLine(p *ledger.Posting, c *chain, marked bool) place {
+	history, short := &b.head.history, isShort(p) && b.ledger.Level() >= charter.GateLinesInOnePage
+	for range 2 { // The second try has a page to itself.
+		if short {
+			b.becauseOfImports(p)
+		} else {
+			b.because(p.Time, &p.Order, p.Memo)
+		}
+		at, page := history.end(), history.open
+		if marked {
+			page = c.markFor(p.Time).append(page)
+		}
+		if short {
+			page = appendShortLine(page, p, b.head.cause.offset(), p.Index-b.lastCause.first, uint64(at-c.last))
+		} else {
+			page = appendLink(page, at, p, b.head.cause, c.last)
+		}
+		if len(page) <= volume.ContentBytes {
+			history.open = page
+			return at
+		}
+		b.turnPage()
+	}
+	panic("a line is longer than a page")
 }
