@@ -2,9 +2,7 @@ package sale
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"slices"
-	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
@@ -48,15 +46,13 @@ func PaidEarlier(c *charter.Charter, id order.ID, payer, to charter.Address, amo
 }
 
 func paidWithin(refusals int, c *charter.Charter, id order.ID, payer, to charter.Address, amount charter.Amount, memo string) uint64 {
-	if !strings.Contains(memo, "#") { // Most payments are spared the pattern.
-		return 0
-	}
 	reference := NamedBy(memo)
 	if reference == "" {
 		return 0
 	}
+	tries := earlierTexts(new(textRoom), c, payer, to, amount, memo, reference)
 	for n := range refusals {
-		if ids := nthEarlier(c, payer, to, amount, memo, reference, n); slices.Contains(ids[:], id) {
+		if ids := tries.nth(n); slices.Contains(ids[:], id) {
 			return Names(to, amount, memo)[0]
 		}
 	}
@@ -72,8 +68,9 @@ func EarlierTries(c *charter.Charter, o *order.Order, pay order.Pay, isUsed func
 	}
 	payer := charter.Address{Region: o.Region, Account: o.Account}
 	for _, memo := range slices.Compact([]string{pay.Memo, "#" + reference}) { // They leave out a link's item.
+		tries := earlierTexts(new(textRoom), c, payer, pay.To, pay.Amount, memo, reference)
 		for n := range mostRefusals {
-			ids := nthEarlier(c, payer, pay.To, pay.Amount, memo, reference, n)
+			ids := tries.nth(n)
 			found := slices.DeleteFunc(ids[:], func(id order.ID) bool { return !isUsed(id) })
 			if len(found) == 0 {
 				break
@@ -84,13 +81,19 @@ func EarlierTries(c *charter.Charter, o *order.Order, pay order.Pay, isUsed func
 	return used
 }
 
-// nthEarlier returns each of those wallets' id for its nth try, from 0.
-func nthEarlier(c *charter.Charter, payer, to charter.Address, amount charter.Amount, memo, reference string, n int) [2]order.ID {
-	first := sha256.Sum256(fmt.Appendf(nil, `["islandline sale","%s","%s","%s","%s",%d]`,
-		c.FormatAddress(to), c.Currency.Number(amount), inJSON.Replace(memo), reference, n))
-	second := nthTry(c, digest(to, amount, memo, reference), payer, n)
-	return [...]order.ID{order.ID(first[:]), order.ID(second[:])}
+// tryTexts are what each of those wallets hashed for an id, up to the number of the try.
+type tryTexts [2][]byte
+
+type textRoom [2][usualText]byte
+
+func earlierTexts(room *textRoom, c *charter.Charter, payer, to charter.Address, amount charter.Amount, memo, reference string) tryTexts {
+	first := append(append(append(room[0][:0], `["islandline sale","`...), c.FormatAddress(to)...), '"')
+	first = appendStrings(first, c.Currency.Number(amount), memo, reference)
+	return tryTexts{first, appendTryOf(room[1][:0], c, digest(to, amount, memo, reference), payer)}
 }
 
-// inJSON escapes what JavaScript does of a memo, which has no control characters.
-var inJSON = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+// nth returns each wallet's id for its nth try, from 0.
+func (t tryTexts) nth(n int) [2]order.ID {
+	first, second := nthTry(t[0], n), nthTry(t[1], n)
+	return [...]order.ID{order.ID(first[:]), order.ID(second[:])}
+}

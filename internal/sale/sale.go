@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -34,11 +35,13 @@ func (r *Reference) UnmarshalText(text []byte) error {
 	return charter.DecodeHex(r[:], text, "a sale's reference")
 }
 
-var endOfMemo = regexp.MustCompile(`#([0-9a-f]{8})$`)
-
 // NamedBy returns the reference that ends a memo, or "". The payer writes the memo, so it counts only together with the amount.
 func NamedBy(memo string) string {
-	return strings.TrimPrefix(endOfMemo.FindString(memo), "#")
+	at := len(memo) - hex.EncodedLen(len(Reference{}))
+	if at < 1 || memo[at-1] != '#' || strings.Trim(memo[at:], "0123456789abcdef") != "" {
+		return ""
+	}
+	return memo[at:]
 }
 
 // A Sale is a request for one payment.
@@ -64,15 +67,45 @@ func (s Sale) Link(c *charter.Charter, wallet, item string) string {
 // goes on to the next only once the ledger has recorded a refusal under this one.
 func (s Sale) ID(c *charter.Charter, payer charter.Address, n int) order.ID {
 	sale := digest(s.To, s.Amount, s.Memo(""), s.Reference.String())
-	return idOf(sale, nthTry(c, sale, payer, n))
+	return idOf(sale, nthTry(appendTryOf(nil, c, sale, payer), n))
 }
 
+// usualText is room for the JSON of a sale with a short memo. Every replica hashes several for each payment, so they are built on the stack.
+const usualText = 160
+
+// digest hashes ["islandline sale",REGION,ACCOUNT,AMOUNT,"MEMO","REFERENCE"].
 func digest(to charter.Address, amount charter.Amount, memo, reference string) [sha256.Size]byte {
-	return sha256.Sum256(fmt.Appendf(nil, `["islandline sale",%d,%d,%d,"%s","%s"]`, to.Region, to.Account, amount, inJSON.Replace(memo), reference))
+	text := append(make([]byte, 0, usualText), `["islandline sale"`...)
+	for _, number := range [...]int64{int64(to.Region), int64(to.Account), int64(amount)} {
+		text = strconv.AppendInt(append(text, ','), number, 10)
+	}
+	return sha256.Sum256(append(appendStrings(text, memo, reference), ']'))
 }
 
-func nthTry(c *charter.Charter, sale [sha256.Size]byte, payer charter.Address, n int) [sha256.Size]byte {
-	return sha256.Sum256(fmt.Appendf(nil, `["%x","%s",%d]`, sale, c.FormatAddress(payer), n))
+// appendTryOf appends ["SALE","PAYER", for nthTry.
+func appendTryOf(text []byte, c *charter.Charter, sale [sha256.Size]byte, payer charter.Address) []byte {
+	text = hex.AppendEncode(append(text, `["`...), sale[:])
+	return append(append(append(text, `","`...), c.FormatAddress(payer)...), '"')
+}
+
+// nthTry ends a JSON array with n, and hashes it.
+func nthTry(begun []byte, n int) [sha256.Size]byte {
+	return sha256.Sum256(append(strconv.AppendInt(append(begun, ','), int64(n), 10), ']'))
+}
+
+// appendStrings adds to a JSON array. It escapes what JavaScript does of a memo, which has no control characters.
+func appendStrings(text []byte, items ...string) []byte {
+	for _, item := range items {
+		text = append(text, `,"`...)
+		for _, b := range []byte(item) {
+			if b == '\\' || b == '"' {
+				text = append(text, '\\')
+			}
+			text = append(text, b)
+		}
+		text = append(text, '"')
+	}
+	return text
 }
 
 func idOf(sale, try [sha256.Size]byte) (id order.ID) {
