@@ -25,6 +25,7 @@ func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 		request, _ := json.Marshal(seed)
 		f.Add(request, []byte(nil))
 	}
+	f.Add(pollOf(1, n.Agreement.Report(nil)), []byte(nil))
 	compact, _ := checkpoint.AppendBinary(nil)
 	f.Add([]byte("{}"), compact)
 	impatient, cancel := context.WithCancel(context.Background())
