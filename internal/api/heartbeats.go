@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/httpd/door"
 )
 
 const (
@@ -15,6 +16,9 @@ const (
 	// outOfTouch is how long feeds outlast the node's last word from a quorum. It is twice
 	// the longest change of leader, counting the wait for the next check.
 	outOfTouch = 2 * time.Second
+	// afterLoss is how long standbys beat as screens do once another node has gone. Its tills take
+	// up to 4 s to miss it, and lean on a standby for up to 10 s more if they hear from that.
+	afterLoss = 15 * time.Second
 )
 
 // heartbeats wake every feed now and then, a few at a time, so that none needs a timer.
@@ -24,7 +28,10 @@ type heartbeats struct {
 	// confirmed is when a feed last opened, which may be before that check has first passed.
 	confirmed atomic.Pointer[time.Time]
 
-	due []*feed // only for step
+	// These are only for step. The standbys are hurried for so much longer.
+	due     []*feed
+	absent  door.Nodes
+	hurried time.Duration
 
 	mu sync.Mutex // guards the wheels
 	// Programs that read /feed are promised a quicker beat than screens need.
@@ -57,12 +64,13 @@ func newWheel(beat time.Duration) wheel {
 }
 
 // run wakes all feeds when ctx ends, so that they notice.
-func (h *heartbeats) run(ctx context.Context) {
+func (h *heartbeats) run(ctx context.Context, absent func() door.Nodes) {
 	ticker := time.NewTicker(beatStep)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
+			h.noteAbsent(absent())
 			h.step(!h.inTouch())
 		case <-ctx.Done():
 			for range h.standbys.slots { // The slowest wheel.
@@ -79,12 +87,34 @@ func (h *heartbeats) step(ending bool) {
 	h.mu.Lock()
 	h.due = h.programs.step(h.due[:0], ending)
 	h.due = h.screens.step(h.due, ending)
-	h.due = h.standbys.step(h.due, ending)
+	for range h.standbySteps() {
+		h.due = h.standbys.step(h.due, ending)
+	}
 	h.mu.Unlock()
 	for _, f := range h.due {
 		f.beat()
 	}
 	clear(h.due)
+}
+
+func (h *heartbeats) noteAbsent(absent door.Nodes) {
+	if absent&^h.absent != 0 {
+		h.hurried = afterLoss
+	}
+	h.absent = absent
+}
+
+// standbySteps returns how far their wheel turns in this step. After a loss it goes round
+// once as fast as a screen's, and then as a quiet screen's.
+func (h *heartbeats) standbySteps() int {
+	period := client.StandbyHeartbeat
+	if h.hurried > afterLoss-client.LiveHeartbeat {
+		period = client.LiveHeartbeat
+	} else if h.hurried > 0 {
+		period = client.QuietHeartbeat
+	}
+	h.hurried = max(0, h.hurried-beatStep)
+	return int(client.StandbyHeartbeat / period)
 }
 
 func (w *wheel) step(due []*feed, ending bool) []*feed {

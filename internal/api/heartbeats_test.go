@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -28,6 +29,28 @@ func TestAQuietFeedIsWokenOnlyIfItHasBeenSilentOrMustEnd(t *testing.T) {
 		f.spoke.Store(c.spoke)
 		if got := f.isDue(c.ending); got != c.woken || !f.isDue(false) {
 			t.Errorf("%+v: woken is %t, or it missed the next beat too", c, got)
+		}
+	}
+}
+
+func TestStandbysBeatAsScreensDoForAWhileAfterANodeHasGone(t *testing.T) {
+	h := newHeartbeats(nil)
+	for _, c := range []struct {
+		absent  door.Nodes
+		lasting time.Duration
+		beats   int
+	}{
+		{0, 10 * time.Second, 1},
+		{0b10, time.Second, 1}, {0b10, 14 * time.Second, 7}, {0b10, 10 * time.Second, 1},
+		{0b110, time.Second, 1}, {0b100, 14 * time.Second, 7}, {0, 10 * time.Second, 1},
+	} {
+		steps := 0
+		for range c.lasting / beatStep {
+			h.noteAbsent(c.absent)
+			steps += h.standbySteps()
+		}
+		if steps != c.beats*len(h.standbys.slots) {
+			t.Errorf("%+v: the wheel made %d steps of %d to a beat", c, steps, len(h.standbys.slots))
 		}
 	}
 }
