@@ -75,11 +75,11 @@ func TestMembersDoNotNoticeABusyHost(t *testing.T) {
 func TestTwoSilentNodesOnABusyHostLeaveNoBacklog(t *testing.T) {
 	t.Parallel()
 	r := newRegion()
-	r.members(usual, 0, 25*second)
+	r.members(3500, 0, 25*second) // That takes three quarters of what is left.
 	r.silence(5*second, never, r.nodes[1], r.nodes[3])
 	r.steal(35 * second)
 	r.run()
-	wantAtMost(t, "the worst window", r.worstWindow(), 1500*ms) // For four seconds they need more than there is.
+	wantAtMost(t, "the worst window", r.worstWindow(), 1500*ms)
 	wantAtMost(t, "the last ten seconds", r.p99(15*second, never), 2*tolerable)
 }
 

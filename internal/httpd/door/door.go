@@ -7,15 +7,17 @@
 // has tried. It is needed if all of those are absent, and otherwise spare. So each request
 // has one needed dial: its first to a node that serves.
 //
-// Dials wait in four lines, and each line has the time that those before it leave.
+// Dials wait in five lines, and each line has the time that those before it leave.
 //
 //   - Fresh: needed, and new.
+//   - Likely: new, and needed if the region's own hostname led to an absent node. It most likely
+//     did, because fresh dials go first, and so are answered before their phones hedge.
 //   - Late: needed, but left by a stall or a burst. They delay nobody who came after that.
 //   - Spare: new, and most likely for a request that another node is answering.
 //   - Held: spare, and no longer new. A reset would only bring another dial, and the roll
 //     may yet make this one needed.
 //
-// In a line, hosts take turns, and a few turns are kept for the late and the spare. So a
+// In a line, hosts take turns, and a few turns are kept for the later lines. So a
 // client that lies, or dials without end, gains one turn in each round for each address that it has.
 //
 // A dial is reset when it is too old to be of use, or when there is no room for it. A wallet
@@ -36,17 +38,21 @@ const (
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
 	heldFor = 5 * time.Second
-	// One turn in so many is kept for late dials, and for spare ones, or a liar could starve them.
-	// A crowded node wastes most of the latter, which costs it a hundredth of its payments.
-	lateTurnEvery, spareTurnEvery = 8, 64
+	// One turn in so many is kept for each line, or a liar could starve it. The first bears two absent nodes
+	// at the usual load. A crowded node wastes most of the last, which costs it a hundredth of its payments.
+	likelyTurnEvery, lateTurnEvery, spareTurnEvery = 4, 8, 64
 )
 
 // Nodes is a set of a region's nodes, with a bit for each.
 type Nodes uint32
 
-// Unknown is what a hedge has tried if it does not say. While any node is absent such a hedge may
-// be needed, and most are not, so it waits among the late dials.
-const Unknown Nodes = 1 << 31
+// These stand for nodes that a client cannot name. Each counts as absent while any node is.
+const (
+	// Front is whichever node the region's own hostname led to.
+	Front Nodes = 1 << 30
+	// Unknown is all that a hedge has tried if it does not say. A phone sends three such, so they wait among the late dials.
+	Unknown Nodes = 1 << 31
+)
 
 // A Dial is a connection that waits for its handshake.
 type Dial[C any] struct {
@@ -59,7 +65,7 @@ type Dial[C any] struct {
 
 // A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
 type Door[C any] struct {
-	fresh, late, spare, held line[C]
+	fresh, likely, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
 	absent  Nodes
@@ -78,14 +84,14 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 	return dial
 }
 
-func (d *Door[C]) isNeeded(dial *Dial[C]) bool {
-	return dial.tried&^d.absent == 0 || dial.tried == Unknown && d.absent != 0
-}
+func (d *Door[C]) isNeeded(dial *Dial[C]) bool { return dial.tried&^d.absent == 0 }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial); {
-	case needed && age <= freshFor && dial.tried != Unknown:
+	case needed && age <= freshFor && dial.tried&(Front|Unknown) == 0:
 		return &d.fresh
+	case needed && age <= freshFor && dial.tried&Unknown == 0:
+		return &d.likely
 	case needed && age <= lateFor:
 		return &d.late
 	case !needed && age <= freshFor:
@@ -99,22 +105,18 @@ func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 // age moves on the dials that have grown too old for their lines.
 func (d *Door[C]) age(now time.Duration) {
 	d.now = now
-	for dial := range d.fresh.takeOlder(now - freshFor) {
-		d.late.add(dial)
-	}
-	for dial := range d.late.takeOlder(now - lateFor) {
-		d.refused.add(dial)
-	}
-	for dial := range d.spare.takeOlder(now - freshFor) {
-		d.held.add(dial)
-	}
-	for dial := range d.held.takeOlder(now - heldFor) {
-		d.refused.add(dial)
-	}
+	d.fresh.passOlder(now-freshFor, &d.late)
+	d.likely.passOlder(now-freshFor, &d.late)
+	d.late.passOlder(now-lateFor, &d.refused)
+	d.spare.passOlder(now-freshFor, &d.held)
+	d.held.passOlder(now-heldFor, &d.refused)
 }
 
 // SetAbsent says which nodes do not serve. Dials that have tried only those become needed.
 func (d *Door[C]) SetAbsent(absent Nodes) {
+	if absent != 0 {
+		absent |= Front | Unknown
+	}
 	gone := absent &^ d.absent
 	d.absent = absent
 	if gone == 0 {
@@ -134,19 +136,25 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	d.age(now)
 	d.turns++
-	first := &d.fresh
-	switch {
-	case d.turns%spareTurnEvery == 0:
-		first = &d.spare
-	case d.turns%lateTurnEvery == 0:
-		first = &d.late
-	}
-	for _, from := range [...]*line[C]{first, &d.fresh, &d.late, &d.spare, &d.held} {
+	for _, from := range [...]*line[C]{d.keptFor(d.turns), &d.fresh, &d.likely, &d.late, &d.spare, &d.held} {
 		if from.len() > 0 {
 			return d.release(from.next())
 		}
 	}
 	return conn, false
+}
+
+// keptFor returns the line that has first call on a turn.
+func (d *Door[C]) keptFor(turn uint) *line[C] {
+	switch {
+	case turn%likelyTurnEvery == likelyTurnEvery-1:
+		return &d.likely
+	case turn%spareTurnEvery == 0:
+		return &d.spare
+	case turn%lateTurnEvery == 0:
+		return &d.late
+	}
+	return &d.fresh
 }
 
 // Expired removes a connection that is to be closed, if there is one.
@@ -164,7 +172,7 @@ func (d *Door[C]) Evict() (conn C, ok bool) {
 		}
 	}
 	from := &d.spare
-	for _, other := range [...]*line[C]{&d.late, &d.fresh} {
+	for _, other := range [...]*line[C]{&d.late, &d.likely, &d.fresh} {
 		if other.mostOfOneHost() > from.mostOfOneHost() {
 			from = other
 		}
@@ -187,7 +195,7 @@ func (d *Door[C]) release(dial *Dial[C]) (conn C, ok bool) {
 func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.held.len() + d.refused.len() }
 
 // Needed counts the dials for which members are waiting.
-func (d *Door[C]) Needed() int { return d.fresh.len() + d.late.len() }
+func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
 
 // Fresh counts those of them that can still be answered in time.
-func (d *Door[C]) Fresh() int { return d.fresh.len() }
+func (d *Door[C]) Fresh() int { return d.fresh.len() + d.likely.len() }

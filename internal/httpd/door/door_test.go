@@ -48,36 +48,38 @@ func (b *bench) addOneOfEach() {
 	b.add("held", 0b010, 2*second)
 	b.add("late", 0, 10*second)
 	b.add("spare", 0b011, 0)
+	b.add("likely", Front|0b001, 0)
 	b.add("needed", 0b001, 0)
 	b.add("unknown", Unknown, 0)
 	b.add("first", 0, 0)
 }
 
-func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
+func TestFreshDialsGoFirstAndThenTheLikelyTheLateTheSpareAndTheHeld(t *testing.T) {
 	b := newBench()
-	if b.addOneOfEach(); b.Len() != 6 || b.Needed() != 4 || b.Fresh() != 2 {
+	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 3 {
 		t.Errorf("%d wait, %d are needed and %d fresh", b.Len(), b.Needed(), b.Fresh())
 	}
-	wantOrder(t, b.next, "needed first late unknown spare held")
+	wantOrder(t, b.next, "needed first likely late unknown spare held")
 }
 
 func TestNeededDialsAreTheLastToBeEvicted(t *testing.T) {
 	b := newBench()
 	b.addOneOfEach()
-	wantOrder(t, b.Evict, "held spare unknown late first needed")
+	wantOrder(t, b.Evict, "held spare unknown late likely first needed")
 }
 
 func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
 	b := newBench()
 	b.add("held", 0b001, 2*second)
-	b.add("both", 0b011, 0)
+	b.add("both", Front|0b011, 0)
+	b.add("front", Front, 0)
 	b.add("unknown", Unknown, 0)
 	b.add("one", 0b001, 0)
 	if b.Needed() != 0 {
 		t.Errorf("%d are needed while all serve", b.Needed())
 	}
 	b.SetAbsent(0b001)
-	wantOrder(t, b.next, "one held unknown both")
+	wantOrder(t, b.next, "one front held unknown both")
 }
 
 func TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst(t *testing.T) {
@@ -90,15 +92,17 @@ func TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst(t *testing.T) {
 	}
 }
 
-func TestAHostThatDialsWithoutEndStarvesNeitherTheLateNorTheSpare(t *testing.T) {
+func TestAHostThatDialsWithoutEndStarvesNoLine(t *testing.T) {
 	b := newBench()
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
+	b.SetAbsent(0b10)
+	b.add("likely", Front, 0)
 	for range spareTurnEvery {
 		b.addFromOneHost("liar")
 		b.next()
 	}
-	wantOrder(t, b.next, "liar liar")
+	wantOrder(t, b.next, "liar liar liar")
 }
 
 func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
@@ -131,7 +135,7 @@ func TestAHelloSaysWhichNodesItsClientHasTried(t *testing.T) {
 		nodeOf := func(id uint64) Nodes { return map[uint64]Nodes{2: 1, 3: 2, 4294967295: 4}[id] }
 		for prefix, want := range map[string]Nodes{
 			"": 0, "first.node3.": 0, "node3.": Unknown, "node13.": 0, "tried.node3.": 0, "other-2.node3.": 0,
-			"tried-2.node3.": 1, "tried-2-3-4294967295.node3.": 7, "tried-2-7.node3.": 1, "tried--99999999999999999999-3.node3.": 2,
+			"tried-2.node3.": 1, "tried-2-3-4294967295.node3.": 7, "tried-0-2-7.node3.": Front | 1, "tried--99999999999999999999-3.node3.": 2,
 		} {
 			hello := helloFor(prefix + host)
 			if got := Tried(hello, []byte("node3."+host), nodeOf); got != want {

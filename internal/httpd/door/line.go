@@ -2,7 +2,6 @@ package door
 
 import (
 	"container/list"
-	"iter"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/fair"
@@ -66,15 +65,12 @@ func (l *line[C]) next() *Dial[C] {
 
 func (l *line[C]) oldest() *Dial[C] { return dialAt[C](l.dials.Front()) }
 
-// takeOlder removes and yields the dials that came before a moment. Dials join in nearly the order
-// that they came, so it stops at the first that is not so old.
-func (l *line[C]) takeOlder(moment time.Duration) iter.Seq[*Dial[C]] {
-	return func(yield func(*Dial[C]) bool) {
-		for dial := l.oldest(); dial != nil && dial.came < moment; dial = l.oldest() {
-			if l.remove(dial); !yield(dial) {
-				return
-			}
-		}
+// passOlder moves to another line the dials that came before a moment. Dials join in nearly
+// the order that they came, so it stops at the first that is not so old.
+func (l *line[C]) passOlder(moment time.Duration, to *line[C]) {
+	for dial := l.oldest(); dial != nil && dial.came < moment; dial = l.oldest() {
+		l.remove(dial)
+		to.add(dial)
 	}
 }
 

@@ -10,7 +10,9 @@ import (
 
 // The wallet's constants.
 const (
-	stepsApart, nodesAsked   = 80 * ms, 3
+	firstStep, stepsApart = 80 * ms, 50 * ms
+	// nodesAsked are by name, and so beside the front door.
+	nodesAsked               = 3
 	firstPause, longestPause = 6 * time.Second, 12 * time.Second
 	// After leastLife a copy no longer keeps another from being sent.
 	leastLife                        = 12 * time.Second
@@ -58,14 +60,14 @@ type hedge struct {
 
 	untried []*node
 	tried   Nodes
-	// inFlight are the moments at which copies were sent, oldest first.
+	// inFlight are the moments at which copies were sent by name, oldest first.
 	inFlight []time.Duration
 	pause    time.Duration
 	// timers counts those that have been set. Only the last is heeded.
 	timers int
 }
 
-// hedge sends its first copy over open, if that is given and the node has kept it.
+// hedge sends its first copy to the node of open, or if that is nil to the front door.
 func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answered func(*connection)) {
 	h := &hedge{phone: p, isOrder: isOrder, until: p.now + lasts, answered: answered, pause: firstPause}
 	for _, i := range p.rand.Perm(len(p.nodes)) {
@@ -75,18 +77,25 @@ func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answe
 		i := slices.Index(h.untried, open.node)
 		h.untried[0], h.untried[i] = h.untried[i], h.untried[0]
 	}
-	h.step(open)
+	if open != nil {
+		h.sendNext(open)
+	} else {
+		h.send(p.nodes[p.rand.IntN(len(p.nodes))], Front, nil)
+	}
+	h.stepAfter(firstStep)
 }
 
-func (h *hedge) step(open *connection) {
+func (h *hedge) hasAskedEnough() bool { return bits.OnesCount(uint(h.tried&^Front)) >= nodesAsked }
+
+func (h *hedge) step() {
 	if h.over = h.over || h.now > h.until; h.over {
 		return
 	}
 	hasRoom := len(h.inFlight) < nodesAsked || h.now-h.inFlight[len(h.inFlight)-nodesAsked] >= leastLife
 	if hasRoom && len(h.untried) > 0 {
-		h.sendCopy(open)
+		h.sendNext(nil)
 	}
-	if bits.OnesCount(uint(h.tried)) < nodesAsked {
+	if !h.hasAskedEnough() {
 		h.stepAfter(stepsApart)
 	} else {
 		h.backOff()
@@ -98,7 +107,7 @@ func (h *hedge) stepAfter(wait time.Duration) {
 	mine := h.timers
 	h.after(wait, func() {
 		if mine == h.timers {
-			h.step(nil)
+			h.step()
 		}
 	})
 }
@@ -108,17 +117,22 @@ func (h *hedge) backOff() {
 	h.pause = min(h.pause*2, longestPause)
 }
 
-func (h *hedge) sendCopy(open *connection) {
-	to, sent := h.untried[0], h.now
-	c := &connection{host: h.host, tried: h.tried}
+func (h *hedge) sendNext(open *connection) {
+	to := h.untried[0]
+	h.untried = h.untried[1:]
+	h.inFlight = append(h.inFlight, h.now)
+	h.send(to, to.bit, open)
+}
+
+// send uses open if the node has kept it. name is what the phone knows the node by.
+func (h *hedge) send(to *node, name Nodes, open *connection) {
+	c, sent := &connection{host: h.host, tried: h.tried}, h.now
 	if h.isOld && h.tried != 0 {
 		c.tried = Unknown
 	}
-	h.untried = h.untried[1:]
-	h.tried |= to.bit
-	h.inFlight = append(h.inFlight, sent)
+	h.tried |= name
 	c.greeted = func() { h.ask(c) }
-	c.refused = func() { h.refused(to, sent) }
+	c.refused = func() { h.refused(to, name, sent) }
 	switch {
 	case open != nil && open.kept:
 		to.release(open)
@@ -152,15 +166,17 @@ func (h *hedge) ask(c *connection) {
 }
 
 // refused goes at once to a node that has not been tried, if there is one.
-func (h *hedge) refused(by *node, sent time.Duration) {
+func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 	if h.over {
 		return
 	}
 	h.heardBusy = min(h.heardBusy, h.now)
-	i := slices.Index(h.inFlight, sent)
-	h.inFlight = slices.Delete(h.inFlight, i, i+1)
-	h.untried = append(h.untried, by)
-	if bits.OnesCount(uint(h.tried)) < nodesAsked {
-		h.step(nil)
+	if name != Front {
+		i := slices.Index(h.inFlight, sent)
+		h.inFlight = slices.Delete(h.inFlight, i, i+1)
+		h.untried = append(h.untried, by)
+	}
+	if !h.hasAskedEnough() {
+		h.step()
 	}
 }

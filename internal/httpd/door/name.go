@@ -8,7 +8,7 @@ import (
 // Tried reads what a dial has tried from the name that its TLS hello asks for. own is this
 // node's name, and nodeOf returns the node with an id, or none.
 //
-//   - tried-2-5.own has tried nodes 2 and 5.
+//   - tried-2-5.own has tried nodes 2 and 5. Node 0 is the Front.
 //   - own alone is a hedge that does not say: see Unknown.
 //   - Any other name is a first dial's.
 //
@@ -27,7 +27,11 @@ func Tried(hello, own []byte, nodeOf func(id uint64) Nodes) (tried Nodes) {
 		return 0
 	}
 	for digits := range bytes.SplitSeq(label[len(word):], []byte("-")) {
-		if id, err := strconv.ParseUint(string(digits), 10, 32); err == nil {
+		switch id, err := strconv.ParseUint(string(digits), 10, 32); {
+		case err != nil:
+		case id == 0:
+			tried |= Front
+		default:
 			tried |= nodeOf(id)
 		}
 	}
