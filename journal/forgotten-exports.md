@@ -97,5 +97,17 @@ Its line keeps the payment's amount, and its certificate does not, since that pa
 ## What the simulation found
 
 Seed 7051475253011404247 let 195 in under a cap of 40. The lost history's clocks had run ahead, so its forgotten payments looked newer than a cap that was set after the restore, and made room for 4,282.
-Dates from two histories cannot be compared. A forgotten payment now makes room only in a count that outlasted the loss, and nothing that is dated in the future makes any.
-The simulation's own count now takes off a credit that is undone, as the ledger's does. No second model has read that change.
+Dates from two histories cannot be compared. The first mend let a forgotten payment make room only while the count awaited its corrections.
+
+## A second reading
+
+Another model read that mend and the two judges.
+
+| Read | Found | Done |
+|---|---|---|
+| The mend | [Too loose after a renewal, and too strict after a peer's restore](bugs/fast-clocks-made-room-under-a-renewed-cap.md) | Indexes place an export in a count |
+| The simulation's count | It took off any credit that was undone, even one from before the count | It takes off only what it had counted |
+| The oracle's excuse for two regions that both lost history | Wider than the need. With no excuse at all, 3,000 random stories passed, and only the kept one failed | It needs a round that was cut short, or a peer's second loss |
+
+"No ledger can prevent that" was too strong for the kept story. A round books its credits first, 1,000 corrections to an order, and the peer was lost between the credits and the charges.
+Charges first would close that, but would overdraw payers whom the credits fund, so the order stays. A credit that both forgot, and that a peer's second restore brings back, cannot be foreseen.

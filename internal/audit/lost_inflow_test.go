@@ -191,3 +191,33 @@ func TestAPaymentThatFastClocksDatedMakesNoRoomUnderACapSetAfterItsLoss(t *testi
 	d.correct(d.holm)
 	d.crosses(5, 30, 1)
 }
+
+func TestAPaymentThatFastClocksDatedMakesNoRoomUnderARenewalThatALossFollowed(t *testing.T) {
+	const ahead = 24 * 60 * 60 * 1000
+	for name, story := range map[string]func(d *disaster, backup *ledgertest.Books){
+		"the renewal is forgotten too": func(d *disaster, backup *ledgertest.Books) {
+			d.announce(d.SetInflowCap(30))
+			d.announce(d.restore(d.holm, backup)[0])
+		},
+		"it is renewed between two losses": func(d *disaster, backup *ledgertest.Books) {
+			d.announce(d.restore(d.holm, backup)[0])
+			d.reopen(d.holm)
+			d.announce(d.SetInflowCap(30))
+			d.announce(d.restore(d.holm, d.holm.Books.Clone())[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+			backup := d.holm.Books.Clone()
+			d.Now += ahead
+			d.cai.Pay(d.ben, 25)
+			d.Settle()
+			d.Now -= ahead
+			story(d, backup)
+			d.Now += 2 * ahead
+			d.holm.Restart(d.holm.Books)
+			d.correct(d.holm)
+			d.crosses(5, 30, 1)
+		})
+	}
+}

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
-| Wrong answers | 329 | 1 | 2 |
+| Wrong answers | 330 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 161 | 8 | 0 |
 | Security | 96 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
@@ -439,6 +439,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The desk hid a forgotten freeze if the region was busy](desk-hid-a-forgotten-freeze-when-busy.md)
 - [`doctor` passed what it had not checked](doctor-passed-what-it-had-not-checked.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
+- [Fast clocks made room under a renewed cap](fast-clocks-made-room-under-a-renewed-cap.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)

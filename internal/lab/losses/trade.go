@@ -48,11 +48,18 @@ func (w *world) judgeRoom() {
 		trial.settle()
 		// Each time that a region goes back unawares, it can fill the cap again. Once that is known it must take no more.
 		most := min(max(taken, tradeCap), tradeCap*charter.Amount(1+w.fate(to).rollbacks))
-		if w.fate(to).setbacks > 0 && w.fate(from).setbacks > 0 { // Both ends may have forgotten the payments that had made the room.
+		if w.bothForgotTrade(to, from) {
 			most = max(taken, tradeCap)
 		}
 		demand(trial.netInflow(to) <= most, "caps: more came in than the charter allows", to, trial.netInflow(to))
 	}
 	w.announce(w.region(holder), w.SetInflowCap(charter.MaxAmount))
 	w.settle()
+}
+
+// bothForgotTrade reports whether a region may hold credits that no books can weigh against their room. Either it had booked only
+// the credits of a round when its peer lost the rest, or the peer's second loss brought back credits that both had forgotten.
+func (w *world) bothForgotTrade(to, from charter.RegionID) bool {
+	taker, giver := w.fate(to), w.fate(from)
+	return taker.setbacks > 0 && (taker.leftHalfDone && giver.setbacks > 0 || giver.setbacks > 1)
 }

@@ -130,6 +130,7 @@ func (w *world) correct(r *ledgertest.Region, half bool) bool {
 	all := w.draft(r, w.confirmations(), w.honestly).Corrections
 	for _, reconcile := range recovery.Orders(all[:len(all)/2], "half") {
 		w.book(r, reconcile)
+		w.fate(r.ID).leftHalfDone = true
 	}
 	return len(all) > 1
 }

@@ -71,6 +71,8 @@ type fate struct {
 	// rolledBack is set if it ever went back with no fence.
 	rolledBack bool
 	rollbacks  int
+	// leftHalfDone is set if a round of its corrections was ever cut short.
+	leftHalfDone bool
 }
 
 // A told is an order that was carried out in some history, or else a cure of Ada's home.

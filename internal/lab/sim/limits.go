@@ -3,6 +3,7 @@ package sim
 import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -29,6 +30,7 @@ type request struct {
 type inflow struct {
 	cap, posted, pendingBefore charter.Amount
 	waiting                    uint64
+	credited                   certificate.Intervals
 }
 
 func newLimits() limits {
@@ -77,10 +79,17 @@ func (r *rules) followStatedCaps(view *store.View, lift order.Reconcile) {
 	}
 }
 
-// followTakenBack counts a credit that was undone as money that has left again.
+func (in *inflow) follow(line ledger.Posting) {
+	in.posted += line.Amount
+	if line.Amount > 0 && line.Kind != ledger.Returned {
+		in.credited.Add(certificate.Interval{First: line.Index, End: line.Index + 1})
+	}
+}
+
+// followTakenBack takes a credit that was undone off the count that had it. An older one makes no room.
 func (r *rules) followTakenBack(booked order.Reconcile) {
 	for _, c := range booked.Exports {
-		if capped := r.caps[c.Peer]; capped != nil && c.Remedy == order.ChargePayee {
+		if capped := r.caps[c.Peer]; capped != nil && c.Remedy == order.ChargePayee && capped.credited.Contains(c.Index) {
 			capped.posted -= c.Amount
 		}
 	}

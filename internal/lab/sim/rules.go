@@ -91,7 +91,7 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 	r.checkOpen(line)
 	r.notePurse(view, line.Account)
 	if capped := r.caps[line.Counterparty.Region]; capped != nil {
-		capped.posted += line.Amount
+		capped.follow(line)
 	}
 	switch id := (exportID{r.id, line.Counterparty.Region, line.Index}); {
 	case line.Amount < 0 && r.frozen[line.Account] && line.Kind != ledger.Corrected, line.Kind == ledger.Received && r.closed[line.Account]:
