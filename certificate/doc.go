@@ -135,6 +135,8 @@
 //   - 14, outcome that paid anchored purses: as 9, with `anchor:[16]` after each purse.
 //   - 15, switched: `exports:n`. The source has heard of the switch. Its records of level 1 end
 //     here, and at that index of its exports.
+//   - 16, cancel request that needs the slice: as 1. From level 4, it follows an outcome that gave a
+//     stranded export as credited under a later root, which the source does not have.
 //
 // Four of those need more explanation:
 //
@@ -195,8 +197,9 @@
 //
 // A slice holds the 1 to 4,096 records from `first` on, all below the checkpoint's size. It is at
 // most 512 KiB, and its leaves together at most 256 KiB. A certificate is a slice of one export. A
-// signed refusal is a slice of one outcome. The version is 6 if any export has an `id_hash`, and
-// otherwise 5. A higher one is a newer format and a lower one an older, to be refused as such.
+// signed refusal is a slice of one outcome. The version is 6 if any export has an `id_hash`, 7 if any
+// control record is a 16, and otherwise 5. A higher one is a newer format and a lower one an older,
+// to be refused as such.
 //
 // If `count` is 1, `salt` is that record's salt. Otherwise it is the stream's secret, from which
 // the reader works out each salt. So a slice of several records is for the destination alone, and a

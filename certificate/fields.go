@@ -13,8 +13,10 @@ import (
 const (
 	version = 5
 	// A slice has this one if any of its exports has an id's hash.
-	idHashesVersion  = 6
-	statementVersion = 5
+	idHashesVersion = 6
+	// And this one if any of its cancel requests needs the slice.
+	secondRequestsVersion = 7
+	statementVersion      = 5
 	// A region at level 2 writes this one, and cuts lines from it. Both are read.
 	divisibleVersion    = 6
 	confirmationVersion = 7
@@ -35,7 +37,7 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	current := byte(version)
 	switch tag {
 	case sliceTag:
-		if len(raw) > 1 && raw[1] == idHashesVersion {
+		if len(raw) > 1 && (raw[1] == idHashesVersion || raw[1] == secondRequestsVersion) {
 			current = raw[1]
 		}
 	case statementTag:

@@ -96,6 +96,16 @@ func switchedSource() *certificatetest.Source {
 	return source
 }
 
+// askingAgain has a cancel request, and then the same for the slice alone to answer.
+func askingAgain() *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Controls)
+	request := certificate.CancelRequest{Index: 5, Amount: 300, Root: certificate.Hash{9}}
+	source.Control(request)
+	request.NeedsSlice = true
+	source.Control(request)
+	return source
+}
+
 func controlSource() *certificatetest.Source {
 	source := certificatetest.NewSource(network, 1, 2, certificate.Controls)
 	source.Control(everyControl...)

@@ -29,6 +29,14 @@ func (e *Export) Level() charter.Level {
 }
 
 // Level returns the lowest level whose programs can read the record.
+func (c CancelRequest) Level() charter.Level {
+	if c.NeedsSlice {
+		return charter.GateCreditsUnderKeptRoots
+	}
+	return charter.Level1
+}
+
+// Level returns the lowest level whose programs can read the record.
 func (Recall) Level() charter.Level { return charter.Level2 }
 
 // Level returns the lowest level whose programs can read the record.
@@ -39,6 +47,14 @@ func (v VisitorChange) Level() charter.Level { return levelOf(v.anchored()) }
 
 // Level returns the lowest level whose programs can read the record.
 func (o Outcome) Level() charter.Level { return levelOf(o.anchored()) }
+
+// versionOfControl returns the lowest version of a slice that can carry a control leaf.
+func versionOfControl(leaf []byte) byte {
+	if len(leaf) > 0 && leaf[0] == cancelFromSliceTag {
+		return secondRequestsVersion
+	}
+	return version
+}
 
 func levelOf(switched bool) charter.Level {
 	if switched {

@@ -144,8 +144,23 @@ func TestOnlyASliceWithAnIDsHashNeedsLevel4(t *testing.T) {
 	}
 }
 
+func TestOnlyACancelRequestThatNeedsTheSliceNeedsLevel4(t *testing.T) {
+	source := askingAgain()
+	if raw := source.Slice(0, 1); raw[1] != 5 || verified(t, raw).Level() != charter.Level1 {
+		t.Errorf("a plain request has version %d", raw[1])
+	}
+	raw := source.Slice(0, 2)
+	if slice := verified(t, raw); raw[1] != 7 || slice.Level() != charter.Level4 || !slice.Controls()[1].(certificate.CancelRequest).NeedsSlice {
+		t.Errorf("%+v have version %d", slice.Controls(), raw[1])
+	}
+	raw[1] = 5
+	if _, err := certificate.Verify(network.Charter, raw); err == nil {
+		t.Error("it verifies as version 5 too")
+	}
+}
+
 func TestANewerFormatIsNamedAsSuch(t *testing.T) {
-	raw := orderedPayments(1).Slice(0, 1)
+	raw := askingAgain().Slice(0, 2)
 	raw[1]++
 	if _, err := certificate.Verify(network.Charter, raw); !errors.Is(err, certificate.ErrNewerFormat) {
 		t.Error(err)

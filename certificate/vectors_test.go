@@ -76,6 +76,7 @@ func vectors() []vector {
 		sliceVector("a certificate with its id's hash", orderedPayments(7), 2, 3),
 		sliceVector("exports from both sides of the switch to level 4", switchedSource(), 9, uint64(2*len(everyExport))),
 		invalid("version 6 with no id's hash", needless),
+		sliceVector("a cancel request that needs the slice", askingAgain(), 0, 2),
 	}
 }
 
@@ -115,7 +116,7 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 // So -update does not rewrite these. A digest may be changed in place only for a new example of an old record,
 // or for a version that has not yet reached main, since no program in use reads that.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
-	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07", 6: "0e82ff81a0409bcf"}
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07", 6: "0e82ff81a0409bcf", 7: "21a1f7cc6a65c715"}
 	leaves := map[byte][]string{}
 	for _, v := range vectors() {
 		if raw, _ := hex.DecodeString(v.Bytes); len(v.Leaves) > 0 {

@@ -17,6 +17,7 @@ type sliceWriter struct {
 
 	exports  exportWriter
 	controls []byte
+	version  byte // the lowest that can carry those
 }
 
 func newSliceWriter(under SignedCheckpoint, want Interval) *sliceWriter {
@@ -39,6 +40,7 @@ func (w *sliceWriter) add(leaf []byte) bool {
 		w.failure = w.exports.add(leaf)
 	} else {
 		w.controls = wire.AppendBytes(w.controls, leaf)
+		w.version = max(w.version, versionOfControl(leaf))
 	}
 	w.records.End++
 	return w.failure == nil
@@ -57,7 +59,7 @@ func (w *sliceWriter) err() error {
 
 // finish returns the slice, with a proof made of the hashes that it asks for.
 func (w *sliceWriter) finish(salt saltField, hashOf func(Subtree) Hash) []byte {
-	b := w.under.append([]byte{sliceTag, w.exports.columns.version()})
+	b := w.under.append([]byte{sliceTag, max(w.version, w.exports.columns.version())})
 	b = appendNumbers(b, w.records.First, w.records.Len())
 	b = append(b, salt[:]...)
 	for subtree := range proofSubtrees(w.records, w.under.Size) {

@@ -50,4 +50,8 @@ const (
 
 	// GateRecalledPursesForward has a recalled purse send home all that it gets until its next load.
 	GateRecalledPursesForward = Level4
+
+	// GateCreditsUnderKeptRoots tells of a stranded credit in a lost slice under the root at that slice's end.
+	// A source that lacks that root asks again, as any does that has activated the level.
+	GateCreditsUnderKeptRoots = Level4
 )

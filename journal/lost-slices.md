@@ -24,7 +24,19 @@ A proposer names what is lost, by an empty exhibit or in a release. One who is w
 ## What it gives up
 
 A cancel's root is not compared with the lost slice, as for one that comes before its export. A repeated credit does not say whose purse was paid.
-A source that was restarted too may ask about another history's export, so [that case still waits](bugs/a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md), unless the export was the last of its slice.
+
+## A source that was restarted too
+
+It may ask about [another history's export](bugs/a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md) at the same index.
+
+| Option | Verdict |
+|---|---|
+| Answer under the kept root, and let the source ignore one that it lacks | The request is used up, so a refill settles nothing |
+| The source asks again in the same words | The two would ask and answer for ever |
+| The destination remembers whom it has answered | A payer's own cancel is a second request too, and would wait though the export had settled |
+| **The source asks again, and says that only the slice will do** | **Built.** Neither side keeps new state, and the destination no longer searches the charter for who was restarted |
+
+A region sends nothing that its follower lacks, so a source that is restored from the follower's copy has the kept root. So has one that was cured of a theft, unless the thief's exports share the slice.
 
 ## On real nodes
 
@@ -33,4 +45,4 @@ With both regions restored, two of three credits stayed pending until `backup re
 
 It found two ways to a refund that the manual did not give. Any new cap sends back what waits in a lost slice, even if it has no room for it. And a volume counts as lost while its only two holders are down.
 
-It weighed a cure for the open case: answer under the kept root, and let the source ignore a root that it never had. The request would then be used up, so a refill could no longer settle it. That was not built.
+It weighed a cure for the open case: answer under the kept root, and let the source ignore a root that it never had. The request would then be used up, so a refill could no longer settle it. The second request, above, mends that. It has run on ledgers, and not on real nodes.

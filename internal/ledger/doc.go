@@ -342,6 +342,7 @@
 //
 // From level 4, an entry may say that an archived slice is lost. A release then refuses what waits in it, as
 // an overflow. A cancel is answered on its own word, and a stranded export by its verdict and the kept root.
+// A source that does not have that root asks again, and that request waits for the slice.
 //
 // The charter's cap applies to every pair that has none of its own. An amendment that names it
 // begins all those counts afresh. An order for a cap of zero returns a pair to it.

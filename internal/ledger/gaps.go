@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/certificate"
-	"kestrelsound.coop/islandline/charter"
 )
 
 // A region may have lost a volume of history for good, and must still confirm all the rest. A page
@@ -98,7 +97,7 @@ func (v View) passingOver(c *certificate.Confirmation, try reach) outbound {
 
 // Answerable divides a slice of control records. It leaves out the cancel requests that
 // need a slice which cannot be read here, and returns the runs between them.
-func (v View) Answerable(network *charter.Charter, s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
+func (v View) Answerable(s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
 	from, _ := v.Peer(s.Stream().Source)
 	inReach := map[uint64]bool{}
 	for i, record := range s.Controls() {
@@ -106,7 +105,7 @@ func (v View) Answerable(network *charter.Charter, s *certificate.Slice) (runs [
 			if _, tried := inReach[held.archived]; !tried {
 				inReach[held.archived] = v.canReadArchived(held.archived)
 			}
-			if request := record.(certificate.CancelRequest); !inReach[held.archived] && !v.answersWithoutSlice(network, &from, request) {
+			if request := record.(certificate.CancelRequest); !inReach[held.archived] && !v.answersWithoutSlice(&from, request) {
 				left = append(left, request)
 				continue
 			}

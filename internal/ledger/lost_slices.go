@@ -45,9 +45,9 @@ func (l *Ledger) liesInLostSlice(from *peer, index uint64) bool {
 	return arrived && l.isLost(held.archived)
 }
 
-// answersWithoutSlice reports whether a request can be answered though its export's slice is lost. Only one cannot: that about
-// a credit short of the kept root, by a source that has since been restarted too. It may be about another export at the same index.
-func (v View) answersWithoutSlice(network *charter.Charter, from *Peer, request certificate.CancelRequest) bool {
+// answersWithoutSlice reports whether a request can be answered though its export's slice is lost. A credit short of the kept
+// root may be of another history's export at the same index. Only the source can tell, by whether it has that root.
+func (v View) answersWithoutSlice(from *Peer, request certificate.CancelRequest) bool {
 	if v.Level() < charter.GateLostSlices {
 		return false
 	}
@@ -55,13 +55,24 @@ func (v View) answersWithoutSlice(network *charter.Charter, from *Peer, request 
 	if !decided || verdict.Refused() || v.keptHead(from.Region, request.Index).Size == request.Index+1 {
 		return true
 	}
-	for past := range network.History() {
-		source, home := past.Region(from.Region), past.Region(v.Region())
-		if source != nil && home != nil && source.Generation+home.Generation == certificate.GenerationOf(request.Index) {
-			return source.Generation == network.Region(from.Region).Generation
-		}
+	return v.NetworkLevel() >= charter.GateCreditsUnderKeptRoots && !request.NeedsSlice
+}
+
+// askForSlice takes a credit that was told under a kept root which this region does not have, and reports whether
+// the outcome is one. That root proves nothing about the export, so it stays pending until the slice can be read.
+func (l *Ledger) askForSlice(by *peer, outcome certificate.Outcome) bool {
+	run := outcome.Runs[0]
+	underKeptRoot := by.answersStranded(outcome) && !run.Verdict.Refused() && outcome.Judged.Size > run.First+1
+	if !underKeptRoot || l.Level() < charter.GateCreditsUnderKeptRoots {
+		return false
 	}
-	return false
+	e, made := l.view.tableExport(by.Region, run.First)
+	if made && e.State.Open() {
+		request := l.requestFor(by, &e)
+		request.NeedsSlice = true
+		l.tell(by, request)
+	}
+	return made
 }
 
 // keptHead returns the head at the end of the piece that holds an export.

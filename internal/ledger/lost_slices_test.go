@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -48,6 +48,15 @@ func (s *story) askWithoutVolumes() (err error) {
 	return err
 }
 
+func (s *story) auditsFindNothing() {
+	s.Helper()
+	for _, region := range s.Ledgers {
+		if deep, err := audit.Deep(s.Context(), s.Founding, region.Books); err != nil || len(deep.Findings) > 0 {
+			s.Errorf("the deep audit of region %d finds %v (%v)", region.ID, deep.Findings, err)
+		}
+	}
+}
+
 // settlesSoundly brings the volumes back, and has everything delivered and audited.
 func (s *story) settlesSoundly() {
 	s.Helper()
@@ -55,11 +64,7 @@ func (s *story) settlesSoundly() {
 	if pending, waiting := peerOf(s.skerry, s.holm).PendingCount, peerOf(s.holm, s.skerry).Waiting; pending+waiting != 0 {
 		s.Errorf("%d exports are pending, and %d wait", pending, waiting)
 	}
-	for _, region := range s.Ledgers {
-		if deep, err := audit.Deep(s.Context(), s.Founding, region.Books); err != nil || len(deep.Findings) > 0 {
-			s.Errorf("the deep audit of region %d finds %v (%v)", region.ID, deep.Findings, err)
-		}
-	}
+	s.auditsFindNothing()
 	if report := audit.Statements(s.Charter, s.holm.Notices()); !report.Settled || len(report.Findings) > 0 {
 		s.Errorf("the audit of statements says %+v", report)
 	}
@@ -154,8 +159,24 @@ func TestStrandedExportsOfALostSliceSettleAsTheyWereDecided(t *testing.T) {
 	s.has(s.cai, 7)
 }
 
-func TestACreditInALostSliceIsNotToldToASourceThatMayHaveAnotherHistory(t *testing.T) {
+func TestACreditInALostSliceSettlesThoughItsSourceWasRestartedToo(t *testing.T) {
 	s := tell(t)
+	s.strand(s.skerry)
+	if err := s.askWithoutVolumes(); err != nil {
+		t.Fatal(err)
+	}
+	s.holm.Sail(s.skerry)
+	s.exportIs(0, ledger.Delivered, certificate.Imported)
+	s.exportIs(1, ledger.Refunded, certificate.Stranded)
+	s.exportIs(2, ledger.Delivered, certificate.Imported)
+	s.settlesSoundly()
+	s.has(s.ada, 93)
+	s.has(s.cai, 7)
+}
+
+func TestACreditInALostSliceIsNotToldUnderItsKeptRootBeforeTheSwitch(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel3(2))
+	s.holm.Activate()
 	s.strand(s.skerry)
 	if err := s.askWithoutVolumes(); !errors.As(err, new(*ledger.Wanted)) {
 		t.Errorf("the requests met %v", err)
@@ -164,14 +185,46 @@ func TestACreditInALostSliceIsNotToldToASourceThatMayHaveAnotherHistory(t *testi
 	s.has(s.ada, 93)
 }
 
-func TestACreditInALostSliceSettlesThoughItsSourceWasRestartedToo(t *testing.T) {
-	if knownbug.StillFails(t, "a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source", `history that its proposer must bring`) {
-		return
-	}
-	s := tell(t)
-	s.strand(s.skerry)
-	if err := s.askWithoutVolumes(); err != nil {
-		t.Error(err)
+// Holm credits exports of 3, 4 and 5, and loses their slice. Skerry goes back to when it had made only some.
+func TestASourceThatLacksTheKeptRootSettlesNothingUntilTheSliceIsBack(t *testing.T) {
+	for name, story := range map[string]struct {
+		kept, madeAgain []charter.Amount
+		state           ledger.ExportState
+		verdict         certificate.Verdict
+	}{
+		"it forgot the slice's end":   {[]charter.Amount{3}, nil, ledger.Delivered, certificate.Imported},
+		"it forked after the export":  {[]charter.Amount{3}, []charter.Amount{8, 9}, ledger.Delivered, certificate.Imported},
+		"it forked before the export": {nil, []charter.Amount{7, 8, 9}, ledger.Refunded, certificate.Stranded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := tell(t)
+			s.Settle()
+			s.adaExports(story.kept...)
+			before := s.skerry.Books.Clone()
+			s.adaExports([]charter.Amount{3, 4, 5}[len(story.kept):]...)
+			s.holm.Unload(s.skerry.Load(s.holm, certificate.Exports))
+			closeVolume(s.holm)
+			s.skerry.Restart(before)
+			s.adaExports(story.madeAgain...)
+			amendment := [][]byte{s.NewGeneration(s.skerry.ID)}
+			s.skerry.Unload(amendment)
+			s.holm.Unload(amendment)
+			if err := s.askWithoutVolumes(); err != nil {
+				t.Fatal(err)
+			}
+			s.holm.Sail(s.skerry)
+			if peer := peerOf(s.skerry, s.holm); peer.Halted() {
+				t.Error("the streams have halted")
+			}
+			s.exportIs(0, ledger.Pending, 0)
+			if err := s.askWithoutVolumes(); !errors.As(err, new(*ledger.Wanted)) {
+				t.Errorf("the second request met %v", err)
+			}
+
+			s.Settle()
+			s.exportIs(0, story.state, story.verdict)
+			s.auditsFindNothing()
+		})
 	}
 }
 

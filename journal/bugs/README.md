@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
 | Wrong answers | 330 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 161 | 8 | 0 |
+| Crashes, hangs, and what stays stuck | 162 | 7 | 0 |
 | Security | 96 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -571,7 +571,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
-- [A credit in a lost volume stays pending at a source that was restarted too](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
@@ -587,6 +586,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A call outlived its node](a-call-outlived-its-node.md)
 - [A plain phone's reply waited for the office](a-callback-waited-for-the-office.md)
 - [A closed courier still held its address](a-closed-courier-still-held-its-address.md)
+- [A credit in a lost volume stayed pending at a source that was restarted too](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md)
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
 - [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)

@@ -22,4 +22,4 @@ An export that waits is refused when it is cancelled, or when the cap has room f
 ## What it cost
 
 An export that waited goes back to its payer, even if its volume might yet have been refilled. Each row of waiting exports is some 25 bytes longer, and is written again when one of them is cancelled.
-An export that has waited since before level 4 has no tally, so it takes its payer's cancel or a restart of the streams. [One case remains](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md).
+An export that has waited since before level 4 has no tally, so it takes its payer's cancel or a restart of the streams. [One case was fixed later](a-credit-in-a-lost-volume-stays-pending-at-a-restarted-source.md).
