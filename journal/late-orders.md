@@ -59,4 +59,4 @@ A model tried this on real nodes. Nine orders that 0.3.0 itself had saved were r
 - **A limit that is in force stays saved while the follower is away.** So after limits of 20 and 5,000, another of 20 was stopped as a repeat. A limit is now never stopped so, and an unconfirmed order ends the saved ones about its setting.
 - **A proposed allowance went on waiting after it was overtaken,** and stopped the same terms from being proposed again. It now lapses.
 
-A fourth is open: [a phone with no signal](bugs/a-blackout-stops-phones-with-no-signal.md) still names the era that the blackout ended.
+A fourth was fixed later: [a phone with no signal](bugs/a-blackout-stops-phones-with-no-signal.md) went on naming the era that the blackout ended.

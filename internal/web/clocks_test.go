@@ -1,12 +1,15 @@
 package web_test
 
 import (
+	"encoding/base32"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/order"
 )
 
 // restartWithClocks stops all of a region's nodes, and starts them with their clocks wrong by so much.
@@ -56,9 +59,6 @@ func TestAPhoneWithNoSignalPaysAfterTheRegionsTimeWasPutBack(t *testing.T) {
 }
 
 func TestAPhoneWithNoSignalPaysAfterABlackoutThatWipedTheClocks(t *testing.T) {
-	if knownbug.StillFails(t, "a-blackout-stops-phones-with-no-signal", "The code has run out") {
-		return
-	}
 	w := rough(t)
 	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
 	w.restartWithClocks(t, w.skerry, time.Until(time.Unix(0, 0)))
@@ -71,7 +71,32 @@ func TestAPhoneWithNoSignalPaysAfterABlackoutThatWipedTheClocks(t *testing.T) {
 	defer w.restartWithClocks(t, w.skerry, 0)
 	till := bram.till()
 	till.takeCode(ada.showCode(till.charge("5", "Oars")))
-	if said := till.await(`return document.body.innerText.match(/Paid 5\.00|Refused\..*/)?.[0]`); said != "Paid 5.00" {
-		t.Errorf("the till says %q", said)
+	till.see("Paid 5.00")
+	ada.has(85_00)
+}
+
+func TestALinksEraAndTimeNeverLengthenTheLifeOfACode(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrolFlier(t, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.flightMode(true)
+	past := time.Now().Add(-24 * time.Hour).UnixMilli()
+	for i, link := range []struct {
+		says        string
+		isBelieved  bool
+		isShortened bool
+	}{
+		{says: fmt.Sprintf("era=500&time=%d", past), isBelieved: true, isShortened: true},
+		{says: "era=500&time=9000000000000", isBelieved: true},
+		{says: fmt.Sprintf("era=1&time=%d", past)},
+		{says: fmt.Sprintf("era=66036&time=%d", past)},
+		{says: "era=500&time=soon"},
+	} {
+		code := ada.showCode(fmt.Sprintf("%s/wallet#pay?to=%s&amount=5&sale=0000000%d&%s", ada.origin, bram.address, i, link.says))
+		raw := must(base32.StdEncoding.WithPadding(base32.NoPadding).DecodeString(strings.TrimPrefix(code, "ISLANDLINE")))(t)
+		signed := must(order.Parse(raw))(t)
+		left := time.Until(time.UnixMilli(int64(signed.NotAfter)))
+		if (signed.Era == 500) != link.isBelieved || left > time.Hour || (left < -time.Hour) != link.isShortened {
+			t.Errorf("after %s, the code names era %d and has %v left", link.says, signed.Era, left)
+		}
 	}
 }

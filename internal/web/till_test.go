@@ -430,6 +430,28 @@ func TestATillDoesNotWaitForASaleThatACorrectionMayHavePaid(t *testing.T) {
 	till.charge("20", "More oars")
 }
 
+// Payments' lines are made to look like a sale's import, the credit of its forgotten twin, and the adjustment that returns the import.
+func TestATillDoesNotCallASaleRefundedWhoseDuplicateAnAdjustmentReturned(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	till := bram.till()
+	till.charge("20", "Oars")
+	till.await(`const parse = JSON.parse;
+		Response.prototype.json = async function () { return JSON.parse(await this.text()) };
+		return (JSON.parse = (text) => parse(text, (_, line) => {
+			if (line?.memo === "twin") return { ...line, kind: "corrected", corrects: { export: "3-1-0", counterparty: line.counterparty } };
+			if (line?.memo === "adjusted") return { ...line, kind: "exported", purpose: "adjustment", amount: -line.amount, about: { payment: "2-1-0" } };
+			return line?.memo?.startsWith("#") && line.seq ? { ...line, kind: "imported", export: "2-1-0" } : line;
+		}))`)
+	w.pays(ada, bram, 20_00, till.memo()[strings.Index(till.memo(), "#"):])
+	w.pays(ada, bram, 20_00, "twin")
+	till.see("Paid 20.00 KSD")
+	w.pays(ada, bram, 20_00, "adjusted")
+	if said := till.await(`return document.querySelector(".sale").innerText.match(/Refunded|May be paid by a correction/)?.[0]`); said == "Refunded" {
+		t.Error("the till calls the sale refunded, though the stall has kept its price")
+	}
+}
+
 // The correction that charges a forgotten refund does not name its payment. Here a payment's line is made to look like one.
 func TestATillDoesNotCallASalePaidThatACorrectionMayHaveTakenBack(t *testing.T) {
 	w := calm(t)

@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
-| Wrong answers | 330 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 162 | 7 | 0 |
-| Security | 96 | 5 | 2 |
+| Wrong answers | 331 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
+| Security | 96 | 6 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -534,6 +534,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)
 - [The same sums were booked twice if their rows came in another order](the-same-sums-in-another-order-were-booked-twice.md)
 - [The source's load freed an export from its damaged cancel](the-sources-load-freed-an-export-from-its-damaged-cancel.md)
+- [The till called a sale refunded when only its duplicate had gone back](the-till-called-a-sale-refunded-whose-duplicate-went-back.md)
 - [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
 - [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
 - [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
@@ -567,7 +568,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [After a blackout that wipes the clocks, a phone with no signal cannot pay by code](a-blackout-stops-phones-with-no-signal.md)
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
@@ -580,6 +580,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
+- [After a blackout that wiped the clocks, a phone with no signal could not pay by code](a-blackout-stops-phones-with-no-signal.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
 - [A broken connection wasted a long copy](a-broken-connection-wasted-a-long-copy.md)
@@ -746,6 +747,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
+- [A purse of level 1 keeps its old rules for as long as it lies idle](a-purse-of-level-1-keeps-its-old-rules.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)

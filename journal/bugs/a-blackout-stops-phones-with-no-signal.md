@@ -1,8 +1,8 @@
-# After a blackout that wipes the clocks, a phone with no signal cannot pay by code
+# After a blackout that wiped the clocks, a phone with no signal could not pay by code
 
 - Kind: crash or hang
-- State: open
-- Test: `web.TestAPhoneWithNoSignalPaysAfterABlackoutThatWipedTheClocks`
+- State: fixed
+- Test: `web.TestAPhoneWithNoSignalPaysAfterABlackoutThatWipedTheClocks`, `web.TestALinksEraAndTimeNeverLengthenTheLifeOfACode`
 
 ## How it showed
 
@@ -12,11 +12,12 @@ A model acting as a tester put a phone in flight mode, and restarted its region 
 
 From level 4 such a start [begins an era](../late-orders.md#deadlines-after-a-blackout). The phone names the last era that it heard of, so its orders expire.
 
-## What was tried
+## How it was fixed
 
-Two mends were weighed, and neither was built. A code could name no era, but it would then be turned away after the time has been put back.
-Or the till's link could carry the region's era and time, with the phone taking the earlier of that time and its own. That changes the link, and looks sound.
+From the second era on, a till's link gives the region's era and time. A phone that knows only an earlier era names the link's, and counts its five minutes from the earlier of the two times.
+That also covers a phone that has missed a step back of the time. It keeps nothing of the link's word, so a false link can spoil only its own sale.
+A code could instead have named no era, but it would then be turned away after the time has been put back.
 
-## Known issue
+## What it cost
 
-Nothing is paid, and the till says so. The phone pays again once it has reached its region.
+The square is some 25 characters larger in such a region, and changes every 30 seconds. A typed short code carries no era, so a phone that has missed one must scan.

@@ -81,11 +81,11 @@ export class Outbox extends EventTarget {
    * `sale` stands already, it is that one's. The rest of `about` is for the screens, except that an order which is `lasting`
    * never expires and is sent from any screen, and that one with a region's `pin` is signed for that generation alone.
    * One that `removes` a key is kept for good. A sale is paid `despite` the order of that id, whose money has come back.
-   * One that lasts `until` a time is for a till to send. It needs no network, and the device only asks after it.
+   * One that lasts `until` a time, in an `era`, is for a till to send. It needs no network, and the device only asks after it.
    */
   async give(account, id, body, about, signal) {
     const notAfter = about.lasting ? 0 : (about.until ?? (await account.region.time()) + orderLife);
-    const era = about.lasting ? 0 : await account.region.era();
+    const era = about.lasting ? 0 : (about.era ?? (await account.region.era()));
     if (!about.lasting && !about.until) await this.#network.mustAgreeWith(account.region);
     async function sign() {
       const region = { ...account.region, ...about.pin }; // A new charter must not come between the two signatures.

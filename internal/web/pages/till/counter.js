@@ -3,14 +3,15 @@ import { revoked } from "/lib/device.js";
 import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
-import { amountField, badge, field, figure, form, memoText, note, qr, verdict } from "/lib/parts.js";
+import { amountField, badge, field, figure, form, memoText, note, qr, qrImage, verdict } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 import { bareMemo, shortCode } from "/lib/short-code.js";
+import { poll } from "/lib/wait.js";
 import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
 import { awaitButton, awaitedLink } from "/till/awaited.js";
 import { nextReference } from "/till/references.js";
-import { canBeTyped, memoOf, placeOf, requestOf } from "/till/sale-link.js";
+import { canBeTyped, eraOf, memoOf, placeOf, requestOf } from "/till/sale-link.js";
 import { scanner } from "/till/scanner.js";
 import { takings } from "/till/takings.js";
 import { partyOf } from "/till/trade.js";
@@ -72,12 +73,26 @@ export async function counter(till, _, signal) {
   );
 }
 
+/** The square with a sale's link. It is drawn again when the link's era or time moves on. */
+function saleCode(account, query, signal) {
+  const current = () => `${location.origin}/wallet${link("pay", { ...requestOf(account.address, query), ...eraOf(account.region.clock) })}`;
+  const element = qr(current(), `Link that pays ${money.format(money.parse(query.amount))}`);
+  function draw() {
+    const request = current();
+    if (request === element.getAttribute("href")) return;
+    element.setAttribute("href", request);
+    element.replaceChildren(qrImage(request));
+  }
+  account.addEventListener("change", draw, { signal });
+  poll(signal, 1000, async () => draw());
+  return element;
+}
+
 export function sale(till, query, signal) {
   const { day } = till;
   const amount = money.parse(query.amount);
   const memo = memoOf(query);
-  const request = link("pay", requestOf(day.account.address, query));
-  const code = qr(`${location.origin}/wallet${request}`, `Link that pays ${money.format(amount)}`);
+  const code = saleCode(day.account, query, signal);
   const typed = canBeTyped(query) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
   const shown = placeOf(query);
   day.reachBackTo(shown, signal);
@@ -95,7 +110,8 @@ export function sale(till, query, signal) {
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
     const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
-    if (payments.length) return [settled({ ...day.leastRefunded(payments), memo }, kept, asOf, inDoubt), h("a.button", { href: "#" }, "Next sale")];
+    const standing = { kept, asOf, inDoubt, mayBeCorrected: day.mayBeCorrected(amount, shown) };
+    if (payments.length) return [settled({ ...day.leastRefunded(payments), memo }, standing), h("a.button", { href: "#" }, "Next sale")];
     const back = h("a.button.quiet", { href: "#" }, "Back to the till");
     if (day.account.removed) return [verdict("bad", "Removed", h("p", "This device cannot see whether this sale is paid.")), back];
     return [
@@ -137,11 +153,17 @@ function strayNote(line) {
 }
 
 /** A sale is paid while the stall has kept its price. */
-function settled({ amount, memo, time, counterparty }, kept, asOf, inDoubt) {
+function settled({ amount, memo, time, counterparty }, { kept, asOf, inDoubt, mayBeCorrected }) {
   const say = (tone, title, shown) =>
     verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", `${clock(time)} · ${counterparty}`));
   if (kept === undefined) return say("wait", "Checking for refunds…", amount);
   const dated = asOf && h("p.aside", `As the ledger stood at ${clockToSecond(asOf)}.`);
+  // What went back may have been the duplicate of a payment that a correction made good, and that bears no memo.
+  if (kept < amount && mayBeCorrected)
+    return [
+      say("wait", "May be paid by a correction", amount),
+      note("wait", `${money.format(amount - kept)} has gone back, but the trustees have credited the price by a correction. It may be for this sale: ask before you charge again.`),
+    ];
   if (kept === 0) return [say("plain", "Refunded", amount), dated];
   if (inDoubt)
     return [

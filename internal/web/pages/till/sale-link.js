@@ -10,6 +10,16 @@ export const memoOf = (sale) => `${sale.item ?? sale.for ?? ""} #${sale.sale}`.t
 /** The query of the link that pays a sale. @param {string} to @param {Record<string, string>} query */
 export const requestOf = (to, { amount, sale, item, for: what }) => ({ to, amount, memo: memoOf({ item, sale }), sale, item: what });
 
+// A link's time moves in steps, so that its square stands still for a camera. A step comes off a code's five minutes.
+const timeStep = 30 * 1000;
+
+/**
+ * What a link tells a phone with no signal, whose orders would expire if it has missed the start of an era.
+ *
+ * @param {import("/lib/clock.js").Clock} clock
+ */
+export const eraOf = (clock) => (clock.era > 1 ? { era: clock.era, time: Math.floor(clock.now() / timeStep) * timeStep } : {});
+
 /** Whether a short code comes to the same id as the sale's link. @param {Record<string, string>} query */
 export const canBeTyped = ({ sale, item }) => !item && /^[0-9a-f]{8}$/.test(sale);
 

@@ -24,6 +24,8 @@ const codeLife = 5 * 60 * 1000;
 const lastChance = 700;
 // The scan goes on asking for far longer, but a buyer with a queue behind her may choose not to wait.
 const longWait = 3000;
+// An order has two bytes for it.
+const lastEra = 0xffff;
 
 /** Where a link to pay lands. It offers a code only once the till's island has not answered. @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function payEitherWay(wallet, query, signal) {
@@ -59,6 +61,20 @@ async function accountAtTill(wallet, { to, amount }) {
   return account?.spends && !account.removed && account;
 }
 
+/**
+ * Takes a link's word for an era that the phone has missed, in which the region's time may be behind the phone's.
+ * The word serves for this code alone, and can only bring its deadline nearer.
+ *
+ * @param {{ era?: number, time: number }} own
+ * @param {Record<string, string>} query
+ * @param {number} waited milliseconds since the link was read
+ */
+function withMissedEra(own, query, waited) {
+  const [era, time] = [Number(query.era), Number(query.time)];
+  const isNewer = Number.isInteger(era) && era > (own.era || 1) && era <= lastEra && time > 0;
+  return isNewer ? { era, time: Math.min(own.time, Math.round(time + waited)) } : own;
+}
+
 /** @param {any} wallet @param {any} account @param {Record<string, string>} query @param {AbortSignal} signal */
 async function confirmByCode(wallet, account, query, signal) {
   const { outbox, names } = wallet;
@@ -68,6 +84,7 @@ async function confirmByCode(wallet, account, query, signal) {
   if (to.number === account.number) throw new Error("That is your own account, so paying it would move nothing.");
   const amount = money.parse(query.amount);
   const sale = await saleDigest(to, amount, query.memo, query.sale);
+  const opened = performance.now();
   await names.learnFrom(outbox).catch(console.warn); // A member who only ever scans has not been to the first screen.
   const details = [
     ["To", names.learnt(address)],
@@ -82,8 +99,10 @@ async function confirmByCode(wallet, account, query, signal) {
     if ((await outbox.savedFor(sale)).some(usedUp)) throw new Error("An earlier try at this sale was refused. Ask the till for a new code.");
     const { recent } = wallet.home;
     await recent.loaded;
-    const until = (region.clock.reliable ? region.clock.now() : Date.now() + recent.skew) + codeLife;
-    const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until };
+    const own = { era: await region.era(), time: region.clock.reliable ? region.clock.now() : Date.now() + recent.skew };
+    const { era, time } = withMissedEra(own, query, performance.now() - opened);
+    const until = time + codeLife;
+    const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until, era };
     return [account, orders.pay(to, amount, memoToPay(query)), about, id];
   }
   return [
