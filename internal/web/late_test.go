@@ -7,6 +7,26 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+func TestAWalletDoesNotOfferToCallOffALimitThatOnlyAwaitsTheFollower(t *testing.T) {
+	w := calm(t)
+	ada := w.enrol(t, w.skerry, "Ada")
+	ada.open(ada.origin + "/wallet#limit")
+	ada.fill("Daily limit", "20")
+	ada.await(`const real = fetch;
+		window.isAway = true;
+		window.fetch = async (url, options) => {
+			const reply = await real(url, options);
+			if (!reply.ok || !window.isAway || !url.includes("/orders") || !options?.body) return reply;
+			return Response.json({ answer: "unknown", code: "not_copied", detail: "the follower is away" }, { status: 504 });
+		};
+		return true`)
+	ada.press("Set the limit")
+	ada.see("The island has applied it")
+	ada.lacks("Call it off")
+	ada.await(`window.isAway = false; return true`)
+	ada.see("Limit set")
+}
+
 func TestAWalletsLimitDoesNotUndoOneThatItHasNotShown(t *testing.T) {
 	w := calm(t)
 	ada := w.enrol(t, w.skerry, "Ada")

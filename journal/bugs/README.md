@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
-| Wrong answers | 331 | 1 | 2 |
+| Wrong answers | 332 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
 | Security | 96 | 6 | 2 |
 | Under load | 34 | 0 | 0 |
@@ -539,6 +539,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
 - [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
 - [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
+- [The wallet offered to call off a limit that already held](the-wallet-offered-to-call-off-a-limit-that-held.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
 - [The wallet showed old figures and misleading words](the-wallet-showed-old-figures-and-misleading-words.md)
 - [`init region`, `verify` and `account open` each broke their word](three-commands-broke-their-word.md)

@@ -55,5 +55,6 @@ export function outcome(reply, inDoubt) {
   if (receipt?.id) return { state: receipt.refusal ? "refused" : "done", receipt, why };
   if (declined(reply) && !inDoubt) return { state: "declined", why, code: reply.code };
   if (reply.code === "before_restore") return { state: "forgotten" };
+  if (reply.code === "not_copied") return { why, applied: true };
   return { why: reply.code === "not_found" ? "It has not been decided." : why };
 }

@@ -35,6 +35,8 @@ export const stands = (entry) => ["unknown", "done", "forgotten"].includes(entry
  *     "declined"           if its only attempt was turned away, which leaves the id free
  *     "forgotten"          if the region was restored from a backup, and cannot say
  *     "lost"               if it was done, and the restored region has no such order, which frees the id
+ *
+ * An "unknown" one is `applied` once the region has said that it only awaits the backup follower. It cannot then be called off.
  */
 export class Outbox extends EventTarget {
   #entries = new Map();

@@ -150,11 +150,11 @@ export function orderScreen(app, { id }, signal) {
     if (failed(outbox.get(id))) replace(...about.retry);
   }
   function choices() {
-    const { state, why, notAfter, code } = outbox.get(id);
+    const { state, why, notAfter, code, applied } = outbox.get(id);
     if (code === "not_entitled" && inquiry.removedFrom !== false) return undefined;
     if (failed({ state }))
       return about.retry && !inquiry.paidBy && button("Try again", tryAgain);
-    const stuck = state === "unknown" && why && notAfter && outbox.doing(id) !== "cancelling";
+    const stuck = state === "unknown" && why && notAfter && !applied && outbox.doing(id) !== "cancelling";
     return stuck && button("Call it off", () => outbox.callOff(id));
   }
   const sources = [outbox, inquiry];
@@ -228,6 +228,14 @@ const endings = {
 };
 
 function unconfirmed(entry, doing) {
+  if (entry.applied)
+    return verdict(
+      "wait",
+      "Not confirmed yet",
+      amountOf(entry),
+      h("p", "The island has applied it, but its backup may not have it yet, so a restore could undo it."),
+      h("p", h("b", "Do not do it again. "), "This device keeps asking."),
+    );
   if (!entry.why && doing === "sending") return verdict("wait", "Sending…", amountOf(entry));
   const next = {
     sending: entry.notAfter
