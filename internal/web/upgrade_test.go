@@ -155,7 +155,7 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	till.takeTodaysPages(cora.origin, till.await(`return location.pathname + location.hash`))
 	till.see("Oars", "The money is coming by boat")
 	till.lacks("Or type")
-	if code := till.scan(); code != oldCode {
+	if code, _, _ := strings.Cut(till.scan(), "&era="); code != oldCode { // An era is no part of the id.
 		t.Errorf("the code was %s, and is now %s", oldCode, code)
 	}
 }
