@@ -112,8 +112,8 @@ func Hostname(authority []byte, region string) (string, error) {
 }
 
 // Certify returns a node's API certificate for its region's hostname, for a
-// name beneath that by which a page can ask for this very node, and for any
-// other hosts.
+// name beneath that by which a page can ask for this very node, for the names
+// beneath that by which it says whom else it has tried, and for any other hosts.
 func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	key, err := x509.ParsePKIXPublicKey(card.APIKey)
 	if err != nil {
@@ -126,7 +126,7 @@ func (a *Authority) Certify(card Card, hosts ...string) ([]byte, error) {
 	own := fmt.Sprintf("node%d.%s", card.Node.ID, hostname)
 	template := lasting(certificateLife, hostname)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname, own}, hosts...))
+	template.DNSNames, template.IPAddresses = splitHosts(append([]string{hostname, own, "*." + own}, hosts...))
 	return sign(template, a.pair.Leaf, key, a.pair.PrivateKey)
 }
 
