@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"time"
@@ -39,8 +40,7 @@ func (s nodeSet) several() bool { return s&(s-1) != 0 }
 type roster struct {
 	all []*node
 
-	mu       sync.Mutex // guards these and every node's fields
-	turn     int
+	mu       sync.Mutex    // guards these and every node's fields
 	answered time.Time     // the latest answer from any node
 	fastest  time.Duration // the quickest answer so far: nearly all of it is distance
 }
@@ -130,11 +130,9 @@ func (r *roster) choose(want choice) *node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	r.turn++
 	var best *node
 	bestHealth := shunned
-	for i := range r.all {
-		n := r.all[(r.turn+i)%len(r.all)]
+	for _, n := range r.shuffled(new([maxNodes]*node)) {
 		if want.among&n.alone() == 0 {
 			continue
 		}
@@ -157,6 +155,13 @@ func (r *roster) choose(want choice) *node {
 		best.owe(want, +1)
 	}
 	return best
+}
+
+// shuffled returns the nodes in the order that settles ties. In a ring, the node after two that are down would win three in five.
+func (r *roster) shuffled(room *[maxNodes]*node) []*node {
+	nodes := append(room[:0], r.all...)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 // report records how an attempt ended.

@@ -49,6 +49,27 @@ func TestRepeatsGoAtThePaceOfTheirAnswers(t *testing.T) {
 	})
 }
 
+func TestRequestsSpreadEvenlyOverTheNodesThatAreLeft(t *testing.T) {
+	r := new(roster)
+	for position := range 5 {
+		r.all = append(r.all, &node{position: position, window: maxWindow, shunned: position < 2, probing: true})
+	}
+	var chosen [5]int
+	want := choice{among: 0b11111, request: get("/v1/charter")}
+	synctest.Test(t, func(*testing.T) {
+		for range 9000 {
+			n := r.choose(want)
+			chosen[n.position]++
+			r.report(n, want, time.Millisecond, nil, false)
+		}
+	})
+	for _, count := range chosen[2:] {
+		if count < 2500 { // A fair share is eleven standard deviations above this.
+			t.Fatalf("the nodes were chosen %v times", chosen)
+		}
+	}
+}
+
 func TestAMembersReadSoonLeavesANodeThatAnswersOnlyOthers(t *testing.T) {
 	for path, repeated := range map[string]bool{"/v1/accounts/skerry-1-ywe2": true, "/v1/audit": false} {
 		synctest.Test(t, func(t *testing.T) {

@@ -66,7 +66,9 @@ export class Region {
   /** Of the charter, as the last answer gave it. */
   version: string | undefined;
   readonly #agent: Agent;
-  #node: number;
+  /** In an order of this client's own. In any fixed one, all who leave a node would land on the same other. */
+  readonly #ring: string[] = [];
+  #node = 0;
   #skew = 0;
 
   constructor(
@@ -77,7 +79,7 @@ export class Region {
   ) {
     if (!nodes.length || !nodes.every((node) => new URL(node).protocol === "https:")) throw new TypeError("give the https URL of each node");
     this.#agent = new Agent({ ca: authority, keepAlive: true });
-    this.#node = randomInt(nodes.length);
+    for (const node of nodes) this.#ring.splice(randomInt(this.#ring.length + 1), 0, node);
   }
 
   close(): void {
@@ -131,7 +133,7 @@ export class Region {
     try {
       const response = await new Promise<IncomingMessage>((resolve, reject) => {
         const signal = AbortSignal.timeout(Math.max(1, Math.ceil(wait)));
-        const sent = request(new URL(path, this.nodes[node]), { method: order ? "POST" : "GET", agent: this.#agent, headers, signal }, resolve);
+        const sent = request(new URL(path, this.#ring[node]), { method: order ? "POST" : "GET", agent: this.#agent, headers, signal }, resolve);
         sent.on("socket", (socket) => {
           if (sent.reusedSocket) connected = true;
           else socket.once("secureConnect", () => (connected = true));

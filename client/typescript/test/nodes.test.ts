@@ -55,6 +55,27 @@ async function behindProxy(t: TestContext, ...mishaps: Mishap[]) {
   return { seen, options: { nodes: [`https://127.0.0.1:${(proxy.address() as AddressInfo).port}`], authority: pem } };
 }
 
+test("clients that leave a dead node spread over the others", async (t) => {
+  const pem = readFileSync(world.certificate);
+  let asked: number[] = [];
+  const nodes = await Promise.all([0, 1, 2].map(async (n) => {
+    const server = createServer({ cert: pem, key: pem }, (_, response) => (asked.push(n), n ? response.end("{}") : response.destroy()));
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close().closeAllConnections());
+    return `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }));
+  // A fair draw brings each heir once in six, so misses one in all these once in 10^15.
+  const heirs = new Set<number | undefined>();
+  for (let n = 0; n < 200 && heirs.size < 2; n++) {
+    const region = new Region(nodes, pem, 120_000, 0);
+    asked = [];
+    await region.call({ path: "/v1/status", inDoubt: false });
+    region.close();
+    if (asked[0] === 0) heirs.add(asked[1]);
+  }
+  assert.deepEqual([...heirs].sort(), [1, 2]);
+});
+
 test("a payment goes round a dead node, is paid once, and can be refunded", async (t) => {
   const [ada, bram] = [await open(t), await open(t, { address: world.bram })];
   const before = await bram.summary();
