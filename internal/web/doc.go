@@ -25,24 +25,29 @@
 //
 // # On a bad network
 //
-//   - If a node is slow, the page sends the same request to another, chosen at random, and takes
-//     the first answer. That is a hedge. Two nodes may be down, so it asks up to three by name. A
-//     scan or a tap has asked all three within 210 ms. Other requests wait 250 ms at each step. On
-//     a slow link, each step is 1.5 times the device's usual wait. If all are silent, it opens no
-//     more connections for 12 s, and gives up none of them. A hedge that is turned away is followed
-//     by another, after a backoff. After two resets, a read with one copy left also waits as long
-//     again as that has waited. An order waits half as long.
-//   - A good node is remembered for five minutes, across pages. The device then returns to the
-//     region's hostname, so that phones stay spread over the nodes.
-//   - A busy node is asked twice more on the same connection before the page tries another. Up to
-//     two `unavailable` nodes are left at once, within one attempt.
-//   - Backoff begins near 50 ms and grows to about 3 s, with jitter.
+//   - A page dials a node by name, chosen at random. If that is slow, it sends the same request to
+//     another, and takes the first answer. That is a hedge. Two nodes may be down, so it asks up to
+//     three. A scan or a tap hedges every 80 ms, and other requests every 250. On a slow link, each
+//     step is 1.5 times the device's usual wait. If all three are silent, it opens no more
+//     connections for 12 s, and gives up none of them.
+//   - Each dial's hostname has a label that lists the nodes which its request has tried, so a crowded
+//     node can tell whether it is needed. Later requests use the connection that won.
+//   - A new device begins at the region's hostname, and hedges to the nodes' bare names. On its next
+//     visit it tries a label, and then once a day until one works. It goes back to that if all five
+//     nodes fail, or if their programs are older than level 4.
+//   - A good node is remembered for five minutes, across pages.
+//   - A dial that fails is followed at once by one to an untried node. So are up to two answers of
+//     `unavailable`. A busy node is asked twice more on the same connection before the page leaves it.
+//   - Backoff begins near 50 ms and grows to about 3 s, with jitter. If three nodes have been tried,
+//     and a dial fails when one has waited for half a second, the region is taken to be overloaded.
+//     The pauses are then about 6 s, and after that 12.
 //
 // A read is tried about six times in four seconds, and gives up after a silence of 8 s. A scan is
-// tried six times in about seven seconds, and gives up after a silence of 30 s. If a node has
-// dropped it from a queue, its last attempt is at 29 s. An order is tried for as long as its screen
-// is open. A scan or an order keeps its first attempt open for 25 s, because that holds its place
-// after a stall.
+// tried six times in about seven seconds, and gives up after a silence of 30 s. An order is tried
+// for as long as its screen is open. A scan or an order keeps its first attempt open for 25 s,
+// because that holds its place after a stall.
+//
+// internal/lab/drill/phone/testdata/failover.json has these rules as cases.
 //
 // # After a region is restored
 //
@@ -177,7 +182,7 @@
 //     the region first, and shows the time of the answer.
 //   - "May have been taken back". A correction has since charged the stall that amount or less.
 //     Such a line names no sale, and the takings list it separately.
-//   - "Live". Its feed has spoken within three seconds.
+//   - "Live". One of its feeds has spoken within three seconds.
 //
 // The till says that it is waiting, or that a sale is refunded, only while it is live and has read
 // back to the start of the sale, even past midnight. After a restore, or a correction of the sale's
@@ -189,6 +194,8 @@
 // The till and the wallet's home screen follow `…/live` (see docs/api.md), and disconnect while
 // they are hidden. If a feed breaks or falls silent, the page tries another node at random. A till
 // also keeps standby feeds at two other nodes, and shows a sale from whichever brings it first.
+// While one of those keeps it live, it leaves a lost feed for 1 to 10 s, so that a dead node's tills
+// do not all dial at once.
 //
 // When a flood of imports makes the feed skip lines, the till reads them on another connection, and
 // says meanwhile that its takings may be short. A local sale does not wait for that. A sale paid

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,15 +29,14 @@ func (b tab) noteRequests() {
 			const beside = sent.filter(({ open }) => open).length;
 			const request = { port, hostname, pathname, beside, open: true, preflighted: Boolean(options.headers) };
 			sent.push(request);
-			return real(url, options).finally(() => (request.open = false));
+			return real(url, options).then((answer) => ((request.ok = answer.ok), answer)).finally(() => (request.open = false));
 		} }`)
 }
 
 // favourite returns the node that a member's device will ask first.
 func (w *world) favourite(m member) *localnet.Node {
-	port := m.await(`return new URL(JSON.parse(localStorage["doors/skerry"]).door).port`)
-	has := func(node *localnet.Node) bool { return strings.HasSuffix(node.URL(), ":"+port) }
-	return w.skerry.Nodes[slices.IndexFunc(w.skerry.Nodes, has)]
+	id := must(strconv.Atoi(m.await(`return JSON.parse(localStorage["doors/skerry"]).favourite`)))(m.T)
+	return w.skerry.Nodes[id-1]
 }
 
 func (b tab) expect(what, expression string) {
@@ -74,11 +73,6 @@ func TestAScanAndATapAreAnsweredWhileTheirNodesAreStillFrozen(t *testing.T) {
 	if first := ada.await(`return sent[0].port`); !strings.HasSuffix(good.URL(), first) {
 		t.Errorf("the next scan began at port %s, and not at %s", first, good.URL())
 	}
-
-	ada.beforeEachPage(`{ const now = Date.now; Date.now = () => now() + 6 * 60e3 }`)
-	ada.open(link)
-	ada.see("Check and pay")
-	ada.expect("after some minutes it tries the front door again", `sent[0].hostname === location.hostname`)
 	ada.has(95_00)
 }
 
@@ -147,136 +141,17 @@ func (w *world) pretendNodes(t *testing.T) tab {
 	phone.open(w.front(w.skerry) + "/")
 	phone.await(`const { Network } = await import("/lib/network.js");
 		await Network.load();
-		// A real body is read in a later task, which a hedge's timer could overtake.
-		const turnAway = (code) => Object.assign(new Response(null, { status: 503 }), { json: async () => ({ answer: "busy", code, detail: code }) });
-		window.busy = () => turnAway("busy");
-		window.unavailable = () => turnAway("unavailable");
 		window.reset = () => Promise.reject(new TypeError());
-		window.after = (wait, { signal }) => new Promise((resolve, reject) => {
-			setTimeout(() => resolve(Response.json({})), wait);
-			signal.addEventListener("abort", reject);
-		});
-		return (window.scan = async (answer, patient = true) => {
+		return (window.scan = async (answer) => {
 			const asked = [];
-			window.fetch = async (url, options) => answer(asked.push(new URL(url).hostname.split(".")[0]), options);
-			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa", { patient }).catch(() => {});
+			window.fetch = async (url, options) => {
+				const name = new URL(url).hostname.replace(/\.skerry\..*|\.islandline\..*/, "");
+				return answer(asked.push(name), options, name);
+			};
+			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa", { patient: true }).catch(() => {});
 			return (window.sent = asked);
 		})`)
 	return phone
-}
-
-func TestAPhoneStaysOnItsConnectionThroughABusyAnswerOrTwo(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.expect("it moved on at the third", `await scan((n) => (n <= 3 ? busy() : Response.json({}))),
-		/^skerry,skerry,skerry,node\d$/.test(sent)`)
-}
-
-func TestAPhoneLeavesTwoUnavailableNodesAtOnceButNotAThird(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`const { prototype } = (await import("/lib/backoff.js")).Backoff;
-		const { after } = prototype;
-		window.pausedAfter = [];
-		prototype.after = function (problem) {
-			pausedAfter.push(asked);
-			return after.call(this, problem);
-		};
-		return (localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) }))`)
-	phone.expect("it moved on at each", `await scan((n) => ((window.asked = n) <= 3 ? unavailable() : Response.json({}))),
-		sent[0] === "skerry" && sent.length === 4 && new Set(sent).size === 4`)
-	phone.expect("it paused only after the third", `String(pausedAfter) === "3"`)
-}
-
-func TestAScanThatAnUnavailableNodeSendsOnAsksEveryCrowdedOneInItsFirstAttempt(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`return ((await import("/lib/backoff.js")).Backoff.prototype.after = () => Infinity)`)
-	phone.await(`return scan((n) => (n === 1 ? unavailable() : n < 6 ? reset() : Response.json({})))`)
-	phone.expect("it reached the last", `new Set(sent).size === 6`)
-}
-
-func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	// Twenty fair draws from five are all alike once in 10^13.
-	phone.await(`window.chosen = new Set();
-		for (let i = 0; i < 20; i++) {
-			localStorage.removeItem("doors/skerry");
-			chosen.add((await scan((n) => (n === 1 ? reset() : Response.json({}))))[1]);
-		}
-		return true`)
-	phone.expect("they chose different nodes", `chosen.size > 1`)
-}
-
-func TestAScanThatIsTurnedAwayEverywhereEndsAfterAFewAttempts(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.expect("resets bring at most seven attempts", `(await scan(reset)).length <= 7`)
-	phone.expect("so do busy answers", `(await scan(busy)).length <= 7`)
-}
-
-func TestAScansLastAttemptIsAtTheFrontDoorOrIfItHadAPlaceAtTheLastMoment(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`(await import("/lib/backoff.js")).Backoff.prototype.after = () => 0;
-		const real = setTimeout;
-		Object.assign(window, { now: 0, pauses: [], setTimeout: (then, pause) => (pauses.push(pause), real(then, pause)) });
-		return (performance.now = () => now)`)
-	phone.expect("one that was never kept went back", `await scan(reset), sent.lastIndexOf("skerry") === 5`)
-	phone.await(`return scan(() => ((now = 28877), reset()))`)
-	phone.expect("one that was dropped waited until 29 s", `sent.length === 6 && sent.lastIndexOf("skerry") === 0 && pauses.includes(123)`)
-}
-
-func TestNoMoreThanThreeNodesAreAskedByNameWhenEveryNodeIsSilent(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`const signals = [];
-		window.givenUp = 0;
-		return scan((_, options) => {
-			signals.push(options.signal);
-			givenUp += signals.filter(({ aborted }) => aborted).length;
-			return after(60000, options);
-		}, false)`)
-	phone.expect("three were beside the front door, and then the read ended", `sent.length === 4 && sent[0] === "skerry"`)
-	phone.expect("none lost its place in a queue to a later one", `givenUp === 0`)
-}
-
-func TestAScanKeepsItsFirstCopyThroughAStallOfTenSeconds(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`return scan((n, options) => after(n === 1 ? 11000 : 60000, options).then((answer) => ((window.answered = n), answer)))`)
-	phone.expect("the first was answered", `window.answered === 1`)
-}
-
-func TestAScanGoesOnThoughOnlySilentNodesAreLeftInFlight(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`return scan((n, options) => (n <= 2 ? after(60000, options) : n <= 6 ? busy() : Response.json({})))`)
-	phone.expect("a node that had been busy was asked again", `sent.length === 7 && sent.slice(2, 6).includes(sent[6])`)
-}
-
-func TestAPhoneWhoseFirstNodeIsSilentAsksCrowdedOnesAgainOneAtATime(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`return scan((n, options) => {
-		if (n === 1) return after(60000, options);
-		if (n === 2) setTimeout(() => (window.isOver = true), 4000);
-		return window.isOver ? Response.json({}) : reset();
-	})`)
-	phone.expect("it backed off, and was let in while its first copy waited", `sent.length <= 7 && sent.lastIndexOf("skerry") === 0`)
-}
-
-// At the front door it would look new, and go before all who had come since.
-func TestAPhoneThatLosesItsPlaceComesBackByName(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	phone.await(`let evict;
-		return scan((n) => {
-			if (n === 1) return new Promise((_, reject) => (evict = reject));
-			if (n === 4) setTimeout(evict, 0, new TypeError());
-			return n <= 4 ? reset() : Response.json({});
-		})`)
-	phone.expect("it asked a node by name", `sent.length === 5 && sent[4] !== "skerry"`)
-}
-
-func TestAPhoneOnASlowLinkLearnsNotToHedge(t *testing.T) {
-	phone := calm(t).pretendNodes(t)
-	// A handshake and a request, at 300 ms a round trip. The page's timers fire in order, however slow the machine.
-	const slowly = `(await scan((_, options) => after(900, options))).length`
-	phone.expect("it hedges at first", slowly+` > 1`)
-	phone.expect("the next scan asks one node", slowly+` === 1`)
-	phone.await(`return scan(() => Response.json({}))`)
-	phone.expect("one quick answer does not undo that", slowly+` === 1`)
 }
 
 func TestATillKeepsTwoStandbys(t *testing.T) {

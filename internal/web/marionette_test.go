@@ -62,20 +62,13 @@ func (w *world) newFirefox(t *testing.T) tab {
 	return phone
 }
 
-// firefoxSettings gives the islands' names to this machine, and sends whatever else Firefox asks for to a dead end.
+// firefoxSettings gives every name to this machine, and sends whatever else Firefox asks for to a dead end.
 func (w *world) firefoxSettings(t *testing.T) (settings []byte) {
 	deadEnd := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(deadEnd.Close)
 	port := deadEnd.Listener.Addr().(*net.TCPAddr).Port
-	var names []string
-	for _, region := range w.Charter.Regions {
-		names = append(names, region.Hostname)
-		for _, node := range region.Nodes {
-			names = append(names, fmt.Sprintf("node%d.%s", node.ID, region.Hostname))
-		}
-	}
 	for name, value := range (object{
-		"marionette.port": 0, "network.dns.localDomains": strings.Join(names, ","),
+		"marionette.port": 0, "network.dns.native-is-localhost": true,
 		"network.proxy.type": 1, "network.proxy.no_proxies_on": "." + localnet.Domain,
 		"network.proxy.http": "127.0.0.1", "network.proxy.http_port": port,
 		"network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port,

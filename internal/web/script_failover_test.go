@@ -2,10 +2,11 @@ package web_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,10 +27,9 @@ type outage struct {
 	hosts    map[string]bool
 }
 
-// begin has the worst that two silent nodes can do. A scan meets one at the front door, the same one
-// by its name, and then the other. A tap meets two.
+// begin has the worst that two silent nodes can do: a scan meets both, and so does a tap.
 func (o *outage) begin() {
-	o.silences, o.asked, o.hosts = map[string]int{"GET": 3, "POST": 2}, map[string]int{}, map[string]bool{}
+	o.silences, o.asked, o.hosts = map[string]int{"GET": 2, "POST": 2}, map[string]int{}, map[string]bool{}
 	o.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if !o.note(r) {
 			node.ServeHTTP(w, r)
@@ -40,16 +40,13 @@ func (o *outage) begin() {
 	})
 }
 
+var nodeIDs = regexp.MustCompile(`\d+`)
+
 func (o *outage) note(r *http.Request) (silent bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	door := "the front door"
-	if strings.HasPrefix(r.Host, "node") {
-		door = "a new node"
-		if o.hosts[r.Host] {
-			door = "a node again"
-		}
-	}
+	label, _, _ := strings.Cut(r.Host, ".")
+	door := fmt.Sprintf("%s, a name used before: %t", nodeIDs.ReplaceAllString(label, "N"), o.hosts[r.Host])
 	o.hosts[r.Host] = true
 	o.asked[kindOf(r)+" at "+door]++
 	o.silences[r.Method]--
@@ -66,8 +63,7 @@ func (o *outage) requests() map[string]int {
 func (w *world) browserAndScript(t *testing.T, name string) (m member, browsers *outage, device *phone.Device, scripts *outage) {
 	browsers, scripts = &outage{wiretap: w.tap(t, w.skerry.Nodes[0])}, &outage{wiretap: w.tap(t, w.skerry.Nodes[0])}
 	m = w.enrolAt(t, w.skerry, browsers.origin(w), name)
-	_, port, _ := net.SplitHostPort(browsers.Listener.Addr().String())
-	m.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => real(url.replace(/:\d+\//, ":` + port + `/"), options) }`)
+	m.sendAllTo(browsers.wiretap)
 	site := phone.NewSite(w.Charter, w.skerry.ID, slices.Repeat([]string{scripts.Listener.Addr().String()}, charter.RegionSize))
 	check(t, site.Install(t.Context()))
 	return m, browsers, site.NewDevice(charter.Address{Region: w.skerry.ID, Account: m.account}, m.secret, 0, deaf{}), scripts
@@ -78,8 +74,7 @@ func TestTheDrillsPhoneFailsOverAsChromiumDoes(t *testing.T) {
 	ada, browsers, device, scripts := w.browserAndScript(t, "Ada")
 	bram := w.enrol(t, w.skerry, "Bram")
 	link := ada.linkToPay(bram.address)
-	ada.open(ada.origin + "/")
-	ada.await(`localStorage.removeItem("doors/skerry"); return true`)
+	ada.beginsAt(1)
 	ada.pocket(browsers.wiretap)
 	browsers.begin()
 	ada.open(link)
@@ -93,7 +88,7 @@ func TestTheDrillsPhoneFailsOverAsChromiumDoes(t *testing.T) {
 	pay := order.Order{Network: w.Charter.Network, Region: w.skerry.ID, Account: ada.account, ID: order.NewID(), Body: order.Pay{To: stall, Amount: 1}}
 	must(device.Pay(t.Context(), must(pay.Sign(ada.secret))(t)))(t)
 
-	if chromium, script := browsers.requests(), scripts.requests(); len(chromium) != 4 || !maps.Equal(chromium, script) {
+	if chromium, script := browsers.requests(), scripts.requests(); len(chromium) != 6 || !maps.Equal(chromium, script) {
 		t.Errorf("Chromium asked for %v\nand the script for %v", chromium, script)
 	}
 	scripts.mustHear(t, "failing over", browsers.take())
@@ -107,7 +102,7 @@ func TestTheDrillsTillKeepsAsManyFeedsAsChromiumDoes(t *testing.T) {
 	bram.press("Take payments into")
 	bram.see("Live")
 	bram.pocket(browsers.wiretap)
-	bram.neverHedge()
+	bram.neverHedgeByName()
 	bram.beforeEachPage(`{ const real = fetch;
 		window.standbys = 0;
 		window.fetch = (url, options) => real(url, options).then((answer) => ((standbys += url.includes("standby")), answer)) }`)

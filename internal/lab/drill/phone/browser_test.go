@@ -16,7 +16,7 @@ import (
 
 // ask returns the body of the answer to a request at the front door.
 func (s *stage) ask(ctx context.Context, path string, body []byte) (string, error) {
-	response, _, err := s.device.fetch(ctx, &s.device.doors.all[0], http.MethodPost, path, usualHeader(), body)
+	response, _, err := s.device.fetch(ctx, name{door: front}, http.MethodPost, path, usualHeader(), body)
 	if err != nil {
 		return "", err
 	}
@@ -101,7 +101,7 @@ func TestAnIdleConnectionThatTheNodeClosesFreesItsFileAndLosesNoOrder(t *testing
 		nodesEnd <- conn
 	})
 	s.mustEcho(t, "order")
-	idle := s.device.doors.all[0].free[0].(*http1)
+	idle := s.device.origin(name{door: front}).free[0].(*http1)
 	(<-nodesEnd).Close()
 	for tick := time.Tick(time.Millisecond); idle.conn.SetNoDelay(true) == nil; {
 		<-tick

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -52,6 +54,8 @@ type Device struct {
 	account string
 
 	doors *doorQueue
+	// send is the browser's fetch, unless a test stands in for it.
+	send func(ctx context.Context, at name, method, path string, header http.Header, body []byte) (*http.Response, int, error)
 	// awaited counts the requests that the page has waited for.
 	awaited atomic.Int32
 	// amended is set once an answer has named another charter than the site's.
@@ -62,20 +66,32 @@ type Device struct {
 	pass client.Pass
 }
 
-// NewDevice returns a member's device, whose browser tries the node at front first.
-func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, front int, witness Witness) *Device {
-	return &Device{
-		browser: browser{site: s, from: newSource()},
+// NewDevice returns a member's device, which tries first the node with a place, from 0: the
+// one that it has drawn or remembers, or that its DNS gives for the front door.
+func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, first int, witness Witness) *Device {
+	kept := memory{slices.Clone(s.memory.waits), s.memory.labels}
+	rand.Shuffle(len(kept.waits), func(i, j int) { kept.waits[i], kept.waits[j] = kept.waits[j], kept.waits[i] })
+	d := &Device{
+		browser: browser{site: s, from: newSource(), frontNode: first},
 		witness: witness,
 		secret:  secret,
 		account: s.charter.FormatAddress(account),
-		doors:   newDoorQueue(s.doors(front), s.waits),
+		doors:   newDoorQueue(s.shuffled(), kept),
 	}
+	d.send = d.fetch
+	if kept.labels {
+		d.doors.move(door(1+first), 0)
+	}
+	return d
 }
 
-// RoundTrips counts those that the page has waited for: one for each request, and two
-// for each connection. A long answer on a slow network would take more.
-func (d *Device) RoundTrips() int { return int(d.awaited.Load() + 2*d.handshakes.Load()) }
+func (d *Device) newBackoff() *backoff { return &backoff{random: d.site.random} }
+
+// RoundTrips counts those that the page has waited for: one for each request or lookup, and
+// two for each connection. A long answer on a slow network would take more.
+func (d *Device) RoundTrips() int {
+	return int(d.awaited.Load() + d.lookups.Load() + 2*d.handshakes.Load())
+}
 
 // Era returns the one that the region last told the device, or zero.
 func (d *Device) Era() order.Era { return order.Era(d.era.Load()) }
@@ -104,22 +120,17 @@ func (d *Device) read(ctx context.Context, r *Request, b blanks, into any) error
 	answer := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(answer)
 	reading := Reading{Request: r, Seq: b.cursor.Seq, Sent: time.Now(), Decoded: into}
-	var retries backoff
+	retries := d.newBackoff()
 	lasts, patience := retryFor, doorPatience
-	for attempts, lostPlace := 1, false; ; attempts++ {
-		began := time.Now()
+	for attempts := 1; ; attempts++ {
 		if r.Manner == Patient {
 			lasts, patience = scanLasts, min(stallPatience, scanLasts-time.Since(reading.Sent))
 		}
-		reading.Err = d.attempt(ctx, patience, r, d.path(r, b), nil, &retries, answer, into)
+		reading.Err = d.attempt(ctx, patience, r, d.path(r, b), nil, retries, answer, into)
 		if reading.Err == nil || client.Declined(reading.Err) || r.Manner == Patient && attempts == scanAttempts {
 			break
 		}
-		lostPlace = lostPlace || !didNothing(reading.Err) && time.Since(began) >= atOnce
 		pause := retries.after(reading.Err)
-		if r.Manner == Patient && attempts == scanAttempts-1 {
-			pause = d.planLastAttempt(pause, lostPlace, reading.Sent.Add(scanLasts))
-		}
 		if r.Manner == Patient && attempts > 1 {
 			retries.grow()
 		}
@@ -134,49 +145,38 @@ func (d *Device) read(ctx context.Context, r *Request, b blanks, into any) error
 	return reading.Err
 }
 
-// planLastAttempt returns the pause before it.
-func (d *Device) planLastAttempt(pause time.Duration, lostPlace bool, deadline time.Time) time.Duration {
-	if lostPlace {
-		return max(0, time.Until(deadline)-lastLasts)
-	}
-	d.doors.backToFront()
-	return pause
-}
-
 // attempt asks once, and leaves the body of the response in answer.
 func (d *Device) attempt(ctx context.Context, patience time.Duration, r *Request, path string, body []byte, retries *backoff, answer *bytes.Buffer, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	response, _, err := d.open(ctx, r, path, body, retries)
-	if err != nil {
-		return err
+	best := d.open(ctx, r, path, body, retries)
+	if best.err != nil {
+		return best.err
 	}
-	defer response.Body.Close()
+	defer best.response.Body.Close()
 	answer.Reset()
-	_, err = answer.ReadFrom(response.Body)
-	if err != nil || into == nil {
+	if _, err := answer.ReadFrom(best.response.Body); err != nil || into == nil {
 		return err
 	}
 	return json.Unmarshal(answer.Bytes(), into)
 }
 
-// open makes one hedged attempt. It returns a successful response, and the node that replied.
-func (d *Device) open(ctx context.Context, r *Request, path string, body []byte, retries *backoff) (*http.Response, int, error) {
+// open makes one hedged attempt.
+func (d *Device) open(ctx context.Context, r *Request, path string, body []byte, retries *backoff) reply {
 	d.awaited.Add(1)
-	h := hedge{doors: d.doors, backoff: retries, isOrder: body != nil, isUrgent: r.Urgent}
-	h.send = func(ctx context.Context, at *door) reply {
-		response, node, err := d.openAt(ctx, at, r, path, body)
-		return reply{door: at, node: node, response: response, err: err}
-	}
-	best := h.run(ctx)
-	return best.response, best.node, best.err
+	h := hedge{doors: d.doors, backoff: retries, isOrder: body != nil, isUrgent: r.Urgent, isFeed: r.Manner == Stream}
+	h.send = func(ctx context.Context, at name) reply { return d.openAt(ctx, at, r, path, body) }
+	return h.run(ctx)
 }
 
-func (d *Device) openAt(ctx context.Context, at *door, r *Request, path string, body []byte) (*http.Response, int, error) {
+func (d *Device) openAt(ctx context.Context, at name, r *Request, path string, body []byte) reply {
 	header := usualHeader()
-	elsewhere := at != d.doors.front()
+	elsewhere := at.door != front
 	if elsewhere || body != nil {
-		header.Set("Origin", "https://"+d.doors.front().host)
+		header.Set("Origin", "https://"+d.site.host(hostKey{port: d.frontNode}).text)
+	}
+	if elsewhere {
+		header["Sec-Fetch-Site"] = sameSite
 	}
 	switch {
 	case r.Pass && elsewhere && strings.Contains(path, "?"):
@@ -186,24 +186,26 @@ func (d *Device) openAt(ctx context.Context, at *door, r *Request, path string, 
 	case r.Pass:
 		header.Set("Authorization", "Bearer "+d.currentPass())
 	}
-	response, node, err := d.fetch(ctx, at, r.Method, path, header, body)
+	response, node, err := d.send(ctx, at, r.Method, path, header, body)
 	if err != nil {
-		return nil, node, err
+		return reply{name: at, node: node, err: err}
 	}
 	if era, err := strconv.ParseUint(response.Header.Get(client.EraHeader), 10, 16); err == nil {
 		d.era.Store(uint32(era))
 	}
 	if response.StatusCode/100 == 2 {
 		d.amended.Store(charterVersion(response) != d.site.version)
-		return response, node, nil
+		return reply{name: at, node: node, response: response}
 	}
 	defer response.Body.Close()
 	problem := new(client.Problem)
 	if err := json.UnmarshalRead(response.Body, problem); err != nil {
-		return nil, node, err
+		return reply{name: at, node: node, err: err}
 	}
-	return nil, node, problem
+	return reply{name: at, node: node, response: response, err: problem}
 }
+
+var sameSite = []string{"same-site"}
 
 // currentPass signs a pass when the page first needs one, and when it is half spent.
 func (d *Device) currentPass() string {

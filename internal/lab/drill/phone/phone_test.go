@@ -51,8 +51,6 @@ func (s *stage) Line(line client.Line, _ time.Time) {
 }
 
 func (s *stage) hedgeAfter(wait time.Duration) {
-	s.device.doors.favourite = s.device.doors.front()
-	s.device.doors.since = time.Now()
 	s.device.doors.waits = slices.Repeat([]time.Duration{wait}, waitsKept)
 }
 
@@ -99,7 +97,7 @@ func newStage(t *testing.T, protocol string, answer func(node int, w http.Respon
 		addresses = append(addresses, server.Listener.Addr().String())
 	}
 	s.device = NewSite(network, 1, addresses).NewDevice(member, charter.NewSecret(), 0, s)
-	s.device.doors.queue = []*door{&s.device.doors.all[0], &s.device.doors.all[1], &s.device.doors.all[2]}
+	s.device.doors.queue = []door{front, 2, 1}
 	s.hedgeAfter(time.Minute) // Or a slow machine would add to the log.
 	return s
 }

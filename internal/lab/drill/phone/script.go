@@ -4,8 +4,9 @@
 // This file lists the requests. device.go makes them as the pages' lib/region.js and
 // lib/outbox.js do, and hedge.go and doors.go choose among the nodes as their namesakes do.
 // watch.go and standbys.go follow an account as lib/account.js does, and browser.go holds the connections.
-// When a page changes, change these to match: a test in
-// internal/web fails if Chromium asks a node for anything more than they do.
+//
+// When a page changes, change these to match. Both must pass the cases in testdata/failover.json,
+// and a test in internal/web fails if Chromium asks a node for anything more than they do.
 package phone
 
 import (
@@ -71,24 +72,29 @@ const (
 	stallPatience         = 25 * time.Second
 	scanLasts             = 30 * time.Second
 	scanAttempts          = 6
-	atOnce                = 500 * time.Millisecond
-	lastLasts             = time.Second
 	passLife              = 10 * time.Minute
-	leastWait             = 250 * time.Millisecond // hedge.js
-	nodesAsked            = 3
-	lastStepBy            = 210 * time.Millisecond
-	stepsApart            = 55 * time.Millisecond
-	leastLife             = 12 * time.Second
+	nodesAsked            = 3 // hedge.js
+	urgentStep            = 80 * time.Millisecond
+	otherStep             = 250 * time.Millisecond
+	longestStall          = 12 * time.Second
+	queuedAfter           = 500 * time.Millisecond
 	longestStay           = 5 * time.Minute // doors.js
+	levelOfLabels         = 4
+	openAfterRead         = 50 * time.Second
+	openAfterOrder        = 4 * time.Second
 	busyAnswersBorne      = 2
 	waitsKept             = 5
 	firstPause            = 50 * time.Millisecond // backoff.js
 	longestPause          = 3 * time.Second
+	firstPauseInACrush    = 6 * time.Second
+	laterPauseInACrush    = 12 * time.Second
+	triesKept             = 30 * time.Second
 	longestSilence        = 3500 * time.Millisecond // feed.js
 	longestOpening        = 8 * time.Second
 	longestStandbySilence = 25 * time.Second
 	standbys              = 2 // standbys.js
 	longestStandbyPause   = 10 * time.Second
+	lookEvery             = 100 * time.Millisecond
 	soundAfter            = 5 * time.Second // account.js
 	refreshEvery          = time.Second
 

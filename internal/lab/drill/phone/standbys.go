@@ -3,20 +3,19 @@ package phone
 import (
 	"bufio"
 	"context"
-	"math/rand/v2"
 	"time"
 )
 
 // keepStandbys keeps a till's other feeds open until ctx ends, as lib/standbys.js does.
 func (w *watch) keepStandbys(ctx context.Context) {
-	nodes := len(w.doors.all) - 1
+	nodes := len(w.site.ports)
 	free := make(chan int, nodes)
-	for _, node := range rand.Perm(nodes) {
-		free <- node
+	for _, node := range w.site.shuffled() {
+		free <- int(node) - 1
 	}
 	for range min(standbys, nodes-1) {
 		w.loops.Go(func() {
-			for again := true; again; again = sleep(ctx, longestStandbyPause/10+rand.N(longestStandbyPause*9/10)) {
+			for again := true; again; again = sleep(ctx, w.gentlePause()) {
 				if w.following.Load() {
 					node := w.takeNode(free)
 					w.standBy(ctx, node)
@@ -25,6 +24,26 @@ func (w *watch) keepStandbys(ctx context.Context) {
 			}
 		})
 	}
+}
+
+func (w *watch) gentlePause() time.Duration {
+	return time.Duration(float64(longestStandbyPause) * (0.1 + 0.9*w.site.random()))
+}
+
+// relyOnStandbys returns when a till that has lost its main feed should open another.
+func (w *watch) relyOnStandbys(ctx context.Context) {
+	until := time.Now().Add(w.gentlePause())
+	for time.Now().Before(until) && w.isKeptLive() && sleep(ctx, lookEvery) {
+	}
+}
+
+func (w *watch) isKeptLive() bool {
+	for node := range w.standbysHeard {
+		if heard := w.standbysHeard[node].Load(); heard != nil && time.Since(*heard) < longestSilence {
+			return true
+		}
+	}
+	return false
 }
 
 // takeNode returns the first that the main feed is not at.
@@ -48,14 +67,21 @@ func (w *watch) standBy(ctx context.Context, node int) {
 	defer watchdog.Stop()
 	after := w.lines.cursor()
 	feed := opening{sent: time.Now(), at: after.Seq, standby: true}
-	response, _, err := w.openAt(ctx, &w.doors.all[1+node], Standby, w.path(Standby, blanks{cursor: after}), nil)
-	if err != nil {
+	opened := w.openAt(ctx, name{door: door(1 + node)}, Standby, w.path(Standby, blanks{cursor: after}), nil)
+	if opened.err != nil {
 		return
 	}
-	defer response.Body.Close()
-	for rows := bufio.NewScanner(response.Body); rows.Scan(); watchdog.Reset(longestStandbySilence) {
-		if w.take(&feed, rows.Bytes()) != nil || string(rows.Bytes()) == ":" && w.isMain(node) {
+	defer opened.response.Body.Close()
+	defer w.standbysHeard[node].Store(nil)
+	for rows := bufio.NewScanner(opened.response.Body); rows.Scan(); watchdog.Reset(longestStandbySilence) {
+		if w.take(&feed, rows.Bytes()) != nil {
 			return
+		}
+		if string(rows.Bytes()) == ":" {
+			w.standbysHeard[node].Store(new(time.Now()))
+			if w.isMain(node) {
+				return
+			}
 		}
 	}
 }

@@ -1,53 +1,136 @@
-// A door is an origin by which a page reaches its region. The front door is the region's hostname, where the DNS
-// spreads phones over the nodes. Each of the others names one node.
+// @ts-check
+// A door is a way by which a page reaches its region: a node, or the front door, which is the region's hostname.
+//
+// A dial's hostname tells the node, before any handshake, whether it is needed: `first.node3.…` if the request has tried
+// no other, and `tried-2-5.node3.…` if nodes 2 and 5 have not answered it. These labels need a wildcard in the DNS and in
+// the certificates. Until a device has seen one work it begins at the front door, and hedges to the nodes' bare names.
+
+/** @typedef {number} Door a node's id, or `front` */
+export const front = 0;
 
 // Long enough that a hung node costs a member one hedge in a visit to the market, and short enough that a node which
 // has been mended soon has its share of phones again.
 const longestStay = 5 * 60 * 1000;
+// A trial of the labels that fails costs a lookup, or a handshake.
+const trialsApart = 24 * 60 * 60 * 1000;
+// A program of a lower level takes every labelled dial for a hedge.
+const levelOfLabels = 4;
+// A node keeps an idle connection for a minute, and for five seconds after a receipt.
+const staysOpen = { afterRead: 50000, afterOrder: 4000 };
 // A busy node has answered, and trying it again takes no handshake. Only one that stays busy is worth leaving.
 const busyAnswersBorne = 2;
 const waitsKept = 5;
 
-/** What a device has learned of a region's doors: which to try first, and how long an answer usually takes. */
+/**
+ * @typedef {object} Memory what is kept between pages
+ * @property {number[]} waits the latest on new connections
+ * @property {Door} [favourite] the door that last answered
+ * @property {number} [since] when it became that
+ * @property {boolean} [labels] whether they are known to work
+ * @property {number} [lastTrial] of the labels: 0 if one is wanted, and missing if the region cannot read them
+ */
+
+/** What a device has learned of a region's doors: which to try first, by what name, and how long an answer usually takes. */
 export class Doors {
   #name;
-  #front;
-  #ofNode;
-  /** Every door, the most promising first. */
+  #origins;
+  /** @type {Door[]} the most promising first */
   #queue;
-  /** Kept between pages: the door that last answered, since when, and the latest waits on new connections. */
+  /** @type {Memory} */
   #memory;
-  /** The doors that have answered this page, and so probably have a connection open. */
-  #opened = new Set();
-  #frontNode;
+  /** @type {Map<Door, { origin: string, until: number }>} the connections that are probably open and idle */
+  #idle = new Map();
+  /** @type {Set<Door>} those that have answered this page */
+  #answered = new Set();
+  #usesLabels = false;
+  /** Whether the next request is to try them. */
+  #isTrialDue;
+  /** @type {Door | undefined} the node whose next dial is that trial */
+  #onTrial;
   #latestWait = 0;
   #busyAnswers = 0;
 
-  /** `ofNode` maps each node's id to its door. */
-  constructor(name, front, ofNode) {
+  /** @param {string} name @param {Map<Door, string>} origins of the front door, and of each node by its bare name */
+  constructor(name, origins) {
     this.#name = `doors/${name}`;
-    this.#front = front;
-    this.#ofNode = ofNode;
-    this.#memory = JSON.parse(localStorage.getItem(this.#name)) ?? { waits: [] };
+    this.#origins = origins;
+    this.#memory = JSON.parse(localStorage.getItem(this.#name) ?? "null") ?? { waits: [] };
+    const { favourite, labels, lastTrial } = this.#memory;
     // In any fixed order, all who leave one node would land on the same other.
-    this.#queue = [front, ...shuffled([...ofNode.values()])];
-    if (this.#queue.includes(this.#memory.door)) {
-      this.demote(front);
-      this.#promote(this.#memory.door);
+    this.#queue = [front, ...shuffled(this.#nodes)];
+    if (favourite && origins.has(favourite) && !this.#hasOverstayed) this.#promote(favourite);
+    this.#isTrialDue = !labels && lastTrial !== undefined && Math.abs(Date.now() - lastTrial) > trialsApart;
+  }
+
+  get #nodes() {
+    return [...this.#origins.keys()].filter((door) => door !== front);
+  }
+
+  get #hasOverstayed() {
+    return Math.abs(Date.now() - (this.#memory.since ?? 0)) > longestStay;
+  }
+
+  /** @param {Set<Door>} tried by the request so far */
+  inOrder(tried) {
+    if (!tried.size) this.#beginRequest();
+    const doors = this.#queue.filter((door) => door !== front || !this.#usesLabels);
+    return this.#onTrial ? [...new Set([this.#onTrial, front, ...doors])] : doors;
+  }
+
+  #beginRequest() {
+    const { favourite, labels } = this.#memory;
+    this.#usesLabels = Boolean(labels);
+    if (favourite && this.#hasOverstayed) {
+      this.#memory.favourite = undefined;
+      this.demote(favourite);
+      this.#promote(front);
+    }
+    if (!this.#isTrialDue) return;
+    this.#isTrialDue = false;
+    this.#onTrial = this.#queue.find((door) => door !== front);
+    this.#remember({ lastTrial: Date.now() });
+  }
+
+  /**
+   * Returns the origin for one request. A browser pools connections by origin, so an idle one is reached by the name that opened it.
+   *
+   * @param {Door} door
+   * @param {Set<Door>} tried
+   */
+  take(door, tried) {
+    const bare = /** @type {string} */ (this.#origins.get(door));
+    const idle = this.#idle.get(door);
+    const isTrial = door === this.#onTrial;
+    this.#idle.delete(door);
+    this.#onTrial = undefined;
+    if (!isTrial && idle && performance.now() < idle.until) return idle.origin;
+    if (!isTrial && (!this.#usesLabels || door === front)) return bare;
+    const nodes = [...tried].filter((other) => other !== front).sort((a, b) => a - b);
+    return bare.replace("//", `//${nodes.length ? ["tried", ...nodes].join("-") : "first"}.`);
+  }
+
+  /** Notes that a request has left its connection idle. @param {Door} door @param {string} origin @param {boolean} wasOrder */
+  release(door, origin, wasOrder) {
+    this.#idle.set(door, { origin, until: performance.now() + (wasOrder ? staysOpen.afterOrder : staysOpen.afterRead) });
+  }
+
+  /** Notes that a node has been heard at an origin. @param {Door} door @param {string} origin @param {number} level its region's programs' */
+  heard(door, origin, level) {
+    const { labels, lastTrial } = this.#memory;
+    if (!(level >= levelOfLabels && origin.startsWith("https:"))) {
+      if (labels || lastTrial !== undefined) this.#remember({ labels: undefined, lastTrial: undefined });
+    } else if (origin !== this.#origins.get(door)) {
+      if (!labels) this.#remember({ labels: true });
+    } else if (!labels && lastTrial === undefined) {
+      this.#remember({ lastTrial: 0 });
     }
   }
 
-  inOrder() {
-    if (this.#memory.door && Math.abs(Date.now() - this.#memory.since) > longestStay) {
-      this.#memory.door = undefined;
-      this.#promote(this.#front);
-    }
-    return [...this.#queue];
-  }
-
-  /** Whether this is the front door, and any of the others might lead to the same node. */
-  isAnonymous(door) {
-    return door === this.#front && !this.#frontNode;
+  /** Notes that no node was heard in an attempt. If all have been tried, the labels may be to blame. @param {Set<Door>} tried */
+  heardNone(tried) {
+    if (!this.#memory.labels || !this.#nodes.every((node) => tried.has(node))) return;
+    this.#isTrialDue = true;
+    this.#remember({ labels: undefined, lastTrial: 0 });
   }
 
   get medianWait() {
@@ -60,33 +143,17 @@ export class Doors {
     return Math.max(this.medianWait, this.#memory.waits.at(-1) ?? 0, this.#latestWait);
   }
 
-  /** Notes which node is behind the front door, since its own door is no way round it. */
-  identify(door, node) {
-    if (door !== this.#front || !this.#ofNode.has(node)) return;
-    this.#frontNode = node;
-    const twin = this.#ofNode.get(node);
-    if (twin !== this.#queue[0]) this.demote(twin);
-  }
-
+  /** Notes that a door has brought the region's word. @param {Door} door @param {number} wait */
   answered(door, wait) {
     this.#promote(door);
     this.#latestWait = wait;
     this.#busyAnswers = 0;
-    if (this.#opened.has(door) && door === this.#memory.door) return;
-    if (!this.#opened.has(door)) this.#memory.waits = [...this.#memory.waits, Math.round(wait)].slice(-waitsKept);
-    this.#opened.add(door);
-    if (door !== this.#memory.door) Object.assign(this.#memory, { door, since: Date.now() });
-    this.#remember();
+    if (!this.#answered.has(door)) this.#remember({ waits: [...this.#memory.waits, Math.round(wait)].slice(-waitsKept) });
+    this.#answered.add(door);
+    if (door !== this.#memory.favourite) this.#remember({ favourite: door, since: Date.now() });
   }
 
-  #remember() {
-    try {
-      localStorage.setItem(this.#name, JSON.stringify(this.#memory));
-    } catch (error) {
-      console.warn(error); // The answer is good all the same.
-    }
-  }
-
+  /** @param {Door} door */
   wasBusy(door) {
     this.#busyAnswers++;
     if (this.#busyAnswers <= busyAnswersBorne) return;
@@ -94,19 +161,27 @@ export class Doors {
     this.demote(door);
   }
 
-  backToFront() {
-    this.#promote(this.#front);
-  }
-
+  /** @param {Door} door */
   demote(door) {
     this.#queue = [...this.#queue.filter((other) => other !== door), door];
   }
 
+  /** @param {Door} door */
   #promote(door) {
     this.#queue = [door, ...this.#queue.filter((other) => other !== door)];
   }
+
+  /** @param {Partial<Memory>} news */
+  #remember(news) {
+    try {
+      localStorage.setItem(this.#name, JSON.stringify(Object.assign(this.#memory, news)));
+    } catch (error) {
+      console.warn(error); // The answer is good all the same.
+    }
+  }
 }
 
+/** @template T @param {T[]} items */
 export function shuffled(items) {
   const drawn = items.map((item) => ({ item, lot: Math.random() }));
   return drawn.sort((a, b) => a.lot - b.lot).map(({ item }) => item);

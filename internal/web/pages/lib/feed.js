@@ -1,6 +1,6 @@
 import { servedBy } from "/lib/region.js";
 
-const longestSilence = 3500; // a healthy feed speaks once in two seconds
+export const longestSilence = 3500; // a healthy feed speaks once in two seconds
 const longestStandbySilence = 25000; // and a standby once in ten
 const longestOpening = 8000;
 
@@ -8,19 +8,22 @@ const longestOpening = 8000;
  * Yields the events in each piece of a feed, as { name, data }: none, for a heartbeat. It ends when the feed does, or when
  * the signal aborts. EventSource would not carry a pass. `onOpen` is told which node answered. Only a standby has a `door`.
  *
- * A node that falls silent or breaks off is left for one chosen at random. By the region's hostname, all its tills would go
- * to the next address in the DNS, where its phones are going too.
+ * A node that falls silent or breaks off is left for another, and `onBreak` is told.
  */
-export async function* follow(region, path, { key, signal, backoff, door, onOpen }) {
+export async function* follow(region, path, { key, signal, backoff, door, onOpen, onBreak }) {
   const hangUp = new AbortController();
   signal.addEventListener("abort", () => hangUp.abort(), { signal: hangUp.signal });
+  let leaveDoor;
   function giveUp() {
-    if (!hangUp.signal.aborted && !door) region.moveOn();
+    if (!hangUp.signal.aborted && !door && leaveDoor) {
+      leaveDoor();
+      onBreak?.();
+    }
     hangUp.abort();
   }
   let watchdog = setTimeout(giveUp, longestOpening);
   try {
-    const response = await region.open(path, { key, signal: hangUp.signal, backoff, door });
+    const response = await region.open(path, { key, signal: hangUp.signal, backoff, door, onOpen: (leave) => (leaveDoor = leave) });
     onOpen?.(servedBy(response).node);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     let rest = "";

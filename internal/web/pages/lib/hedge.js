@@ -1,179 +1,197 @@
+// @ts-check
 // Hedging: when a node has not answered in its usual time, the same request goes to another as well, and the first
 // answer is taken. Every request may be repeated, since the ledger decides an order's id once.
 
+import { front } from "/lib/doors.js";
 import { declined, inconclusive } from "/lib/problem.js";
 
-// Two of a region's five nodes may hang, so one of any three will answer. Hedges come in quick steps until three have been
-// asked by name. The front door does not count while it is anonymous, since any of them may be the same node.
+// Two of a region's five nodes may hang, so one of any three will answer. The front door does not count, since it may
+// lead to any of them.
 const nodesAsked = 3;
-// In a scan or a tap the last step is taken by 210 ms, which leaves 90 for the answers. Other requests are in less of a hurry.
-const urgentSteps = { lastBy: 210, apart: 55 };
-const leastWait = 250;
+// A scan or a tap has asked all three by 160 ms, which leaves 140 of 300 for the answers. Others are in less of a hurry.
+const urgentStep = 80;
+const otherStep = 250;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
 // copy would be one more for nodes that have a backlog. Only after a stall's length are the other nodes worth a try.
-const leastLife = 12000;
-
-/** Whether a reply is the region's word, so that any other node would say the same. */
-const fromRegion = ({ problem }) =>
-  !problem || declined(problem) || ["over_budget", "disk_full"].includes(problem.code);
-
-/** Whether a reply to an order is true of all its copies. Another may have got through before this was turned away. */
-const speaksForAll = ({ problem }) => !problem || problem.receipt || problem.code === "id_conflict";
+const longestStall = 12000;
+// A dial that has no network, or meets a closed port, fails sooner than this. One that takes longer has been in a queue.
+const queuedAfter = 500;
 
 /**
- * One attempt at a request, through as many doors as it takes. `send(door, signal)` never rejects, and gives a reply:
- * { response, problem, node }. The attempt ends with the region's word, or else when no copy is left in flight.
- * A node that is unavailable counts as one that hangs, but is not waited for: the attempt goes on to each other door.
+ * @typedef {import("/lib/doors.js").Door} Door
+ * @typedef {{ response?: Response, problem?: any }} Reply There is a response only if a node was heard.
+ * @typedef {object} Manner
+ * @property {import("/lib/backoff.js").Backoff} backoff
+ * @property {AbortSignal} [signal]
+ * @property {boolean} isOrder
+ * @property {boolean} isUrgent
+ * @property {boolean} isFeed whether an answer keeps its connection busy
  */
+
+/** Whether a reply is the region's word, so that any other node would say the same. @param {Reply} reply */
+const fromRegion = ({ problem }) => !problem || declined(problem) || ["over_budget", "disk_full"].includes(problem.code);
+
+/** Whether a reply to an order is true of all its copies. Another may have got through before this was turned away. @param {Reply} reply */
+const speaksForAll = ({ problem }) => !problem || problem.receipt || problem.code === "id_conflict";
+
+/** One attempt at a request, through as many doors as it takes. It ends with the region's word, or else when no copy is left in flight. */
 export class Hedge {
   #doors;
-  #backoff;
-  #signal;
-  #isOrder;
-  #isUrgent;
+  #manner;
   #send;
-  #untried;
-  /** { hangUp, sent } for each door that has yet to reply, oldest first. */
+  #tried;
+  /** The doors with no copy in flight, the next first. */
+  #free;
+  /** @type {Map<Door, { hangUp: AbortController, sent: number }>} oldest first */
   #inFlight = new Map();
-  #mostInFlight;
-  #quickUntil;
+  /** @type {number | undefined} */
   #timer;
+  /** @type {(Reply & { door: Door }) | undefined} */
   #best;
   #doubt = false;
-  #resets = 0;
+  #hasHeard = false;
   #unavailable = 0;
-  #unasked;
-  #resolve;
+  /** @type {(ending: Reply & { door?: Door, doubt: boolean }) => void} */
+  #resolve = () => {};
 
-  constructor(doors, { backoff, signal, isOrder, isUrgent }, send) {
+  /**
+   * @param {import("/lib/doors.js").Doors} doors
+   * @param {Manner} manner
+   * @param {(origin: string, signal: AbortSignal) => Promise<Reply>} send never rejects
+   */
+  constructor(doors, manner, send) {
     this.#doors = doors;
-    this.#backoff = backoff;
-    this.#signal = signal;
-    this.#isOrder = isOrder;
-    this.#isUrgent = isUrgent;
+    this.#manner = manner;
     this.#send = send;
-    this.#untried = doors.inOrder();
-    this.#unasked = this.#untried.length;
-    this.#mostInFlight = nodesAsked + Number(doors.isAnonymous(this.#untried[0]));
-    this.#quickUntil = backoff.isShort ? performance.now() + this.#mostInFlight * this.#step(leastWait) : 0;
+    this.#tried = manner.backoff.tried();
+    this.#free = doors.inOrder(this.#tried);
   }
 
-  /** Returns the best reply. Its `doubt` is set if some copy may have been carried out without our hearing. */
+  /** Returns the best reply, and its `door`. Its `doubt` is set if some copy may have been carried out without our hearing. */
   run() {
     return new Promise((resolve) => {
       this.#resolve = resolve;
       this.#sendCopy();
-      this.#awaitStep(urgentSteps.lastBy - urgentSteps.apart * (this.#mostInFlight - 2));
+      this.#awaitStep();
     });
   }
 
-  #awaitStep(ifUrgent) {
-    const isQuick = this.#inFlight.size < this.#mostInFlight && performance.now() < this.#quickUntil;
-    if (!isQuick) this.#backOff(this.#step(leastWait));
-    // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
-    else if (this.#isOrder && this.#isUrgent) this.#hedgeAfter(Math.max(ifUrgent, margin * this.#doors.medianWait));
-    else this.#hedgeAfter(this.#step(this.#isUrgent ? ifUrgent : leastWait));
-  }
-
-  #step(least) {
-    return Math.max(least, margin * this.#doors.usualWait);
-  }
-
-  /** Only a pause that runs its course makes the next one longer. */
-  #backOff(extra) {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => {
-      this.#backoff.grow();
-      this.#hedge();
-    }, extra + this.#backoff.pause());
-  }
-
-  #hedgeAfter(delay) {
-    clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#hedge(), delay);
-  }
-
-  #hedge() {
-    if (this.#signal?.aborted) return;
-    if (this.#untried.length && this.#hasRoom()) this.#sendCopy();
-    this.#awaitStep(urgentSteps.apart);
+  get #nextIsUntried() {
+    return this.#free.length > 0 && !this.#tried.has(this.#free[0]);
   }
 
   /** No copy is given up to make room, since any of them may be near the head of a crowded node's queue. */
-  #hasRoom() {
-    return this.#inFlight.size < this.#mostInFlight || this.#ageOfCopy(1) >= leastLife;
+  get #hasRoom() {
+    const atNodes = [...this.#inFlight].filter(([door]) => door !== front);
+    return atNodes.length < nodesAsked || performance.now() - atNodes[0][1].sent >= longestStall;
+  }
+
+  /** Whether a dial that fails now has most likely been reset by a region that is overloaded. */
+  get #seemsCrushed() {
+    const [oldest] = this.#inFlight.values();
+    const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
+    return hasQueued && this.#tried.size >= nodesAsked && !this.#manner.signal?.aborted;
+  }
+
+  #awaitStep() {
+    const { backoff, isOrder, isUrgent } = this.#manner;
+    const isQuick = backoff.isShort && this.#nextIsUntried && this.#hasRoom;
+    // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
+    const usual = isQuick && isOrder && isUrgent ? this.#doors.medianWait : this.#doors.usualWait;
+    const step = Math.max(isQuick && isUrgent ? urgentStep : otherStep, margin * usual);
+    if (isQuick) this.#after(step, () => this.#hedge());
+    else this.#backOff(step);
+  }
+
+  /** Only a pause that runs its course makes the next one longer. @param {number} extra */
+  #backOff(extra) {
+    const { backoff } = this.#manner;
+    this.#after(extra + backoff.pause(), () => {
+      backoff.grow();
+      this.#hedge();
+    });
+  }
+
+  /** @param {number} delay @param {() => void} step */
+  #after(delay, step) {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(step, delay);
+  }
+
+  #hedge() {
+    if (this.#manner.signal?.aborted) return;
+    if (this.#free.length && this.#hasRoom) this.#sendCopy();
+    this.#awaitStep();
   }
 
   #sendCopy() {
-    const door = this.#untried.shift();
-    this.#unasked--;
+    const { signal } = this.#manner;
+    const door = /** @type {Door} */ (this.#free.shift());
+    const origin = this.#doors.take(door, this.#tried);
+    this.#tried.add(door);
     const hangUp = new AbortController();
-    if (this.#signal?.aborted) hangUp.abort();
-    this.#signal?.addEventListener("abort", () => hangUp.abort());
+    if (signal?.aborted) hangUp.abort();
+    signal?.addEventListener("abort", () => hangUp.abort());
     const sent = performance.now();
     this.#inFlight.set(door, { hangUp, sent });
-    this.#send(door, hangUp.signal).then((reply) => this.#take(door, reply, performance.now() - sent));
+    this.#send(origin, hangUp.signal).then((reply) => {
+      if (!this.#inFlight.has(door)) return; // We hung up on it.
+      this.#learn(door, origin, reply, performance.now() - sent);
+      const isCrush = !reply.response && this.#seemsCrushed;
+      if (isCrush) this.#manner.backoff.standBack();
+      this.#inFlight.delete(door);
+      this.#goOn(door, reply, isCrush);
+    });
   }
 
-  #take(door, reply, wait) {
-    const asked = [...this.#inFlight.keys()];
-    if (!this.#inFlight.delete(door)) return; // We hung up on it.
-    this.#doors.identify(door, reply.node);
-    if (inconclusive(reply.problem)) this.#doubt = true;
+  /** Notes what a reply says of its door. @param {Door} door @param {string} origin @param {Reply} reply @param {number} wait */
+  #learn(door, origin, reply, wait) {
+    const { response, problem } = reply;
+    if (response) {
+      this.#hasHeard = true;
+      this.#doors.heard(door, origin, Number(response.headers.get("Region-Max-Level")));
+      if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
+    }
     if (fromRegion(reply)) {
-      clearTimeout(this.#timer);
+      const asked = [...this.#inFlight.keys()];
       for (const slower of asked.slice(0, asked.indexOf(door))) this.#doors.demote(slower);
       this.#doors.answered(door, wait);
-    } else if (reply.problem.code === "busy") {
+    } else if (problem.code === "busy") {
       this.#doors.wasBusy(door);
     } else {
       this.#doors.demote(door);
     }
-    if (!fromRegion(reply)) {
-      this.#untried.push(door); // Those still in flight may never reply.
-      this.#mostInFlight = nodesAsked + 1; // It may now come to the front door's node by its name too.
-      if (reply.problem.code === "unavailable") this.#unavailable++;
+  }
+
+  /** @param {Door} door @param {Reply} reply @param {boolean} isCrush */
+  #goOn(door, reply, isCrush) {
+    if (inconclusive(reply.problem)) this.#doubt = true;
+    if (fromRegion(reply) || !this.#best || !fromRegion(this.#best)) this.#best = { ...reply, door };
+    if (fromRegion(this.#best)) {
+      clearTimeout(this.#timer);
+      if (!this.#inFlight.size || !this.#manner.isOrder || speaksForAll(this.#best)) this.#end();
+      return;
     }
-    if (fromRegion(reply) || !this.#best || !fromRegion(this.#best)) this.#best = reply;
-    const settled = fromRegion(reply) && (!this.#isOrder || speaksForAll(reply));
-    if (settled || (!this.#inFlight.size && !this.#goesRound())) this.#end();
-    else if (!fromRegion(this.#best)) this.#followFailure(reply);
+    this.#free.push(door); // Those still in flight may never reply.
+    if (!isCrush && this.#leavesAtOnce(reply)) this.#hedge();
+    else if (this.#inFlight.size) this.#backOff(0);
+    else this.#end();
   }
 
-  /** Whether a minority of the nodes has said that it is unavailable, and some door has yet to be asked. */
-  #goesRound() {
-    const isMinority = this.#unavailable > 0 && this.#unavailable < nodesAsked;
-    return isMinority && this.#unasked > 0 && !fromRegion(this.#best) && !this.#signal?.aborted;
-  }
-
-  #followFailure({ problem, node }) {
-    if (this.#goesRound() && (problem.code === "unavailable" || !this.#inFlight.size)) this.#hedge();
-    else if (node) this.#backOff(0);
-    else this.#followReset();
-  }
-
-  /** A crowded node resets a hedge, which costs it an eighth of a handshake. A node that has stopped looks the same. */
-  #followReset() {
-    this.#resets++;
-    // If several have reset a read and no other is silent, its one copy most likely has its place in a queue. It leaves that as long again.
-    if (!this.#isOrder && this.#resets > 1 && this.#inFlight.size === 1) this.#backOff(this.#ageOfCopy(0));
-    else this.#backOff(0);
-  }
-
-  #ageOfCopy(place) {
-    return performance.now() - [...this.#inFlight.values()][place].sent;
-  }
-
-  #hangUp(door) {
-    this.#inFlight.get(door).hangUp.abort();
-    this.#inFlight.delete(door);
-    this.#doubt = true;
+  /** A dial that fails says nothing of the other nodes, and nor does a minority that is unavailable. @param {Reply} failure */
+  #leavesAtOnce({ response, problem }) {
+    const isLocal = !response || (problem.code === "unavailable" && ++this.#unavailable < nodesAsked);
+    return isLocal && this.#nextIsUntried && !this.#manner.signal?.aborted;
   }
 
   #end() {
     clearTimeout(this.#timer);
-    for (const door of [...this.#inFlight.keys()]) this.#hangUp(door);
-    this.#resolve({ ...this.#best, doubt: this.#doubt });
+    for (const { hangUp } of this.#inFlight.values()) hangUp.abort();
+    const doubt = this.#doubt || this.#inFlight.size > 0;
+    this.#inFlight.clear();
+    if (!this.#hasHeard) this.#doors.heardNone(this.#tried);
+    if (this.#best && fromRegion(this.#best)) this.#tried.clear();
+    this.#resolve({ ...this.#best, doubt });
   }
 }

@@ -2,7 +2,7 @@ import { Backoff } from "/lib/backoff.js";
 import { toHex, utf8 } from "/lib/bytes.js";
 import { form } from "/lib/charter.js";
 import { Clock } from "/lib/clock.js";
-import { Doors } from "/lib/doors.js";
+import { Doors, front } from "/lib/doors.js";
 import { Hedge } from "/lib/hedge.js";
 import { sign } from "/lib/keys.js";
 import { declined, Problem } from "/lib/problem.js";
@@ -17,9 +17,10 @@ const retryFor = 4000;
 // A member who has scanned or tapped waits out a stall of ten seconds, and the backlog after it. Her first copy holds her
 // place in that, so it is kept for both. If a scan is turned away time after time, it makes no more attempts
 // than others do in `retryFor`.
-const patientAsk = { patience: 25000, lasts: 30000, attempts: 6, atOnce: 500, lastLasts: 1000 };
+const patientAsk = { patience: 25000, lasts: 30000, attempts: 6 };
 const passLife = 10 * 60 * 1000;
 const urgentRoutes = /^\/v1\/(payees|orders)\b/;
+const feedRoute = /\/live\b/;
 const membersRoutes = /^\/v1\/(accounts|payees|orders)\b/;
 
 /** What an answer says of the node that gave it: its id, its charter's version and its pages' edition. */
@@ -62,8 +63,8 @@ export class Region {
     const { id, name, nodes, generation, operators, treasurers, registrars } = entry;
     Object.assign(this, { id, name, nodes, generation, operators, treasurers, registrars, doors, title: capital(name) });
     if (this.restores.begun(this) > (generation ?? 0)) this.generation = this.restores.begun(this);
-    const [front, ...others] = doors;
-    this.#doors = new Doors(this.name, front, new Map(this.nodes.map(({ id }, i) => [id, others[i]])));
+    const ids = [front, ...this.nodes.map(({ id }) => id)];
+    this.#doors = new Doors(this.name, new Map(ids.map((door, i) => [door, doors[i]])));
   }
 
   /** Returns once the region has been heard from, and its news taken in. It asks only if no earlier answer will do. */
@@ -117,31 +118,18 @@ export class Region {
   async ask(path, { patient, ...options } = {}) {
     const backoff = new Backoff();
     const deadline = performance.now() + (patient ? patientAsk.lasts : retryFor);
-    for (let attempts = 1, lostPlace = false; ; attempts++) {
-      const began = performance.now();
+    for (let attempts = 1; ; attempts++) {
       try {
-        const within = patient ? Math.min(patientAsk.patience, deadline - began) : patience;
+        const within = patient ? Math.min(patientAsk.patience, deadline - performance.now()) : patience;
         return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
         if (declined(problem) || problem.code === "not_copied") throw problem;
-        lostPlace ||= problem.code === "unknown" && performance.now() - began >= patientAsk.atOnce;
-        let pause = backoff.after(problem);
-        if (patient && attempts === patientAsk.attempts - 1) pause = this.#planLastAttempt(pause, lostPlace, deadline);
+        const pause = backoff.after(problem);
         if (patient && attempts > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
         if (performance.now() + pause > deadline || (patient && attempts === patientAsk.attempts)) throw this.silence();
         await sleep(pause);
       }
     }
-  }
-
-  /**
-   * Returns the pause before it. Crowded nodes keep only what comes by the front door. But if all who had lost their places
-   * in a crush came back by that, they would look new, and cause another. So they wait for as long as they can.
-   */
-  #planLastAttempt(pause, lostPlace, deadline) {
-    if (lostPlace) return Math.max(0, deadline - patientAsk.lastLasts - performance.now());
-    this.#doors.backToFront();
-    return pause;
   }
 
   /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
@@ -156,21 +144,22 @@ export class Region {
   /**
    * Makes one attempt, and returns a successful response. It is hedged, unless it is for one `door`. A caller that tries
    * again should give the `backoff` by which it does, so that the hedges slow down too. Machines that a restore has left
-   * behind count as silent, unless it is to hear them `evenIfOld`.
+   * behind count as silent, unless it is to hear them `evenIfOld`. `onOpen` is given a function that leaves the door
+   * which answered, should its feed then fail.
    */
-  async open(path, { key, body, signal, door, evenIfOld, backoff = new Backoff() }) {
-    const send = (door, signal) => this.#send(door, path, { key, body, signal, evenIfOld });
-    const manner = { backoff, signal, isOrder: Boolean(body), isUrgent: urgentRoutes.test(path) };
-    const hedge = () => new Hedge(this.#doors, manner, send).run();
-    const { response, problem, doubt } = await (door ? send(door, signal) : hedge());
+  async open(path, { key, body, signal, door, evenIfOld, onOpen, backoff = new Backoff() }) {
+    const doors = this.#doors;
+    const send = (origin, signal) => this.#send(origin, path, { key, body, signal, evenIfOld });
+    const manner = { backoff, signal, isOrder: Boolean(body), isUrgent: urgentRoutes.test(path), isFeed: feedRoute.test(path) };
+    const reply = await (door ? send(door, signal) : new Hedge(doors, manner, send).run());
+    const { response, problem, doubt } = reply;
     if (!door && inTouch(response)) this.onAnswer?.(servedBy(response));
     if (problem) throw Object.assign(problem, { doubt });
+    onOpen?.(() => {
+      doors.demote(reply.door);
+      backoff.tried().add(reply.door);
+    });
     return response;
-  }
-
-  /** Leaves the door in favour for the next. */
-  moveOn() {
-    this.#doors.demote(this.#doors.inOrder()[0]);
   }
 
   async #send(door, path, request, renewed) {
@@ -191,7 +180,7 @@ export class Region {
         this.clock.set(Number(time), era);
         this.version = servedBy(response).version;
       }
-      if (response.ok) return { response, node: servedBy(response).node };
+      if (response.ok) return { response };
       problem = await response.json();
     } catch {
       // Only a node can say what a node did, so all else is unknown.
@@ -201,11 +190,7 @@ export class Region {
       return this.#send(door, path, request, true);
     }
     if (!problem?.answer) return { problem: this.silence() };
-    return {
-      response,
-      problem: new Problem(problem),
-      node: servedBy(response).node,
-    };
+    return { response, problem: new Problem(problem) };
   }
 
   async #fetch(door, path, { key, body, signal }) {
@@ -215,7 +200,8 @@ export class Region {
     const pass = await this.#pass(key);
     // At another origin a header would cost a round trip, for a CORS preflight. An officer's pass can do more than
     // read, and is kept out of URLs.
-    if (!door.startsWith(location.origin) && membersRoutes.test(path))
+    const isOfficer = [this.operators, this.treasurers, this.registrars].some((keys) => keys?.includes(key.id));
+    if (!door.startsWith(location.origin) && membersRoutes.test(path) && !isOfficer)
       return fetch(`${door}${path}${path.includes("?") ? "&" : "?"}pass=${pass}`, options);
     return fetch(door + path, { ...options, headers: { Authorization: `Bearer ${pass}` } });
   }

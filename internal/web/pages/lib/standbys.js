@@ -3,12 +3,25 @@
 // at other nodes, and shows a sale from whichever feed brings it first.
 
 import { shuffled } from "/lib/doors.js";
+import { longestSilence } from "/lib/feed.js";
 import { sleep } from "/lib/wait.js";
 
 // With the main feed these are at three nodes, of which no more than two can be down while the region takes payments.
 const standbys = 2;
-// Nobody is waiting for a standby, so those that a node loses together come back over many seconds.
+// Nobody is waiting for a feed that others stand in for, so those that a node loses together come back over many seconds.
 const longestPause = 10000;
+const gentlePause = () => longestPause * (0.1 + 0.9 * Math.random());
+const lookEvery = 100;
+
+/**
+ * Returns when a till that has lost its main feed should open another: after a pause, or as soon as no standby is keeping it live.
+ *
+ * @param {Map<string, number>} heard when each open standby last spoke
+ */
+export async function relyOnStandbys(heard) {
+  const until = performance.now() + gentlePause();
+  while (performance.now() < Math.min(until, Math.max(...heard.values()) + longestSilence)) await sleep(lookEvery);
+}
 
 /**
  * Keeps standbys open until the signal aborts.
@@ -37,7 +50,7 @@ export function keepStandbys(region, signal, mainNode, read) {
   async function keepOne() {
     while (!signal.aborted) {
       if (mainNode() !== undefined) await tryNext().catch(console.debug);
-      await sleep(longestPause * (0.1 + 0.9 * Math.random()));
+      await sleep(gentlePause());
     }
   }
   for (let i = 0; i < standbys; i++) keepOne();

@@ -1,0 +1,105 @@
+package web_test
+
+import (
+	_ "embed"
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+)
+
+//go:embed testdata/failover.js
+var failoverPlayer string
+
+func TestThePagesFailOverAsTheTableSays(t *testing.T) {
+	w := calm(t)
+	phone := newDevice(t)
+	phone.beforeEachPage(failoverPlayer)
+	phone.open(w.front(w.skerry) + "/style/mark.svg") // Nothing runs there that could take the player's clock for its own.
+	table := json.RawMessage(must(os.ReadFile("../lab/drill/phone/testdata/failover.json"))(t))
+	if faults := phone.await(`return (await playFailovers(%s)).join("\n") || "none"`, table); faults != "none" {
+		t.Error(faults)
+	}
+}
+
+// beginsAt has each later page of a device dial one node first, by a label.
+func (b tab) beginsAt(id int) {
+	memory := must(json.Marshal(object{"waits": []int{}, "labels": true, "favourite": id}))(b.T)
+	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ ...` + string(memory) + `, since: Date.now() })`)
+}
+
+func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
+	w := rough(t)
+	ada, bram, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Cora")
+	ada.beginsAt(1)
+	cora.beginsAt(2)
+	ada.noteRequests()
+	till := bram.till()
+	till.beginsAt(1)
+	till.reload()
+	till.see("Live", "Takings")
+	link := till.charge("5", "Oars")
+	check(t, w.skerry.Nodes[0].Pause())
+	check(t, w.skerry.Nodes[1].Pause())
+
+	ada.open(link)
+	ada.see("Check and pay", "Bram") // A name is given only for a good pass.
+	ada.expect("the silent node was dialled first", `sent[0].hostname.startsWith("first.node1.")`)
+	ada.expect("the next was told of it, while it was still waited for", `sent[1].hostname.startsWith("tried-1.") && sent[1].beside === 1`)
+	ada.await(`return (window.won = sent.findLast(({ ok }) => ok).hostname), (sent = [])`)
+	ada.press("Pay 5.00")
+	ada.see("Paid 5.00")
+	ada.expect("the order went by the name that had won", `sent[0].pathname === "/v1/orders" && sent[0].hostname === won`)
+	ada.expect("nothing needed a preflight", `!sent.some(({ preflighted }) => preflighted)`)
+	till.see("Paid 5.00")
+
+	till.press("Next sale")
+	cora.open(till.charge("7", "Rope"))
+	cora.press("Pay 7.00")
+	cora.see("Paid 7.00")
+	till.see("Paid 7.00", "Live")
+	ada.has(95_00)
+	bram.has(112_00)
+}
+
+func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *testing.T) {
+	w := calm(t)
+	for fate, want := range map[string]string{"work": "skerry first.node first.node", "fail": "skerry first.node skerry skerry"} {
+		phone := w.pretendNodes(t)
+		got := phone.await(`localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) });
+			const names = [];
+			const answer = (_, __, name) => (%s === "fail" && name !== "skerry" ? reset() : Response.json({}, { headers: { "Region-Max-Level": 4 } }));
+			for (let visit = 0; visit < 3; visit++) names.push(...(await scan(answer)));
+			return names.join(" ")`, fate)
+		if got = strings.NewReplacer("1", "", "2", "", "3", "", "4", "", "5", "").Replace(got); got != want {
+			t.Errorf("where labels %s, it dialled %s", fate, got)
+		}
+	}
+}
+
+func TestPhonesSpreadOverTheNodesAndSoDoThoseThatLeaveOne(t *testing.T) {
+	phone := calm(t).pretendNodes(t)
+	// Thirty fair draws from four are all alike once in 10^17.
+	phone.await(`window.chosen = [new Set(), new Set()];
+		for (let i = 0; i < 30; i++) {
+			localStorage["doors/skerry"] = JSON.stringify({ waits: [], labels: true });
+			chosen[0].add((await scan(() => Response.json({})))[0]);
+			localStorage["doors/skerry"] = JSON.stringify({ waits: [], labels: true, favourite: 1, since: Date.now() });
+			chosen[1].add((await scan((n) => (n === 1 ? reset() : Response.json({}))))[1]);
+		}
+		return true`)
+	phone.expect("they chose different nodes", `chosen.every(({ size }) => size > 1)`)
+}
+
+func TestATillReliesOnItsStandbysOnlyWhileOneSpeaks(t *testing.T) {
+	till := calm(t).pretendNodes(t)
+	till.await(`const { relyOnStandbys } = await import("/lib/standbys.js");
+		let now;
+		Math.random = () => 0.5;
+		performance.now = () => now;
+		window.setTimeout = (then, delay) => ((now += delay), then());
+		return (window.waits = async (heard) => ((now = 0), await relyOnStandbys(new Map(heard)), now))`)
+	till.expect("with none open it returns at once", `(await waits([])) === 0`)
+	till.expect("it returns when the last falls silent", `(await waits([["a", -2000], ["b", 0]])) === 3500`)
+	till.expect("otherwise it returns after its pause", `(await waits([["a", 60000]])) === 5500`)
+}
