@@ -25,17 +25,18 @@
 //
 // # On a bad network
 //
-//   - A page dials a node by name, chosen at random. If that is slow, it sends the same request to
-//     another, and takes the first answer. That is a hedge. Two nodes may be down, so it asks up to
-//     three. A scan or a tap hedges every 80 ms, and other requests every 250. On a slow link, each
-//     step is 1.5 times the device's usual wait. If all three are silent, it opens no more
-//     connections for 12 s, and gives up none of them.
-//   - Each dial's hostname has a label that lists the nodes which its request has tried, so a crowded
+//   - A page begins at the region's hostname. If that is slow, it sends the same request to a node
+//     chosen at random, and takes the first answer. That is a hedge. Two nodes may be down, so it
+//     asks up to three by name. A scan or a tap hedges at 80, 130 and 180 ms, and other requests
+//     every 250. On a slow link, each step is 1.5 times the device's usual wait. If all are silent,
+//     it opens no more connections for 12 s, and gives up none of them.
+//   - A hedge's hostname has a label that lists the doors which its request has tried, so a crowded
 //     node can tell whether it is needed. Later requests use the connection that won.
-//   - A new device begins at the region's hostname, and hedges to the nodes' bare names. On its next
-//     visit it tries a label, and then once a day until one works. It goes back to that if all five
-//     nodes fail, or if their programs are older than level 4.
-//   - A good node is remembered for five minutes, across pages.
+//   - A new device uses the nodes' bare names. On its next visit it tries a label, and then once a day
+//     until one works. It doubts them again if all five nodes fail at once, and drops them if the
+//     nodes' programs are older than level 4.
+//   - A good node is remembered for five minutes, across pages. The device then returns to the
+//     region's hostname.
 //   - A dial that fails is followed at once by one to an untried node. So are up to two answers of
 //     `unavailable`. A busy node is asked twice more on the same connection before the page leaves it.
 //   - Backoff begins near 50 ms and grows to about 3 s, with jitter. If three nodes have been tried,

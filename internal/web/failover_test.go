@@ -22,20 +22,19 @@ func TestThePagesFailOverAsTheTableSays(t *testing.T) {
 	}
 }
 
-// beginsAt has each later page of a device dial one node first, by a label.
-func (b tab) beginsAt(id int) {
-	memory := must(json.Marshal(object{"waits": []int{}, "labels": true, "favourite": id}))(b.T)
-	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ ...` + string(memory) + `, since: Date.now() })`)
+// knowsLabels has each later page of a device use them, and remember no node.
+func (b tab) knowsLabels() {
+	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ waits: [], labels: true })`)
 }
 
 func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
 	w := rough(t)
 	ada, bram, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.enrol(t, w.skerry, "Cora")
-	ada.beginsAt(1)
-	cora.beginsAt(2)
+	ada.knowsLabels()
+	ada.beforeEachPage(`Math.random = () => 0.5`) // So she tries the nodes in order, which is the worst.
 	ada.noteRequests()
 	till := bram.till()
-	till.beginsAt(1)
+	till.knowsLabels()
 	till.reload()
 	till.see("Live", "Takings")
 	link := till.charge("5", "Oars")
@@ -44,13 +43,12 @@ func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
 
 	ada.open(link)
 	ada.see("Check and pay", "Bram") // A name is given only for a good pass.
-	ada.expect("the silent node was dialled first", `sent[0].hostname.startsWith("first.node1.")`)
-	ada.expect("the next was told of it, while it was still waited for", `sent[1].hostname.startsWith("tried-1.") && sent[1].beside === 1`)
-	ada.await(`return (window.won = sent.findLast(({ ok }) => ok).hostname), (sent = [])`)
+	ada.expect("each hedge named all that were silent", `String(sent.slice(0, 4).map(({ hostname }) => hostname.split("skerry")[0])) ===
+		",tried-0.node1.,tried-0-1.node2.,tried-0-1-2.node3." && sent[3].beside === 3`)
+	ada.await(`return (window.won = sent.findLast(({ ok }) => ok).hostname), (sent = []), true`)
 	ada.press("Pay 5.00")
 	ada.see("Paid 5.00")
 	ada.expect("the order went by the name that had won", `sent[0].pathname === "/v1/orders" && sent[0].hostname === won`)
-	ada.expect("nothing needed a preflight", `!sent.some(({ preflighted }) => preflighted)`)
 	till.see("Paid 5.00")
 
 	till.press("Next sale")
@@ -64,12 +62,14 @@ func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
 
 func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *testing.T) {
 	w := calm(t)
-	for fate, want := range map[string]string{"work": "skerry first.node first.node", "fail": "skerry first.node skerry skerry"} {
+	for fate, want := range map[string]string{"work": "skerry first.node skerry tried-0.node", "fail": "skerry first.node skerry skerry node"} {
 		phone := w.pretendNodes(t)
 		got := phone.await(`localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) });
 			const names = [];
-			const answer = (_, __, name) => (%s === "fail" && name !== "skerry" ? reset() : Response.json({}, { headers: { "Region-Max-Level": 4 } }));
-			for (let visit = 0; visit < 3; visit++) names.push(...(await scan(answer)));
+			const answer = (name) => (%s === "fail" && name.includes(".") ? reset() : Response.json({}, { headers: { "Region-Max-Level": 4 } }));
+			for (let visit = 0; visit < 2; visit++) names.push(...(await scan((_, name) => answer(name))));
+			localStorage["doors/skerry"] = JSON.stringify({ ...JSON.parse(localStorage["doors/skerry"]), since: 0 });
+			names.push(...(await scan((n, name) => (n === 1 ? reset() : answer(name)))));
 			return names.join(" ")`, fate)
 		if got = strings.NewReplacer("1", "", "2", "", "3", "", "4", "", "5", "").Replace(got); got != want {
 			t.Errorf("where labels %s, it dialled %s", fate, got)
@@ -77,18 +77,16 @@ func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *
 	}
 }
 
-func TestPhonesSpreadOverTheNodesAndSoDoThoseThatLeaveOne(t *testing.T) {
+func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
-	// Thirty fair draws from four are all alike once in 10^17.
-	phone.await(`window.chosen = [new Set(), new Set()];
-		for (let i = 0; i < 30; i++) {
-			localStorage["doors/skerry"] = JSON.stringify({ waits: [], labels: true });
-			chosen[0].add((await scan(() => Response.json({})))[0]);
-			localStorage["doors/skerry"] = JSON.stringify({ waits: [], labels: true, favourite: 1, since: Date.now() });
-			chosen[1].add((await scan((n) => (n === 1 ? reset() : Response.json({}))))[1]);
+	// Twenty fair draws from five are all alike once in 10^13.
+	phone.await(`window.chosen = new Set();
+		for (let i = 0; i < 20; i++) {
+			localStorage.removeItem("doors/skerry");
+			chosen.add((await scan((n) => (n === 1 ? reset() : Response.json({}))))[1]);
 		}
 		return true`)
-	phone.expect("they chose different nodes", `chosen.every(({ size }) => size > 1)`)
+	phone.expect("they chose different nodes", `chosen.size > 1`)
 }
 
 func TestATillReliesOnItsStandbysOnlyWhileOneSpeaks(t *testing.T) {

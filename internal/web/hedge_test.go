@@ -16,7 +16,7 @@ import (
 // neverHedge has each later page believe that answers usually take a minute, so that a test
 // which counts the requests to one node gets the same count on a slow machine.
 func (b tab) neverHedge() {
-	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000) })`)
+	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(60000), labels: true })`)
 }
 
 // noteRequests gives each later page a list, `sent`, of its requests. `beside` counts those that
@@ -144,9 +144,9 @@ func (w *world) pretendNodes(t *testing.T) tab {
 		window.reset = () => Promise.reject(new TypeError());
 		return (window.scan = async (answer) => {
 			const asked = [];
-			window.fetch = async (url, options) => {
+			window.fetch = async (url) => {
 				const name = new URL(url).hostname.replace(/\.skerry\..*|\.islandline\..*/, "");
-				return answer(asked.push(name), options, name);
+				return answer(asked.push(name), name);
 			};
 			await (await Network.load()).here.ask("/v1/payees/skerry-1-aaaa", { patient: true }).catch(() => {});
 			return (window.sent = asked);

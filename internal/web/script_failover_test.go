@@ -27,9 +27,10 @@ type outage struct {
 	hosts    map[string]bool
 }
 
-// begin has the worst that two silent nodes can do: a scan meets both, and so does a tap.
+// begin has the worst that two silent nodes can do: a scan meets one at the front door, the same one
+// by its name, and then the other. A tap meets two.
 func (o *outage) begin() {
-	o.silences, o.asked, o.hosts = map[string]int{"GET": 2, "POST": 2}, map[string]int{}, map[string]bool{}
+	o.silences, o.asked, o.hosts = map[string]int{"GET": 3, "POST": 2}, map[string]int{}, map[string]bool{}
 	o.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if !o.note(r) {
 			node.ServeHTTP(w, r)
@@ -74,7 +75,7 @@ func TestTheDrillsPhoneFailsOverAsChromiumDoes(t *testing.T) {
 	ada, browsers, device, scripts := w.browserAndScript(t, "Ada")
 	bram := w.enrol(t, w.skerry, "Bram")
 	link := ada.linkToPay(bram.address)
-	ada.beginsAt(1)
+	ada.knowsLabels()
 	ada.pocket(browsers.wiretap)
 	browsers.begin()
 	ada.open(link)
@@ -88,7 +89,7 @@ func TestTheDrillsPhoneFailsOverAsChromiumDoes(t *testing.T) {
 	pay := order.Order{Network: w.Charter.Network, Region: w.skerry.ID, Account: ada.account, ID: order.NewID(), Body: order.Pay{To: stall, Amount: 1}}
 	must(device.Pay(t.Context(), must(pay.Sign(ada.secret))(t)))(t)
 
-	if chromium, script := browsers.requests(), scripts.requests(); len(chromium) != 6 || !maps.Equal(chromium, script) {
+	if chromium, script := browsers.requests(), scripts.requests(); len(chromium) != 7 || !maps.Equal(chromium, script) {
 		t.Errorf("Chromium asked for %v\nand the script for %v", chromium, script)
 	}
 	scripts.mustHear(t, "failing over", browsers.take())
@@ -102,7 +103,7 @@ func TestTheDrillsTillKeepsAsManyFeedsAsChromiumDoes(t *testing.T) {
 	bram.press("Take payments into")
 	bram.see("Live")
 	bram.pocket(browsers.wiretap)
-	bram.neverHedgeByName()
+	bram.neverHedge()
 	bram.beforeEachPage(`{ const real = fetch;
 		window.standbys = 0;
 		window.fetch = (url, options) => real(url, options).then((answer) => ((standbys += url.includes("standby")), answer)) }`)

@@ -170,21 +170,6 @@ func (b tab) sendAllTo(tap *wiretap) {
 	b.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => real(url.replace(/:\d+\//, ":` + port + `/"), options) }`)
 }
 
-// neverHedgeByName is neverHedge, for a device that dials the first node by its labels, as the drill's does.
-func (b tab) neverHedgeByName() {
-	b.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] =
-		JSON.stringify({ waits: Array(5).fill(60000), labels: true, favourite: 1, since: Date.now() })`)
-}
-
-// enrolByName returns a member of Skerry who finds the first node at a tap, and dials it by its labels.
-func (w *world) enrolByName(t *testing.T, tap *wiretap, name string) member {
-	m := w.enrolAt(t, w.skerry, tap.origin(w), name)
-	_, port, _ := net.SplitHostPort(tap.Listener.Addr().String())
-	m.beforeEachPage(`{ const real = fetch; window.fetch = (url, options) => real(url.replace(/(\.node1\..*?):\d+\//, "$1:` + port + `/"), options) }`)
-	m.neverHedgeByName()
-	return m
-}
-
 // mustHear waits for the script to send all that Chromium did.
 func (tap *wiretap) mustHear(t *testing.T, screen string, chromium map[string]int) {
 	t.Helper()
@@ -238,7 +223,7 @@ func (deaf) Dropped(int, time.Time, error) {}
 func TestTheDrillsPhoneSendsAllThatChromiumDoesFromScanToHomeScreen(t *testing.T) {
 	w := calm(t)
 	browsers := w.tap(t, w.skerry.Nodes[0])
-	ada := w.enrolByName(t, browsers, "Ada")
+	ada := w.enrolBehind(t, browsers, "Ada")
 	bram := w.enrol(t, w.skerry, "Bram")
 	link := strings.Replace(bram.till().charge("5", "Oars"), bram.origin, ada.origin, 1)
 	ada.pocket(browsers)
@@ -273,7 +258,7 @@ func TestTheDrillsTillSendsAllThatChromiumDoesThroughASale(t *testing.T) {
 	w := calm(t)
 	browsers := w.tap(t, w.skerry.Nodes[0])
 	ada := w.enrol(t, w.skerry, "Ada")
-	bram := w.enrolByName(t, browsers, "Bram")
+	bram := w.enrolBehind(t, browsers, "Bram")
 	for range client.Screenful { // So that today's lines take a second page.
 		w.pays(ada, bram, 1, "")
 	}

@@ -19,7 +19,7 @@ window.playFailovers = async (cases) => {
   }
 
   function meet(fate, takes, level, signal) {
-    const reply = (status, body) => ({ status, ok: status === 200, headers: new Headers({ "Region-Max-Level": level }), json: async () => body });
+    const reply = (status, body) => ({ status, ok: status === 200, headers: new Headers({ "Region-Node": "1", "Region-Max-Level": level }), json: async () => body });
     return new Promise((resolve, reject) => {
       signal.addEventListener("abort", reject);
       if (fate === "r") setTimeout(() => reject(new TypeError()), takes);

@@ -66,8 +66,7 @@ type Device struct {
 	pass client.Pass
 }
 
-// NewDevice returns a member's device, which tries first the node with a place, from 0: the
-// one that it has drawn or remembers, or that its DNS gives for the front door.
+// NewDevice returns a member's device, whose DNS gives first for the front door the node with a place, from 0.
 func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, first int, witness Witness) *Device {
 	kept := memory{slices.Clone(s.memory.waits), s.memory.labels}
 	rand.Shuffle(len(kept.waits), func(i, j int) { kept.waits[i], kept.waits[j] = kept.waits[j], kept.waits[i] })
@@ -79,9 +78,6 @@ func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, first 
 		doors:   newDoorQueue(s.shuffled(), kept),
 	}
 	d.send = d.fetch
-	if kept.labels {
-		d.doors.move(door(1+first), 0)
-	}
 	return d
 }
 

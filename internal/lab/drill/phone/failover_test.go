@@ -24,6 +24,7 @@ import (
 
 // A failoverCase is one page's requests. web.TestThePagesFailOverAsTheTableSays plays the same
 // ones. Every random draw is a half, so nodes come in order and pauses have their usual length.
+// The front door leads to node 1.
 type failoverCase struct {
 	Name string
 	// Bare means that the device has not seen labels work. Wait is its usual one, in milliseconds.

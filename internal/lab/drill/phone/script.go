@@ -74,7 +74,8 @@ const (
 	scanAttempts          = 6
 	passLife              = 10 * time.Minute
 	nodesAsked            = 3 // hedge.js
-	urgentStep            = 80 * time.Millisecond
+	firstUrgentStep       = 80 * time.Millisecond
+	laterUrgentStep       = 50 * time.Millisecond
 	otherStep             = 250 * time.Millisecond
 	longestStall          = 12 * time.Second
 	queuedAfter           = 500 * time.Millisecond

@@ -1,9 +1,10 @@
 // @ts-check
 // A door is a way by which a page reaches its region: a node, or the front door, which is the region's hostname.
+// A page begins at the front door, because Chromium dials that as the page opens, whether or not it is used.
 //
-// A dial's hostname tells the node, before any handshake, whether it is needed: `first.node3.…` if the request has tried
-// no other, and `tried-2-5.node3.…` if nodes 2 and 5 have not answered it. These labels need a wildcard in the DNS and in
-// the certificates. Until a device has seen one work it begins at the front door, and hedges to the nodes' bare names.
+// Any other dial's hostname tells the node, before the handshake, whether it is needed: `tried-0-5.node3.…` if the front
+// door and node 5 have not answered its request, and `first.node3.…` if that has tried no other. These labels need a
+// wildcard in the DNS and in the certificates. Until a device has seen one work, it dials the nodes by their bare names.
 
 /** @typedef {number} Door a node's id, or `front` */
 export const front = 0;
@@ -42,6 +43,8 @@ export class Doors {
   #idle = new Map();
   /** @type {Set<Door>} those that have answered this page */
   #answered = new Set();
+  /** @type {Door | undefined} the node that the latest connection to the front door leads to, once that has been heard */
+  #frontNode;
   #usesLabels = false;
   /** Whether the next request is to try them. */
   #isTrialDue;
@@ -73,8 +76,18 @@ export class Doors {
   /** @param {Set<Door>} tried by the request so far */
   inOrder(tried) {
     if (!tried.size) this.#beginRequest();
-    const doors = this.#queue.filter((door) => door !== front || !this.#usesLabels);
-    return this.#onTrial ? [...new Set([this.#onTrial, front, ...doors])] : doors;
+    const doors = this.#queue.filter((door) => this.isOpenTo(door, tried));
+    return this.#onTrial ? [...new Set([this.#onTrial, ...doors])] : doors;
+  }
+
+  /** A request dials the front door only once, since there it would pass for a new one. @param {Door} door @param {Set<Door>} tried */
+  isOpenTo(door, tried) {
+    return door !== front || !tried.has(front) || this.#idle.has(front) || !this.#usesLabels;
+  }
+
+  /** Whether a door may lead to any of the nodes. @param {Door} door */
+  isAnonymous(door) {
+    return door === front && !this.#frontNode;
   }
 
   #beginRequest() {
@@ -82,7 +95,6 @@ export class Doors {
     this.#usesLabels = Boolean(labels);
     if (favourite && this.#hasOverstayed) {
       this.#memory.favourite = undefined;
-      this.demote(favourite);
       this.#promote(front);
     }
     if (!this.#isTrialDue) return;
@@ -104,8 +116,9 @@ export class Doors {
     this.#idle.delete(door);
     this.#onTrial = undefined;
     if (!isTrial && idle && performance.now() < idle.until) return idle.origin;
-    if (!isTrial && (!this.#usesLabels || door === front)) return bare;
-    const nodes = [...tried].filter((other) => other !== front).sort((a, b) => a - b);
+    if (door === front) this.#frontNode = undefined;
+    if (door === front || !(isTrial || this.#usesLabels)) return bare;
+    const nodes = [...new Set([...tried].map((other) => other || (this.#frontNode ?? front)))].sort((a, b) => a - b);
     return bare.replace("//", `//${nodes.length ? ["tried", ...nodes].join("-") : "first"}.`);
   }
 
@@ -114,8 +127,18 @@ export class Doors {
     this.#idle.set(door, { origin, until: performance.now() + (wasOrder ? staysOpen.afterOrder : staysOpen.afterRead) });
   }
 
-  /** Notes that a node has been heard at an origin. @param {Door} door @param {string} origin @param {number} level its region's programs' */
-  heard(door, origin, level) {
+  /**
+   * Notes that a node has been heard.
+   *
+   * @param {Door} door
+   * @param {string} origin
+   * @param {{ node: number, level: number }} speaker its id, and the highest level that all its region's programs know
+   */
+  heard(door, origin, { node, level }) {
+    if (door === front && node !== this.#frontNode && this.#nodes.includes(node)) {
+      this.#frontNode = node;
+      this.demote(node); // Its own name is no way round it.
+    }
     const { labels, lastTrial } = this.#memory;
     if (!(level >= levelOfLabels && origin.startsWith("https:"))) {
       if (labels || lastTrial !== undefined) this.#remember({ labels: undefined, lastTrial: undefined });
@@ -126,9 +149,9 @@ export class Doors {
     }
   }
 
-  /** Notes that no node was heard in an attempt. If all have been tried, the labels may be to blame. @param {Set<Door>} tried */
-  heardNone(tried) {
-    if (!this.#memory.labels || !this.#nodes.every((node) => tried.has(node))) return;
+  /** Notes that dials of so many nodes have failed at once. If that is all of them, the labels may be to blame. @param {number} count */
+  failedAtOnce(count) {
+    if (!this.#memory.labels || count < this.#nodes.length) return;
     this.#isTrialDue = true;
     this.#remember({ labels: undefined, lastTrial: 0 });
   }

@@ -5,11 +5,11 @@
 import { front } from "/lib/doors.js";
 import { declined, inconclusive } from "/lib/problem.js";
 
-// Two of a region's five nodes may hang, so one of any three will answer. The front door does not count, since it may
-// lead to any of them.
+// Two of a region's five nodes may hang, so one of any three will answer. The front door does not count while it is
+// anonymous, since any of them may be the same node.
 const nodesAsked = 3;
-// A scan or a tap has asked all three by 160 ms, which leaves 140 of 300 for the answers. Others are in less of a hurry.
-const urgentStep = 80;
+// A scan or a tap has asked all three by 180 ms, which leaves 120 of 300 for the answers. Others are in less of a hurry.
+const urgentSteps = { first: 80, later: 50 };
 const otherStep = 250;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
@@ -50,7 +50,8 @@ export class Hedge {
   /** @type {(Reply & { door: Door }) | undefined} */
   #best;
   #doubt = false;
-  #hasHeard = false;
+  /** @type {Set<Door>} */
+  #failedAtOnce = new Set();
   #unavailable = 0;
   /** @type {(ending: Reply & { door?: Door, doubt: boolean }) => void} */
   #resolve = () => {};
@@ -83,7 +84,7 @@ export class Hedge {
 
   /** No copy is given up to make room, since any of them may be near the head of a crowded node's queue. */
   get #hasRoom() {
-    const atNodes = [...this.#inFlight].filter(([door]) => door !== front);
+    const atNodes = [...this.#inFlight].filter(([door]) => !this.#doors.isAnonymous(door));
     return atNodes.length < nodesAsked || performance.now() - atNodes[0][1].sent >= longestStall;
   }
 
@@ -99,6 +100,7 @@ export class Hedge {
     const isQuick = backoff.isShort && this.#nextIsUntried && this.#hasRoom;
     // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
     const usual = isQuick && isOrder && isUrgent ? this.#doors.medianWait : this.#doors.usualWait;
+    const urgentStep = this.#inFlight.size > 1 ? urgentSteps.later : urgentSteps.first;
     const step = Math.max(isQuick && isUrgent ? urgentStep : otherStep, margin * usual);
     if (isQuick) this.#after(step, () => this.#hedge());
     else this.#backOff(step);
@@ -149,9 +151,11 @@ export class Hedge {
   #learn(door, origin, reply, wait) {
     const { response, problem } = reply;
     if (response) {
-      this.#hasHeard = true;
-      this.#doors.heard(door, origin, Number(response.headers.get("Region-Max-Level")));
+      const [node, level] = ["Region-Node", "Region-Max-Level"].map((name) => parseInt(response.headers.get(name) ?? ""));
+      this.#doors.heard(door, origin, { node, level });
       if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
+    } else if (door !== front && wait < queuedAfter) {
+      this.#doors.failedAtOnce(this.#failedAtOnce.add(door).size);
     }
     if (fromRegion(reply)) {
       const asked = [...this.#inFlight.keys()];
@@ -173,7 +177,7 @@ export class Hedge {
       if (!this.#inFlight.size || !this.#manner.isOrder || speaksForAll(this.#best)) this.#end();
       return;
     }
-    this.#free.push(door); // Those still in flight may never reply.
+    if (this.#doors.isOpenTo(door, this.#tried)) this.#free.push(door); // Those still in flight may never reply.
     if (!isCrush && this.#leavesAtOnce(reply)) this.#hedge();
     else if (this.#inFlight.size) this.#backOff(0);
     else this.#end();
@@ -190,7 +194,6 @@ export class Hedge {
     for (const { hangUp } of this.#inFlight.values()) hangUp.abort();
     const doubt = this.#doubt || this.#inFlight.size > 0;
     this.#inFlight.clear();
-    if (!this.#hasHeard) this.#doors.heardNone(this.#tried);
     if (this.#best && fromRegion(this.#best)) this.#tried.clear();
     this.#resolve({ ...this.#best, doubt });
   }
