@@ -37,8 +37,10 @@ func dns(ts *testscript.TestScript, _ bool, args []string) {
 func answerFromHosts(message dnsmessage.Message, hosts string) *dnsmessage.Message {
 	asked := message.Questions[0]
 	message.Response, message.Authoritative = true, true
+	name := strings.TrimSuffix(asked.Name.String(), ".")
+	_, parent, _ := strings.Cut(name, ".")
 	for line := range strings.Lines(hosts) {
-		if words := strings.Fields(line); asked.Type == dnsmessage.TypeA && slices.Contains(words, strings.TrimSuffix(asked.Name.String(), ".")) {
+		if words := strings.Fields(line); asked.Type == dnsmessage.TypeA && (slices.Contains(words, name) || slices.Contains(words, "*."+parent)) {
 			message.Answers = append(message.Answers, dnsmessage.Resource{
 				Header: dnsmessage.ResourceHeader{Name: asked.Name, Class: asked.Class},
 				Body:   &dnsmessage.AResource{A: netip.MustParseAddr(words[0]).As4()},

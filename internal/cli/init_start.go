@@ -69,9 +69,10 @@ func (c initStartCommand) Run(s *session) error {
 		}
 	}
 	supply := file.SupplyOf(entry.ID)
-	return s.report(fields{"region": entry.Name, "issued": supply, "names": namesOf(entry)},
+	names, wildcards := namesOf(entry)
+	return s.report(fields{"region": entry.Name, "issued": supply, "names": names, "wildcards": wildcards},
 		"%s runs, and its first issue is %s. Give the village's DNS these names, and then set up the nightly backup:\n  %s",
-		entry.Name, s.money(supply), strings.Join(namesOf(entry), "\n  "))
+		entry.Name, s.money(supply), strings.Join(append(names, wildcards...), "\n  "))
 }
 
 func (c initStartCommand) takeCharter(s *session) (*founding.File, error) {
@@ -110,11 +111,12 @@ func (c initStartCommand) launch(s *session, machines []founding.Machine, file *
 	return nil
 }
 
-// namesOf returns a region's names, as the lines of a hosts file.
-func namesOf(region *charter.Region) (lines []string) {
+// namesOf returns a region's names, as the lines of a hosts file, and the wildcards that such a file cannot hold.
+func namesOf(region *charter.Region) (lines, wildcards []string) {
 	for _, node := range region.Nodes {
 		host, _, _ := net.SplitHostPort(node.API)
 		lines = append(lines, fmt.Sprintf("%s node%d.%s %[3]s", host, node.ID, region.Hostname))
+		wildcards = append(wildcards, fmt.Sprintf("%s *.node%d.%s", host, node.ID, region.Hostname))
 	}
-	return lines
+	return lines, wildcards
 }

@@ -9,5 +9,5 @@
 //   - The clock is within five minutes of the region's time.
 //   - The node answers or can listen, and not only on loopback. The other four are in reach, and
 //     links can use BBR. It does not try other regions.
-//   - The region's name and each node's lead to the charter's addresses.
+//   - The region's name, and each node's name and wildcard, lead to the charter's addresses.
 package doctor

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/home"
@@ -39,6 +41,9 @@ func papers(h *home.Home, now time.Time) Finding {
 		return clock.is(Fault, "it says %s, which is before this node's certificate was made", now.Format(time.DateOnly)).then("Set it.")
 	case now.After(certificate.Leaf.NotAfter):
 		return files.is(Fault, "the certificate lapsed on %s", certificate.Leaf.NotAfter.Format(time.DateOnly)).then(nextStep("certificate_expired"))
+	case !slices.ContainsFunc(certificate.Leaf.DNSNames, func(name string) bool { return strings.HasPrefix(name, "*.node") }):
+		return files.is(Warning, "the certificate has no wildcard, so members may wait for seconds when other nodes fail").
+			then("Renew it with this release's `islandline init certificate`, then `init join` and a restart.")
 	default:
 		return files.is(OK, "the charter names this node, and its certificate lasts until %s", certificate.Leaf.NotAfter.Format(time.DateOnly))
 	}

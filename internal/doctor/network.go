@@ -109,7 +109,7 @@ func Resolver(server string) *net.Resolver {
 	}}
 }
 
-// Names checks that a region's name leads to all its nodes, and each node's name to that node.
+// Names checks that a region's name leads to all its nodes, and each node's name and wildcard to that node.
 func Names(ctx context.Context, dns *net.Resolver, region *charter.Region) []Finding {
 	type name struct {
 		text  string
@@ -119,7 +119,12 @@ func Names(ctx context.Context, dns *net.Resolver, region *charter.Region) []Fin
 	for i, node := range region.Nodes {
 		wanted = append(wanted, name{fmt.Sprintf("node%d.%s", node.ID, region.Hostname), region.Nodes[i : i+1]})
 	}
-	found := eachAtOnce(wanted, func(n name) Finding { return checkName(ctx, dns, n.text, n.nodes) })
+	found := eachAtOnce(wanted, func(n name) Finding {
+		if finding := checkName(ctx, dns, n.text, n.nodes); finding != (Finding{}) || n.text == region.Hostname {
+			return finding
+		}
+		return checkWildcard(ctx, dns, n.text)
+	})
 	if len(found) == 0 {
 		return []Finding{names.is(OK, "%s and each node's name lead to the charter's addresses", region.Hostname)}
 	}
@@ -159,6 +164,22 @@ func checkName(ctx context.Context, dns *net.Resolver, name string, nodes []char
 		return names.is(Warning, "%s is in this machine's hosts file, so the DNS was not asked for it", name).then("Run this on a machine whose hosts file lacks it.")
 	}
 	return Finding{}
+}
+
+// checkWildcard asks for a name beneath a node's, as a wallet does when it hedges.
+func checkWildcard(ctx context.Context, dns *net.Resolver, name string) Finding {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	want, err := dns.LookupHost(ctx, name+".")
+	if err != nil {
+		return unresolved(err, names.is(Fault, "%s is found only at times", name).then("Give all the village's DNS servers the same names."))
+	}
+	got, _ := dns.LookupHost(ctx, "tried-0."+name+".") // An error leaves it empty.
+	if slices.Sort(want); slices.Equal(slices.Sorted(slices.Values(got)), want) {
+		return Finding{}
+	}
+	return names.is(Warning, "*.%s does not lead to that node, so members may wait for seconds when others fail", name).
+		then(fmt.Sprintf("In the village's DNS, point that wildcard at %s.", strings.Join(want, " ")))
 }
 
 // hostsOnly finds just the names for which any resolver here would ask no server.
