@@ -71,3 +71,21 @@ const (
 
 // Go runs a task on a goroutine whose stack has grown already.
 func (s *Server) Go(task func()) { s.workers.run(task) }
+
+// take treats a panic as one of the Handler's.
+func (s *Server) take(request *Request, call Call, from *conn) (taken bool) {
+	s.batching.Lock()
+	defer s.batching.Unlock()
+	defer func() {
+		if cause := recover(); cause != nil {
+			from.abort(cause)
+		}
+	}()
+	return s.config.Batcher.Take(request, call)
+}
+
+func (s *Server) flush() {
+	s.batching.Lock()
+	defer s.batching.Unlock()
+	s.config.Batcher.Flush()
+}

@@ -2,12 +2,21 @@
 // what they ask.
 //
 // A phone opens a connection, makes two or three requests some seconds apart, and
-// never comes back. So what counts is the cost of a connection, most of all while it
-// is idle. Here its handshake waits for a turn at a core like any other work, and an
-// idle connection keeps no buffer and only a small stack.
+// never comes back. So what counts is the cost of a connection, most of all while it is idle.
 //
-// Whoever offers HTTP/1.1 gets it, from fasthttp. A client that offers only HTTP/2 is
-// given to net/http. Both lead to the one Handler, under the same limits.
+// # The loop
+//
+// One goroutine serves each listener. In a beat it accepts and reads whatever has come, and it
+// waits for nothing else: package poller says when it beats. An idle connection has no goroutine or
+// timer, and no buffer but those that crypto/tls keeps. The work goes three ways:
+//
+//   - A plain request of HTTP/1.1 is offered to the [Batcher], which answers a beat's requests together.
+//     Whichever goroutine has the answer seals it and writes it, without waiting.
+//   - For any other, the connection is lent to a goroutine that runs the Handler under fasthttp, and
+//     comes back to the loop when that falls idle. A client that offers only HTTP/2 is lent to net/http for good.
+//   - The costly part of a handshake waits for a turn at a core, on one of a few other goroutines.
+//
+// All are under the same limits. See journal/event-loop.md.
 //
 // # New connections
 //
@@ -25,8 +34,8 @@
 //
 // docs/api.md gives the limits on a node's memory. These count against them:
 //
-//   - A handshake, an HTTP/1.1 request, or a connection that has brought eight requests counts as
-//     48 KiB.
+//   - A handshake, or an HTTP/1.1 request that is with the Handler, counts as 48 KiB.
+//   - Bytes that have been read but not yet used, such as part of a TLS record, count as 18 KiB.
 //   - A TLS hello counts as ten times its size beyond 3 KiB.
 //   - An HTTP/2 connection counts as 96 KiB, and 32 KiB for each request. Each request in its
 //     largest burst counts as 256 bytes of unread bodies.

@@ -3,7 +3,6 @@ package httpd
 import (
 	"cmp"
 	"encoding/binary"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +43,7 @@ const (
 // could not: net/http answers a faulty request itself, from a goroutine that waits for as long
 // as the client reads nothing.
 type frames struct {
-	net.Conn // above TLS
-	conn     *conn
+	*lease
 
 	// These belong to whoever reads.
 	in      frameScanner
@@ -78,16 +76,16 @@ type frames struct {
 	closed bool
 }
 
-func newFrames(c *conn) *frames {
-	c.hold(http2Bytes)
+func newFrames(l *lease) *frames {
+	c := l.conn
 	return &frames{
-		Conn: c.tls, conn: c, in: frameScanner{skip: len(preface)}, heads: newFieldChecker(),
-		overdue: time.AfterFunc(c.server.idleTime, c.drop), window: receiveWindow,
+		lease: l, in: frameScanner{skip: len(preface)}, heads: newFieldChecker(),
+		overdue: time.AfterFunc(c.loop.server.idleTime, c.drop), window: receiveWindow,
 	}
 }
 
 func (f *frames) Read(into []byte) (int, error) {
-	n, err := f.conn.readData(f.Conn, into)
+	n, err := f.lease.Read(into)
 	f.in.scan(into[:n], f.received)
 	if f.refusal != nil {
 		f.conn.drop()
@@ -100,7 +98,7 @@ func (f *frames) Write(data []byte) (int, error) {
 	f.writing.Store(true)
 	defer f.writing.Store(false)
 	f.out.scan(data, f.sent)
-	return f.Conn.Write(data)
+	return f.lease.Write(data)
 }
 
 // received takes every HEADERS for a new stream. Its number proves nothing, since net/http
@@ -163,13 +161,13 @@ func (f *frames) count() {
 	held := receiveWindow + f.surplus - max(f.window, 0) + f.replies*replyBytes
 	held += max(f.mostStreams*streamRoomBytes+f.mostReplies*replyRoomBytes-ordinaryRoomBytes, 0)
 	if held > SmallBody && !f.closed {
-		f.unread = f.conn.server.unread.Enter(f.conn.host, held, f.conn.drop)
+		f.unread = f.conn.loop.server.unread.Enter(f.conn.host, held, f.conn.drop)
 	}
 }
 
 func (f *frames) releaseUnread() {
 	if f.unread != nil {
-		f.conn.server.unread.Leave(f.unread)
+		f.conn.loop.server.unread.Leave(f.unread)
 		f.unread = nil
 	}
 }
@@ -207,11 +205,11 @@ func (f *frames) moveStreams(awaited, served int64) {
 	wasAwaiting := f.awaited > 0
 	f.awaited += awaited
 	f.served += served
-	f.conn.server.requests.Add(awaited + served)
-	f.conn.hold(http2Bytes + (f.awaited+f.served)*streamBytes)
+	f.conn.loop.server.requests.Add(awaited + served)
+	f.hold(http2Bytes + (f.awaited+f.served)*streamBytes)
 	switch {
 	case f.awaited+f.served == 0:
-		f.overdue.Reset(f.conn.server.idleTime)
+		f.overdue.Reset(f.conn.loop.server.idleTime)
 	case f.awaited == 0:
 		f.overdue.Stop()
 	case !wasAwaiting:
@@ -226,5 +224,5 @@ func (f *frames) Close() error {
 	f.overdue.Stop()
 	f.releaseUnread()
 	f.mu.Unlock()
-	return f.Conn.Close()
+	return f.lease.Close()
 }

@@ -7,28 +7,28 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/schedule"
-
-	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
-// A recording is a client that has said all that it will, and hears nothing.
+// A recording is a proxy's client that has said all that it will, and hears nothing.
 type recording struct {
 	net.Conn
-	said io.Reader
+	said   io.Reader
+	closed chan struct{}
 }
 
-func (r recording) Read(into []byte) (int, error)  { return r.said.Read(into) }
-func (recording) Write(data []byte) (int, error)   { return len(data), nil }
-func (recording) Close() error                     { return nil }
-func (recording) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
-func (recording) LocalAddr() net.Addr              { return &net.TCPAddr{} }
-func (recording) SetReadDeadline(time.Time) error  { return nil }
-func (recording) SetWriteDeadline(time.Time) error { return nil }
+var proxy = netip.MustParseAddrPort("127.0.0.1:1")
+
+func (r recording) Read(into []byte) (int, error) { return r.said.Read(into) }
+func (recording) Write(data []byte) (int, error)  { return len(data), nil }
+func (r recording) Close() error                  { close(r.closed); return nil }
+func (recording) RemoteAddr() net.Addr            { return net.TCPAddrFromAddrPort(proxy) }
 
 func describe(r *http.Request) (request string, whole bool) {
 	body, err := io.ReadAll(r.Body)
@@ -68,20 +68,31 @@ func FuzzRequestsAreCutWhereNetHTTPWouldCutThem(f *testing.F) {
 		"HEAD / HTTP/1.1\r\nHost: r1\r\nContent-Length: 2\r\n\r\n{}",
 	} {
 		f.Add([]byte(first + post("money") + get("/b")))
+		f.Add([]byte(first))
 	}
 	var ours []string
-	s := New(Config{Cores: schedule.NewTurns(1), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	batcher := batcherFunc(func(r *Request, call Call) func() {
+		if _, err := url.ParseRequestURI(string(r.Target)); err != nil {
+			return nil
+		}
+		ours = append(ours, fmt.Sprintf("%s %s %q", r.Method, r.Target, r.Body))
+		return func() { call.Answer(http.StatusOK, nil, nil) }
+	})
+	s := New(Config{Cores: schedule.NewTurns(1), Batcher: batcher, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if request, whole := describe(r); whole {
 			ours = append(ours, request)
 		}
 	})})
 	defer s.Shutdown(f.Context())
+	listener := newDoorway()
+	go s.Serve(FromProxies(listener, []netip.Addr{proxy.Addr()}))
 	f.Fuzz(func(t *testing.T, arrived []byte) {
 		ours = nil
-		c := s.newConn(recording{said: bytes.NewReader(arrived)}, fair.Host{})
-		defer c.Close()
-		c.visit = visit{Conn: c.Conn, conn: c, requests: regular}
-		_ = s.http1.ServeConn(&c.visit) // What counts is what reached the Handler.
+		header := strings.NewReader("PROXY TCP4 192.0.2.7 192.0.2.1 5555 443\r\n")
+		client := recording{said: io.MultiReader(header, bytes.NewReader(arrived)), closed: make(chan struct{})}
+		listener.conns <- client
+		<-client.closed
+		eventually(t, "the last request to end", func() bool { return s.Usage().Connections == 0 })
 		theirs := cutByNetHTTP(arrived)
 		if both := min(len(ours), len(theirs)); !slices.Equal(ours[:both], theirs[:both]) {
 			t.Errorf("got  %q\nwant %q", ours, theirs)

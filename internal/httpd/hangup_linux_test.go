@@ -29,7 +29,7 @@ func TestWorkThatTakesTurnsEndsWhenItsCallerHangsUp(t *testing.T) {
 func TestAClientThatClosesOnlyItsSendingHalfIsAnswered(t *testing.T) {
 	p := serve(t, 8, func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*conn)
-		eventually(t, "its half to close", func() bool { return hasHungUp(c.Conn) })
+		eventually(t, "its half to close", c.hasGivenUp)
 		select {
 		case <-r.Context().Done():
 		case <-time.After(200 * time.Millisecond): // A slow machine can only miss a fault here.

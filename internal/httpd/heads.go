@@ -18,9 +18,13 @@ const maxFields = 100
 
 func forget(head *fasthttp.RequestHeader) { *head = fasthttp.RequestHeader{} }
 
+func hasManyFields(head *fasthttp.RequestHeader) bool {
+	return bytes.Count(head.RawHeaders(), []byte("\n")) > maxFields
+}
+
 // limitFields turns a head with too many into one that is refused at once.
 func limitFields(head *fasthttp.RequestHeader) (unchanged fasthttp.RequestConfig) {
-	if bytes.Count(head.RawHeaders(), []byte("\n")) > maxFields {
+	if hasManyFields(head) {
 		forget(head)
 		head.SetRequestURI("no target")
 		head.SetConnectionClose()

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"time"
 )
 
 // maxStreams is for one connection, and fits within maxBusy.
@@ -34,11 +33,12 @@ func (s *Server) newHTTP2() *http.Server {
 // serveStream counts a request until its stream has ended. That is after the
 // Handler has returned, when the client has taken the last frame.
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
-	from := r.Context().Value(connKey{}).(*conn)
-	from.frames.arrive()
-	from.touch()
-	defer afterStream(w, from.frames.depart)
-	r.Body = &countedBody{r.Body, from.frames, r.Context()}
+	from, _ := connOf(r.Context())
+	frames := from.lease.frames
+	frames.arrive()
+	frames.touch()
+	defer afterStream(w, frames.depart)
+	r.Body = &countedBody{r.Body, frames, r.Context()}
 	counted := &countedWriter{w, from, r.Body}
 	s.config.Handler.ServeHTTP(counted, r)
 	counted.FlushError() // That lets go of the body, which would otherwise wait with the answer.
@@ -53,15 +53,17 @@ func afterStream(w http.ResponseWriter, ended func()) {
 	}()
 }
 
+// giveToHTTP2 lends a connection for good. It needs the lock.
 func (c *conn) giveToHTTP2() {
-	c.ignoreShutdown() // net/http says goodbye itself, and must go on reading until then.
-	c.SetDeadline(time.Time{})
-	c.frames = newFrames(c)
-	select {
-	case c.server.toHTTP2.conns <- c.frames:
-	case <-c.server.closing.Done():
-		c.Close()
-	}
+	s, l := c.loop.server, c.newLease(http2Bytes)
+	l.frames = newFrames(l)
+	go func() {
+		select {
+		case s.toHTTP2.conns <- l.frames:
+		case <-s.closing.Done():
+			l.frames.Close()
+		}
+	}()
 }
 
 // A countedBody tells its connection what is read after its stream has ended.

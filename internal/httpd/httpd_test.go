@@ -20,11 +20,15 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-const hedgeName = "tried-2.node3.skerry.test"
+// A hedge has tried a node that is there.
+const hedgeName = "tried-1.node3.skerry.test"
 
-func triedOf(hello []byte) door.Nodes {
-	return door.Tried(hello, []byte("node3.skerry.test"), func(id uint64) door.Nodes { return 1 << id })
+func triedIn(hello []byte) door.Nodes {
+	return door.Tried(hello, []byte("node3.skerry.test"), func(id uint64) door.Nodes { return 1 << (id - 1) })
 }
+
+// regular is more requests than a phone makes.
+const regular = 8
 
 // A pair is one handler behind a Server and behind net/http.
 type pair struct {
@@ -34,14 +38,17 @@ type pair struct {
 }
 
 func serve(t testing.TB, connections int, handler http.HandlerFunc) pair {
-	standard := httptest.NewUnstartedServer(handler)
+	return serveWith(t, Config{Connections: connections, Handler: handler})
+}
+
+func serveWith(t testing.TB, config Config) pair {
+	standard := httptest.NewUnstartedServer(config.Handler)
 	standard.Config.ErrorLog = log.New(io.Discard, "", 0)
 	standard.StartTLS()
 	t.Cleanup(standard.Close)
-	s := New(Config{
-		Handler: handler, Cores: schedule.NewTurns(1), Connections: connections, Tried: triedOf,
-		Certificate: func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil },
-	})
+	config.Cores, config.Tried = schedule.NewTurns(1), triedIn
+	config.Certificate = func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil }
+	s := New(config)
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -49,6 +56,32 @@ func serve(t testing.TB, connections int, handler http.HandlerFunc) pair {
 	go s.Serve(listener)
 	t.Cleanup(func() { s.Shutdown(t.Context()) }) // That context has ended, so it waits for nobody.
 	return pair{s, t, listener.Addr().String(), standard.Listener.Addr().String()}
+}
+
+// A doorway is a listener whose connections a test makes itself. They take the portable way.
+type doorway struct {
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func newDoorway() doorway { return doorway{make(chan net.Conn, 1), make(chan struct{})} }
+
+func (d doorway) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.conns:
+		return conn, nil
+	case <-d.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (d doorway) Close() error   { close(d.closed); return nil }
+func (d doorway) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (p pair) accept(conn net.Conn) {
+	d := newDoorway()
+	d.conns <- conn
+	go p.Serve(d)
 }
 
 // A phone is one connection, written to by hand.
@@ -138,7 +171,27 @@ func echo(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestARequestMeansWhatItDoesToNetHTTPWhateverCameBefore(t *testing.T) {
-	p := serve(t, 0, echo)
+	inEveryWay(t, wantNetHTTPsMeanings)
+}
+
+// inEveryWay runs a test of echo through the Handler alone, with a Batcher, and on the portable source.
+func inEveryWay(t *testing.T, test func(*testing.T, pair)) {
+	batched := Config{Handler: http.HandlerFunc(echo), Batcher: batcherFunc(echoPayments)}
+	t.Run("handler", func(t *testing.T) { test(t, serve(t, 0, echo)) })
+	t.Run("batcher", func(t *testing.T) { test(t, serveWith(t, batched)) })
+	t.Run("portable", func(t *testing.T) {
+		p := serveWith(t, batched)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go p.Serve(struct{ net.Listener }{listener})
+		p.ours = listener.Addr().String()
+		test(t, p)
+	})
+}
+
+func wantNetHTTPsMeanings(t *testing.T, p pair) {
 	plain, large := post("money"), post(strings.Repeat("x", 50000))
 	const chunked = "POST /pay HTTP/1.1\r\nHost: r1\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nmoney\r\n0\r\n\r\n"
 	for name, c := range map[string]struct {
@@ -181,7 +234,10 @@ func TestARequestMeansWhatItDoesToNetHTTPWhateverCameBefore(t *testing.T) {
 }
 
 func TestARequestThatCouldBeReadInTwoWaysNeverReachesTheHandler(t *testing.T) {
-	p := serve(t, 0, echo)
+	inEveryWay(t, wantAmbiguityRefused)
+}
+
+func wantAmbiguityRefused(t *testing.T, p pair) {
 	for name, request := range map[string]string{
 		"two lengths":   post("money", "Content-Length: 1"),
 		"a spaced name": post("money", "Transfer-Encoding : chunked"),
@@ -210,7 +266,10 @@ func TestAPanicInAFeedEndsOnlyItsConnection(t *testing.T) {
 }
 
 func TestABodyThatIsCutShortIsNotTakenForWhole(t *testing.T) {
-	p := serve(t, 0, echo)
+	inEveryWay(t, wantCutBodiesKnown)
+}
+
+func wantCutBodiesKnown(t *testing.T, p pair) {
 	for _, request := range []string{
 		post("money"), post(strings.Repeat("x", 50000)),
 		"POST /pay HTTP/1.1\r\nHost: r1\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nmoney\r\n0",

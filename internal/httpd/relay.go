@@ -20,9 +20,11 @@ const streamPatience = 5 * time.Second
 func (s *Server) Batch(w http.ResponseWriter, r *http.Request, body []byte) bool {
 	call := &relay{ctx: r.Context(), changed: make(chan struct{}, 1)}
 	request := &Request{Method: r.Method, Target: []byte(r.URL.RequestURI()), Body: body, fields: headerFields(r.Header)}
-	if !s.takeRelayed(request, call) {
+	from, _ := connOf(r.Context())
+	if !s.take(request, call, from) {
 		return false
 	}
+	s.flush()
 	<-call.changed
 	for line := range strings.Lines(call.header) {
 		name, value, _ := strings.Cut(line, ":")
@@ -35,16 +37,6 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, body []byte) bool
 	w.WriteHeader(call.status)
 	w.Write(call.unsent)
 	return true
-}
-
-func (s *Server) takeRelayed(request *Request, call Call) bool {
-	s.batching.Lock()
-	defer s.batching.Unlock()
-	taken := s.config.Batcher.Take(request, call)
-	if taken {
-		s.config.Batcher.Flush()
-	}
-	return taken
 }
 
 type headerFields http.Header

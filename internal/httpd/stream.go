@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strconv"
-	"sync"
 	"time"
 )
 
@@ -23,10 +21,10 @@ func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
 		e.beginStream().detached = follow
 		return
 	}
-	c := r.Context().Value(connKey{}).(*conn)
+	c, _ := connOf(r.Context())
 	controller := http.NewResponseController(w)
 	follow(r.Context(), func(data []byte, timeout time.Duration) error {
-		c.touch()
+		c.lease.touch()
 		controller.SetWriteDeadline(time.Now().Add(timeout))
 		if _, err := w.Write(data); err != nil {
 			return err
@@ -37,7 +35,7 @@ func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
 
 // A stream is an HTTP/1.1 answer of unknown length, and its connection's last.
 type stream struct {
-	conn *conn
+	lease *lease
 	// head goes with the first piece.
 	head     []byte
 	chunked  bool // unless the client speaks HTTP/1.0
@@ -46,7 +44,7 @@ type stream struct {
 
 func (e *exchange) beginStream() *stream {
 	e.copyHead()
-	s := &stream{conn: e.visit.conn, chunked: e.fast.Request.Header.IsHTTP11()}
+	s := &stream{lease: e.visit.lease, chunked: e.fast.Request.Header.IsHTTP11()}
 	head := &e.fast.Response.Header
 	head.SetContentLength(untilClosed)
 	if s.chunked {
@@ -59,47 +57,52 @@ func (e *exchange) beginStream() *stream {
 }
 
 func (s *stream) follow() {
-	defer s.conn.Close()
+	c := s.lease.conn
+	defer s.lease.Close()
 	defer func() {
 		if cause := recover(); cause != nil {
-			s.conn.abort(cause)
+			c.abort(cause)
 		}
 	}()
-	s.conn.server.connections.Pin(s.conn.permit, s.conn.server.mostPinned)
-	if parker := s.conn.parker; parker != nil {
-		parker.OnHangUp(s.conn.drop) // Otherwise it takes two writes to find out.
-	}
-	s.detached(s.conn.ctx, func(data []byte, timeout time.Duration) error {
-		s.conn.SetWriteDeadline(time.Now().Add(timeout))
+	s.lease.detach()
+	s.detached(c.ctx, func(data []byte, timeout time.Duration) error {
+		s.lease.SetWriteDeadline(time.Now().Add(timeout))
 		return s.send(data)
 	})
 	s.finish()
 }
 
-var pieces = sync.Pool{New: func() any { return new([]byte) }}
+func (l *lease) detach() {
+	c := l.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.isDetached = true
+	c.beginStream()
+}
+
+// beginStream keeps a connection from being evicted for a newcomer.
+func (c *conn) beginStream() {
+	c.loop.server.connections.Pin(c.permit, c.loop.server.mostPinned)
+	if c.hungUp {
+		c.heedHangUp()
+	}
+}
 
 // send makes one write of a piece and its framing.
 func (s *stream) send(data []byte) error {
-	buffer := pieces.Get().(*[]byte)
-	defer pieces.Put(buffer)
-	piece := append((*buffer)[:0], s.takeHead()...)
-	if s.chunked && len(data) > 0 {
-		piece = strconv.AppendInt(piece, int64(len(data)), 16)
-		piece = append(piece, "\r\n"...)
-		piece = append(piece, data...)
-		piece = append(piece, "\r\n"...)
-	} else {
-		piece = append(piece, data...)
+	text := newPiece().add(s.takeHead())
+	defer text.recycle()
+	if s.chunked {
+		return s.write(text.addChunk(data).bytes)
 	}
-	*buffer = piece
-	return s.write(piece)
+	return s.write(text.add(data).bytes)
 }
 
-// finish tells the client that the answer is whole. After a failed write, TLS writes no more.
+// finish tells the client that the answer is whole. After a failed write, the lease writes no more.
 func (s *stream) finish() {
 	last := s.takeHead()
 	if s.chunked {
-		last = append(last, "0\r\n\r\n"...)
+		last = append(last, lastChunk...)
 	}
 	_ = s.write(last) // Nobody is left to tell.
 }
@@ -111,8 +114,7 @@ func (s *stream) takeHead() []byte {
 }
 
 func (s *stream) write(piece []byte) error {
-	c := s.conn
-	c.touch()
-	_, err := c.whileUnsent(piece, c.tls.Write)
+	s.lease.touch()
+	_, err := s.lease.conn.whileUnsent(piece, s.lease.Write)
 	return err
 }

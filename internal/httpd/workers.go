@@ -7,8 +7,8 @@ import (
 
 const maxIdleWorkers = 128
 
-// workers are goroutines whose stacks have grown already. A handshake would double a
-// new one's five times, and copy it each time. The last to fall idle is the first to be
+// workers are goroutines whose stacks have grown already. A request would double a
+// new one's several times, and copy it each time. The last to fall idle is the first to be
 // used, since its stack is still in the processor's cache.
 type workers struct {
 	mu     sync.Mutex

@@ -21,27 +21,48 @@ const (
 
 type yielder struct{}
 
-// charge is for whoever reads the connection, so that nothing more is read while it waits.
+func (c *conn) isOverdrawn() bool { return c.owed.Load() > allowance && !c.exempt.Load() }
+
+// charge is for a goroutine that reads the connection, so that nothing more is read while it waits. It must not hold the lock.
 func (c *conn) charge(cost int) {
-	if c.owed.Add(int64(cost)) <= allowance || c.exempt.Load() {
+	if c.owed.Add(int64(cost)); !c.isOverdrawn() {
 		return
 	}
 	c.owed.Add(-allowance)
 	job := schedule.Job{Class: schedule.Read, Sender: schedule.Sender{Group: c.host, Member: yielder{}}}
 	// The turn lasts until all else that can run has done so. It fails only if the connection has ended.
-	_ = c.server.config.Cores.Do(c.ctx, job, runtime.Gosched)
+	_ = c.loop.server.config.Cores.Do(c.ctx, job, runtime.Gosched)
+}
+
+// yield is charge for the loop, which leaves the connection alone until it has had its turn.
+func (c *conn) yield() {
+	was := c.state
+	c.state = yielding
+	c.context()
+	c.weigh()
+	go func() {
+		c.charge(0)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.state == yielding {
+			c.state = was
+			c.loop.post(c)
+		}
+	}()
 }
 
 // Refund gives a connection back the cost of a request, whose sender has paid in some other way.
 func Refund(ctx context.Context) {
-	if c, ok := ctx.Value(connKey{}).(*conn); ok {
-		c.owed.Add(-2 * requestCost) // That covers its bytes too.
+	if c, ok := connOf(ctx); ok {
+		c.refund()
 	}
 }
 
+func (c *conn) refund() { c.owed.Add(-2 * requestCost) } // That covers its bytes too.
+
 // Exempt frees a connection from yielding.
 func Exempt(ctx context.Context) {
-	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+	if c, ok := connOf(ctx); ok {
 		c.exempt.Store(true)
 	}
 }
@@ -49,6 +70,8 @@ func Exempt(ctx context.Context) {
 // ClaimUrgency reports whether a request may go ahead of handshakes. Only a connection's
 // first two claims succeed, so that it gains little more than its own handshake waited for.
 func ClaimUrgency(ctx context.Context) bool {
-	c, ok := ctx.Value(connKey{}).(*conn)
-	return ok && c.urgencies.Add(1) <= 2
+	c, ok := connOf(ctx)
+	return ok && c.claimUrgency()
 }
+
+func (c *conn) claimUrgency() bool { return c.urgencies.Add(1) <= 2 }

@@ -2,36 +2,31 @@ package poller
 
 import (
 	"os"
+	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// yieldEvery makes the few system calls of a yield a small part of the work between two.
-const yieldEvery = time.Millisecond
-
 var yielding struct {
 	sync.Mutex
 	bell *os.File
-	last time.Time
 }
 
 // Yield lets Go look at the network, which it does only when nothing can run, or else after 10 ms.
 // So work that is always ready adds that much to each round trip of all other work, unless it calls
-// this. It returns at once if another caller is yielding, or has just done so.
+// this. It costs a few system calls. If another caller is yielding, it only lets other goroutines run.
 func Yield() {
 	y := &yielding
 	if !y.TryLock() {
+		runtime.Gosched()
 		return
 	}
 	defer y.Unlock()
-	if time.Since(y.last) < yieldEvery {
-		return
-	}
 	if y.bell == nil {
 		fd, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 		if err != nil {
+			runtime.Gosched()
 			return
 		}
 		y.bell = os.NewFile(uintptr(fd), "yield")
@@ -42,9 +37,7 @@ func Yield() {
 		if rung {
 			return true
 		}
-		_, err := unix.Write(int(fd), []byte{1, 0, 0, 0, 0, 0, 0, 0})
 		rung = true
-		return err != nil
+		return ring(int(fd)) != nil
 	})
-	y.last = time.Now()
 }

@@ -12,7 +12,12 @@ type Host netip.Prefix
 // HostOf returns the host at the other end of a connection.
 func HostOf(conn net.Conn) Host {
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
-	address := remote.AddrPort().Addr().Unmap()
+	return HostAt(remote.AddrPort().Addr())
+}
+
+// HostAt returns the host that has an address.
+func HostAt(address netip.Addr) Host {
+	address = address.Unmap()
 	network, _ := address.Prefix(min(address.BitLen(), 64))
 	return Host(network)
 }

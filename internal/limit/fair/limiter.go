@@ -112,6 +112,13 @@ func (l *Limiter[Caller]) Touch(p *Permit[Caller]) {
 // before any that is in use, however much another caller holds.
 func (l *Limiter[Caller]) Retire(p *Permit[Caller]) { l.demote(p, retiredRank) }
 
+// HasRetired reports whether the next permit to be evicted is a retired one.
+func (l *Limiter[Caller]) HasRetired() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.holdings) > 0 && l.ranking.top().stillest().isRetired()
+}
+
 // Sideline has a permit go before those in use by its caller, or by one who holds as much, until
 // it is touched. Sidelined permits go oldest first.
 func (l *Limiter[Caller]) Sideline(p *Permit[Caller]) { l.demote(p, sidelinedRank) }

@@ -1,0 +1,154 @@
+package httpd
+
+import (
+	"sync"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/httpd/door"
+	"kestrelsound.coop/islandline/internal/httpd/poller"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
+)
+
+const (
+	// dialsPerGreeter take about a millisecond. Fewer are not worth waking another thread for.
+	dialsPerGreeter = 4
+	// yieldEvery makes the few system calls of a yield a small part of the work between two.
+	yieldEvery = time.Millisecond
+	// A client seldom hangs up sooner than impatience, so until then it is not worth asking the kernel.
+	impatience = time.Second
+	// attendEvery is how late the door may learn of the time and of absences, while dials wait and none comes.
+	attendEvery = 100 * time.Millisecond
+)
+
+// dials are the connections that wait for their handshakes. Greeters take them from the door, one for each
+// core at most, and make each handshake in a turn. So the loop waits for no turn, and handshakes use every core.
+type dials struct {
+	server *Server
+	cores  int
+	now    func() time.Duration
+
+	mu       sync.Mutex
+	door     *door.Door[dial]
+	greeters int
+	timer    *time.Timer
+	refused  uint64
+}
+
+type dial struct {
+	conn *conn
+	// came is when its hello did, and added when the loop found it.
+	came, added time.Duration
+}
+
+func newDials(s *Server) *dials {
+	d := &dials{server: s, cores: schedule.Cores(), door: door.New[dial]()}
+	d.now = func() time.Duration { return time.Duration(s.table.now()) }
+	d.timer = time.AfterFunc(time.Hour, d.attend)
+	d.timer.Stop()
+	return d
+}
+
+// add must be followed by attend.
+func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial] {
+	config := &d.server.config
+	tried, absent := config.Tried(hello), config.Absent()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	d.door.SetAbsent(absent)
+	return d.door.Add(dial{c, now - waited, now}, c.host, tried, now-waited, now)
+}
+
+func (d *dials) remove(dial *door.Dial[dial]) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.door.Remove(dial)
+}
+
+// makeRoom gives up the dial that is worth least, if one is spare, or if dials have over an eighth of the connections.
+func (d *dials) makeRoom() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if dials := d.door.Len(); dials > d.door.Needed() || int64(dials) > d.server.mostConnections/8 {
+		dial, _ := d.door.Evict()
+		d.refuse(dial.conn)
+	}
+}
+
+func (d *dials) refuse(c *conn) {
+	d.refused++
+	d.server.connections.Leave(c.permit)
+	c.drop()
+}
+
+// attend closes the dials that have expired, and sends greeters to the rest.
+func (d *dials) attend() {
+	absent := d.server.config.Absent()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.door.SetAbsent(absent)
+	now := d.now()
+	for dial, ok := d.door.Expired(now); ok; dial, ok = d.door.Expired(now) {
+		d.refuse(dial.conn)
+	}
+	for ; d.greeters < min(d.cores, (d.door.Len()+dialsPerGreeter-1)/dialsPerGreeter); d.greeters++ {
+		d.server.workers.run(d.greetAll)
+	}
+	if d.door.Len() > 0 {
+		d.timer.Reset(attendEvery)
+	}
+}
+
+// greetAll lets all else run now and then. What connections have been let in to do waits in Go's
+// scheduler, where no queue of ours sees it, and this is its backpressure.
+func (d *dials) greetAll() {
+	yielded := d.now()
+	for {
+		dial, isUrgent, ok := d.next()
+		if !ok {
+			return
+		}
+		d.greet(dial)
+		if worked := d.now() - yielded; d.hasMore() && (worked > yieldEvery || !isUrgent) {
+			poller.Yield()
+			yielded = d.now()
+		}
+	}
+}
+
+// next dismisses the greeter if there is no dial for it.
+func (d *dials) next() (next dial, isUrgent, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	isUrgent = d.door.Fresh() > 0
+	if next, ok = d.door.Next(d.now()); !ok {
+		d.greeters--
+	}
+	return next, isUrgent, ok
+}
+
+func (d *dials) hasMore() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.door.Len() > 0
+}
+
+func (d *dials) greet(dial dial) {
+	s, c := d.server, dial.conn
+	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Waited: d.now() - dial.added}
+	if d.now()-dial.came > impatience && c.hasGivenUp() || s.config.Cores.Do(s.closing, job, c.shakeHands) != nil {
+		c.drop()
+	}
+}
+
+func (c *conn) hasGivenUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isShut() || c.socket.HasHungUp()
+}
+
+func (d *dials) usage() (needed, others int, refused uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.door.Needed(), d.door.Len() - d.door.Needed(), d.refused
+}
