@@ -3,73 +3,100 @@ package api
 import (
 	"context"
 	"slices"
-	"sync"
 
-	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-// sharedTurn is the sender of the work that a company does in one turn. Its callers have each paid for a handshake.
+// sharedTurn is the sender of the work that a company does in one turn.
 type sharedTurn struct{}
 
-// read answers a beat's scans, and opens its feeds.
+// urgentTurn is for a connection's first scans and the pass of its feed.
+var urgentTurn = schedule.Job{Class: schedule.Payment, Sender: schedule.Sender{Group: sharedTurn{}}}
+
+// read answers a beat's reads, and opens its feeds. Those that may not go ahead of
+// handshakes keep company only with their own sender's, and wait in his line.
 func (m *members) read(ctx context.Context, calls []*call) {
-	calls = slices.DeleteFunc(calls, func(c *call) bool { return !m.keepsCompany(c) })
-	var scans, feeds []*call
-	err := m.inSharedTurn(ctx, calls, func() {
+	var others map[schedule.Sender][]*call
+	calls = slices.DeleteFunc(calls, func(c *call) bool {
+		if err := m.readPass(c); err != nil {
+			m.refuse(c, err)
+			return true
+		}
+		if !c.needsFirstTurn() || c.claimsUrgency() {
+			return false
+		}
+		if others == nil {
+			others = map[schedule.Sender][]*call{}
+		}
+		others[c.sender()] = append(others[c.sender()], c)
+		return true
+	})
+	for sender, company := range others {
+		m.start(company, func(ctx context.Context, calls []*call) {
+			m.readInTurn(ctx, schedule.Job{Class: schedule.Read, Sender: sender}, calls)
+		})
+	}
+	m.readInTurn(ctx, urgentTurn, calls)
+}
+
+func (m *members) readPass(c *call) (err error) {
+	if err = m.begin(c); err == nil {
+		c.shown, err = m.server.readPass(orPassIn(c.query, c.authorization), c.route.access)
+	}
+	return err
+}
+
+func (c *call) needsFirstTurn() bool { return c.route.isScan() || c.shown.isUnopened() }
+
+// claimsUrgency succeeds only for a connection's first few, or one stranger
+// could ask all day and leave handshakes a fifth of the cores.
+func (c *call) claimsUrgency() bool {
+	urgent := c.route.view == nil && c.client.ClaimUrgency()
+	if urgent {
+		c.class = schedule.Payment
+	}
+	return urgent
+}
+
+// sender names no key until its pass is known to be genuine.
+func (c *call) sender() schedule.Sender {
+	stranger := caller{host: c.host}
+	if c.shown != nil && c.shown.genuine {
+		stranger.pass = c.shown.Pass
+	}
+	return stranger.job(schedule.Read).Sender
+}
+
+// readInTurn checks passes and answers scans in one turn. The other calls then need the books.
+func (m *members) readInTurn(ctx context.Context, job schedule.Job, calls []*call) {
+	var settled, viewers []*call
+	sort := func() {
 		m.openPasses(calls)
 		for _, c := range calls {
 			switch c.err = m.look(c); {
 			case c.err == errWouldWait:
-				m.leave(c, m.readAlone)
-			case c.feed != nil:
-				feeds = append(feeds, c)
+				m.leave(c, m.scanAlone)
+			case c.err == nil && !c.route.isScan():
+				viewers = append(viewers, c)
 			default:
-				scans = append(scans, c)
+				settled = append(settled, c)
 			}
 		}
-	})
-	switch {
-	case err != nil:
+	}
+	if !slices.ContainsFunc(calls, (*call).needsFirstTurn) {
+		sort()
+	} else if m.server.cores.Do(ctx, job, sort) != nil {
 		m.refuseAll(calls, errBusy)
-	case len(scans) == 0 && len(feeds) > 0:
-		m.openFeeds(ctx, feeds)
-	case len(feeds) > 0:
-		m.start(feeds, m.openFeeds)
-		fallthrough
-	default:
-		m.settle(ctx, scans)
-	}
-}
-
-// keepsCompany answers a call or sends it on alone, unless it may stay. Only a connection's first
-// claims may go ahead of handshakes, or one stranger could ask all day and leave those a fifth of the cores.
-func (m *members) keepsCompany(c *call) bool {
-	err := m.begin(c)
-	if err == nil {
-		c.shown, err = m.server.readPass(orPassIn(c.query, c.authorization), c.route.access)
 	}
 	switch {
-	case err != nil:
-		m.refuse(c, err)
-		return false
-	case c.needsSharedTurn() && !c.client.ClaimUrgency():
-		m.leave(c, m.readAlone)
-		return false
-	case c.route.room == nil:
-		c.class = schedule.Payment
+	case len(settled) > 0 && len(viewers) > 0:
+		m.start(viewers, m.view)
+		m.settle(ctx, settled)
+	case len(settled) > 0:
+		m.settle(ctx, settled)
+	case len(viewers) > 0:
+		m.view(ctx, viewers)
 	}
-	return true
-}
-
-func (c *call) needsSharedTurn() bool { return c.route.room == nil || c.shown.isUnopened() }
-
-func (m *members) inSharedTurn(ctx context.Context, calls []*call, work func()) error {
-	if !slices.ContainsFunc(calls, (*call).needsSharedTurn) {
-		work()
-		return nil
-	}
-	return m.server.cores.Do(ctx, schedule.Job{Class: schedule.Payment, Sender: schedule.Sender{Group: sharedTurn{}}}, work)
 }
 
 func (m *members) openPasses(calls []*call) {
@@ -82,88 +109,23 @@ func (m *members) openPasses(calls []*call) {
 	m.server.passes.openAll(unopened)
 }
 
-func (m *members) readAlone(c *call) {
+func (m *members) scanAlone(c *call) {
 	c.keepsCore = true
-	if c.err = m.server.openInTurn(c, c.shown); c.err == nil {
-		c.err = m.look(c)
-	}
+	c.err = m.scan(c)
 	leaveCore(c)
-	if c.feed != nil {
-		m.openFeeds(c.Context, []*call{c})
-	} else {
-		m.settle(c.Context, []*call{c})
-	}
+	m.settle(c.Context, []*call{c})
 }
 
-// look judges a call's pass, which has been opened. It then does all of a scan, and finds what feed is wanted.
+// look judges a call's pass, which has been opened. It then does all of a scan, or finds what feed is wanted.
 func (m *members) look(c *call) (err error) {
-	if c.pass, err = m.server.judgePass(c.shown, c.route.access); err != nil {
+	c.pass, err = m.server.judgePass(c.shown, c.route.access)
+	switch {
+	case err != nil:
 		return err
-	}
-	if c.route.room == nil {
+	case c.route.isScan():
 		return m.scan(c)
+	case c.route.room != nil:
+		return m.askForFeed(c)
 	}
-	return m.askForFeed(c)
-}
-
-// openFeeds shares one barrier. Each feed then reads in its own caller's turn, since that may
-// take a disk, and those that have had theirs do not wait for the rest.
-func (m *members) openFeeds(ctx context.Context, calls []*call) {
-	if err := m.server.awaitCatchUp(ctx); err != nil {
-		m.refuseAll(calls, err)
-		return
-	}
-	jobs := make([]schedule.Job, len(calls))
-	for i, c := range calls {
-		jobs[i], c.inCompany = c.job(schedule.Read), true
-	}
-	var mu sync.Mutex
-	var opened []*call
-	m.server.cores.DoEach(ctx, jobs, func(i int, err error) {
-		c := calls[i]
-		if c.err = errBusy; err == nil && c.client.Flow() != httpd.Gone {
-			c.err = m.server.survive(func() error { return c.feed.open(c) })
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		opened = append(opened, c)
-	}, func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if len(opened) > 0 {
-			m.start(opened, m.settle)
-		}
-		opened = nil
-	})
-}
-
-// settle answers reads, once they are seconded.
-func (m *members) settle(ctx context.Context, calls []*call) {
-	secondAll(ctx, m.node, calls, func(c *call) { c.err = errUnavailable })
-	h := m.newHead()
-	defer h.recycle()
-	for _, c := range calls {
-		if c.feed != nil {
-			m.beginStream(h, c)
-		} else if c.err == nil {
-			c.answer(h, readFields, c.body)
-		}
-		if c.err != nil {
-			m.refuse(c, c.err)
-		}
-	}
-}
-
-// beginStream closes the feed instead if the call has an error, or gets one.
-func (m *members) beginStream(h *head, c *call) {
-	f := c.feed
-	if c.err == nil {
-		m.server.heartbeats.confirm()
-		c.err = f.takePermit()
-	}
-	if c.err != nil || c.answered.Swap(true) {
-		f.close()
-		return
-	}
-	f.start(h.of(c, feedFields))
+	return nil
 }

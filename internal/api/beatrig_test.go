@@ -32,11 +32,14 @@ type phone struct {
 	flow    httpd.Flow
 	wake    func()
 	ended   bool
+	// isOld is set if its connection has used up its claims to urgency.
+	isOld bool
+	host  fair.Host
 }
 
-func (*phone) Host() fair.Host          { return fair.Host{} }
+func (p *phone) Host() fair.Host        { return p.host }
 func (*phone) Context() context.Context { return context.Background() }
-func (*phone) ClaimUrgency() bool       { return true }
+func (p *phone) ClaimUrgency() bool     { return !p.isOld }
 func (*phone) ExpectNoMore()            {}
 func (*phone) Refund()                  {}
 func (p *phone) Flow() httpd.Flow       { return p.Send(nil) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/api"
 	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/limit/fair"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
@@ -21,23 +23,23 @@ import (
 
 func TestABeatsRequestsShareOneSubmissionAndOneBarrier(t *testing.T) {
 	r := start(t)
-	spy := r.spyOnFirst()
+	spy, passes := r.spyOnFirst(), map[charter.AccountID]string{alice: r.pass(r.Member(alice)), bob: r.pass(r.Member(bob)), carol: r.pass(r.Member(carol))}
 	nodetest.Eventually(t, "a beat that shares them", func(context.Context) bool {
 		spy.reset()
 		var offers []api.Offer
-		for _, who := range []charter.AccountID{alice, bob, carol} {
-			pass := r.pass(r.Member(who))
+		for who, pass := range passes { // From the second attempt on, the node knows them.
 			offers = append(offers, r.scanOffer(dave, pass), r.orderOffer(who, order.Pay{To: r.at(dave), Amount: 1}, pass), r.feedOffer(who, "live", pass))
+			offers = append(offers, api.Offer{Line: "GET /v1/accounts/" + r.address(who) + "?pass=" + pass})
 		}
 		phones := r.beat(offers...)
 		if !r.await(phones...) {
 			return false
 		}
 		for i, p := range phones {
-			if !p.shows([]string{`"state":"open"`, `"balance"`, "event: account"}[i%3]) {
+			if !p.shows([]string{`"state":"open"`, `"balance"`, "event: account", `"pending"`}[i%4]) {
 				t.Fatalf("%s was answered %s", offers[i].Line, p.code())
 			}
-			if i%3 == 2 {
+			if i%4 == 2 {
 				p.setFlow(httpd.Gone)
 			}
 		}
@@ -62,6 +64,27 @@ func TestAForgeryInABeatGainsNothingAndSpoilsNoOthersAnswer(t *testing.T) {
 		if !phones[i].shows(want) {
 			t.Errorf("request %d was not told %s, and has the code %q", i, want, phones[i].code())
 		}
+	}
+}
+
+func TestOldConnectionsNewPassesShareATurnOnlyWithTheirOwnHosts(t *testing.T) {
+	r := start(t)
+	var phones []*phone
+	var offers []api.Offer
+	for i := range 12 {
+		phones = append(phones, &phone{isOld: true, host: fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i % 3)}), 32))})
+		offers = append(offers, r.scanOffer(dave, r.forgedPass()))
+		offers[i].From = phones[i]
+	}
+	var urgent uint64
+	asReaders := r.turnsFor(schedule.Read, func() {
+		urgent = r.turnsFor(schedule.Payment, func() {
+			r.servers[1].Beat(offers...)
+			r.await(phones...)
+		})
+	})
+	if asReaders != 3 || urgent != 0 {
+		t.Errorf("three hosts had %d turns as readers, and %d ahead of handshakes", asReaders, urgent)
 	}
 }
 

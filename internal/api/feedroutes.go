@@ -102,16 +102,15 @@ func (f *feed) open(ctx context.Context) error {
 	})
 }
 
-// awaitCatchUp is catchUp with a short wait. A node is seldom behind for long, and to be
+// awaitCatchUp is catchUp with a short wait, for one who has just tried it. A node is seldom behind for long, and to be
 // sent to another would cost the client a handshake.
 func (s *Server) awaitCatchUp(ctx context.Context) error {
-	for {
-		err := s.catchUp(ctx)
-		if err == nil || ctx.Err() != nil || s.closing.Err() != nil || !s.heartbeats.inTouch() {
-			return err
+	for ctx.Err() == nil && s.closing.Err() == nil && s.heartbeats.inTouch() {
+		if time.Sleep(feedRest); s.catchUp(ctx) == nil {
+			return nil
 		}
-		time.Sleep(feedRest)
 	}
+	return errUnavailable
 }
 
 // begin checks the cursor, and makes the first piece.

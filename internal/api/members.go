@@ -19,7 +19,7 @@ import (
 // ordersAtOnce is as many as go in one proposal.
 const ordersAtOnce = 256
 
-// members answers the routes that phones and tills use: scans, lone orders and feeds. It is an
+// members answers the routes that phones and tills use: scans, lone orders, balances and feeds. It is an
 // [httpd.Batcher], and takes them a beat at a time. A beat's calls are in company: they share a goroutine,
 // a deadline, a check of passes, a submission, a barrier and a second. One that would make the
 // others wait leaves, and goes through the same steps alone. See journal/beat-of-requests.md.
@@ -35,17 +35,21 @@ type members struct {
 	reads, orders []*call
 }
 
-// A memberRoute takes an order if it has parse, and opens a feed if it has a room. Otherwise it is the scan.
+// A memberRoute takes an order if it has parse, opens a feed if it has a room, and answers
+// from the books if it has view. Otherwise it is the scan.
 type memberRoute struct {
 	route
 	maxBody int64
 	parse   func([]byte) (*order.Signed, error)
 	room    *feedRoom
+	view    func(ctx context.Context, address string) (any, error)
 
 	// Its path is prefix, or else has an address between that and suffix.
 	method, prefix, suffix string
 	hasAddress             bool
 }
+
+func (r *memberRoute) isScan() bool { return r.parse == nil && r.room == nil && r.view == nil }
 
 func newMembers(s *Server) *members {
 	m := &members{server: s, node: s.node, spawn: func(task func()) { s.http.Go(task) }}

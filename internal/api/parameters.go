@@ -12,7 +12,7 @@ import (
 // These are for the routes that read their own parameters.
 
 func addressInPath() *huma.Param {
-	return &huma.Param{Name: "address", In: "path", Required: true, Schema: &huma.Schema{Type: huma.TypeString}}
+	return &huma.Param{Name: "address", In: "path", Required: true, Example: "skerry-1042-7kq2", Schema: &huma.Schema{Type: huma.TypeString}}
 }
 
 // flagIn returns false for a parameter that is not given.

@@ -185,7 +185,7 @@ func (b treasuryBooks) Run(ctx context.Context, name, from string) (client.RunPa
 }
 
 func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
-	return b.getAccount(ctx, &b.treasury)
+	return b.getAccount(ctx, b.treasury.Address)
 }
 
 func (treasuryBooks) Replaced(context.Context) ([]payroll.Books, bool, error) { return nil, false, nil }

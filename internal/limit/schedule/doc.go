@@ -15,7 +15,8 @@
 // All work that others can ask of a node waits for a turn from one scheduler. Consensus and apply
 // take no turn, because they must keep up with the log. The classes hold this work:
 //
-//   - [Payment]: checking an order's signature, and the first two payees that a connection reads.
+//   - [Payment]: checking an order's signature, the first two payees that a connection reads, and
+//     the pass of a new connection's feed.
 //   - [Sale]: telling a till of a payment, for an account's first eight feeds of each kind.
 //   - [Handshake]: the key exchange and signature of a new connection.
 //   - [Read]: any other read.
@@ -28,5 +29,6 @@
 // waited too long is shed, and twenty times sooner once its queue has stood for a second.
 //
 // A class shares its time equally among waiting hosts, and then among a host's keys. Reads whose
-// pass is not yet checked count as one key.
+// pass is not yet checked count as one key. What a beat's requests do together in the first two
+// classes takes one turn.
 package schedule
