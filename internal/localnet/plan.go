@@ -44,6 +44,8 @@ type Plan struct {
 	// StickSync, if set, gives them too, and their syncs take so much longer.
 	StickSync time.Duration
 	Rehearsal bool
+	// DrawsNumbers has regions draw their accounts' numbers, as real ones do. Otherwise they count from 1.
+	DrawsNumbers bool
 	// Followers has the charter name a backup follower for each region, which is awaited until [Region.StartFollower].
 	// The nodes of a region that was founded without one are told to raise no alarm for that.
 	Followers bool
@@ -130,6 +132,9 @@ func (l *layout) create() (*Network, error) {
 
 		NumberedInOrder:  charter.MaxAccounts,
 		MaxOutageSeconds: l.MaxOutageSeconds,
+	}
+	if l.DrawsNumbers {
+		l.charter.NumberedInOrder = 0
 	}
 	if l.Level != charter.Level1 {
 		l.charter.Level = cmp.Or(l.Level, charter.NewestLevel)

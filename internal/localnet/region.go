@@ -2,7 +2,6 @@ package localnet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -120,7 +119,16 @@ func (r *Region) Cap(ctx context.Context, source *Region, bound charter.Amount) 
 // Populate opens an account for each key, with consecutive numbers from first,
 // and issues and pays each a balance. Nobody else may open accounts meanwhile.
 func (r *Region) Populate(ctx context.Context, keys []charter.Key, balance charter.Amount) (first charter.AccountID, err error) {
-	return r.PopulateWith(ctx, keys, balance, Past{})
+	firsts, err := r.PopulateWith(ctx, keys, balance, Past{})
+	if len(firsts) == 0 {
+		return 0, err
+	}
+	for list, first := range firsts {
+		if err == nil && first != firsts[0]+charter.AccountID(list*order.MaxList) {
+			err = fmt.Errorf("the numbers of %s's accounts do not run on, as they do only in a rehearsal's first generation", r.Name)
+		}
+	}
+	return firsts[0], err
 }
 
 // A Past is what new accounts have beside a key and a balance.
@@ -131,8 +139,8 @@ type Past struct {
 	Lines int
 }
 
-// PopulateWith is Populate for accounts that have names and histories.
-func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance charter.Amount, past Past) (first charter.AccountID, err error) {
+// PopulateWith is Populate for accounts that have names and histories. It returns the first number of each [order.MaxList].
+func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance charter.Amount, past Past) (firsts []charter.AccountID, err error) {
 	members := make([]order.Member, len(keys))
 	for i, key := range keys {
 		members[i].Key = key
@@ -142,25 +150,18 @@ func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance c
 	}
 	if balance > 0 {
 		if err := r.Issue(ctx, balance*charter.Amount(len(keys))); err != nil {
-			return 0, fmt.Errorf("issuing in %s: %w", r.Name, err)
+			return nil, fmt.Errorf("issuing in %s: %w", r.Name, err)
 		}
 	}
 	funding, ctx := errgroup.WithContext(ctx)
 	funding.SetLimit(2)
-	var next charter.AccountID
 	for batch := range slices.Chunk(members, order.MaxList) {
 		opened, err := r.open(ctx, batch)
-		if err == nil && first != 0 && opened != next {
-			err = errors.New("their numbers do not run on, as they do only in a rehearsal's first generation")
-		}
-		next = opened + charter.AccountID(len(batch))
 		if err != nil {
 			funding.Go(func() error { return fmt.Errorf("opening accounts in %s: %w", r.Name, err) })
 			break
 		}
-		if first == 0 {
-			first = opened
-		}
+		firsts = append(firsts, opened)
 		unpaid := balance
 		for left := max(past.Lines, 1); left > 0; left-- {
 			part := unpaid / charter.Amount(left)
@@ -170,7 +171,7 @@ func (r *Region) PopulateWith(ctx context.Context, keys []charter.Key, balance c
 			}
 		}
 	}
-	return first, funding.Wait()
+	return firsts, funding.Wait()
 }
 
 func (r *Region) open(ctx context.Context, members []order.Member) (first charter.AccountID, err error) {

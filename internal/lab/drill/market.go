@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/drill/load"
 	"kestrelsound.coop/islandline/internal/lab/drill/measure"
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
@@ -126,7 +125,7 @@ func (d *Drill) marketLoads(region *localnet.Region, stall record.Account, name 
 	buying.Rate, buying.For = float64(d.Scaled(marketBuyers))/marketBurst.Seconds(), marketBurst
 	buying.Retries, buying.Payee = 1.0/3, only(stall)
 	buying.Payer = func(n int) record.Account {
-		return record.Account{Region: region.ID, Account: charter.AccountID(1 + buyers[n%len(buyers)])}
+		return d.Crowd.Member(region.ID, 1+buyers[n%len(buyers)])
 	}
 	spending.Rate, spending.For = buying.Rate/buyersForEachSpend, marketBurst
 	spending.Payer, spending.MaxAmount = only(stall), usualAmount*buyersForEachSpend*5/4

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -64,6 +65,7 @@ func (d *Drill) attach(plan localnet.Plan) (err error) {
 
 func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	plan.Dir = filepath.Join(d.work, "network")
+	plan.DrawsNumbers = slices.Contains(mainJob, d.scenario) && d.scenario != "fire" && !d.Level1 // A fire's traders are counted from the first.
 	if d.Level1 {
 		plan.Level = charter.Level1
 	} else if d.Old != "" {
@@ -155,12 +157,17 @@ func (d *Drill) openAccounts(ctx context.Context, region *localnet.Region, balan
 	defer cancel()
 	var past localnet.Past
 	if d.Phones {
-		past = localnet.Past{Name: func(i int) string { return record.NameOf(charter.AccountID(1 + i)) }, Lines: screenful}
+		past = localnet.Past{Name: func(i int) string { return record.NameOf(1 + i) }, Lines: screenful}
 	}
-	if first, err := region.PopulateWith(funding, d.Crowd.Keys(region.ID), balance, past); err != nil || first != 1 {
-		return cmp.Or(err, fmt.Errorf("%s already had accounts, or draws their numbers, and a drill needs a fresh rehearsal network", region.Name))
+	firsts, err := region.PopulateWith(funding, d.Crowd.Keys(region.ID), balance, past)
+	if err != nil {
+		return err
 	}
-	opening := record.Opening{Region: region.ID, Count: count, Balance: balance}
+	opening := record.Opening{Region: region.ID, Count: count, Roll: record.NewRoll(firsts), Balance: balance}
+	if opening.Roll == nil && firsts[0] != 1 || opening.Roll != nil && d.Network != "" {
+		return fmt.Errorf("%s already had accounts, or draws their numbers, and a drill needs a fresh rehearsal network", region.Name)
+	}
+	d.Crowd.SetRoll(region.ID, opening.Roll)
 	if d.past != nil {
 		if opening.Pasts, err = d.past(ctx, region); err != nil {
 			return err
@@ -179,7 +186,7 @@ func (d *Drill) openAccounts(ctx context.Context, region *localnet.Region, balan
 	d.Record.AddIssue(record.Issue{Region: region.ID, Amount: charter.Amount(count) * balance})
 	opening.Lines = opened.Seq
 	if opening.Pasts != nil {
-		opening.Lines -= opening.Pasts[opened.Account.Account].Lines
+		opening.Lines -= opening.Pasts[opening.Roll.Place(opened.Account.Account)].Lines
 	}
 	d.Record.AddOpening(opening)
 	d.Sayf("%s has %d accounts", region.Name, count)

@@ -132,7 +132,7 @@ func UnloadFlood(ctx context.Context, options Options, flood Flood) error {
 		}
 		f := &flooding{Drill: d, region: region, harbour: d.newHarbour(region)}
 		f.failover = f.newFailover(ctx)
-		if err := f.makeBacklog(ctx, d.Crowd.Members(region.ID)); err != nil {
+		if err := f.makeBacklog(ctx); err != nil {
 			return err
 		}
 		if err := d.awaitCue(ctx, 0); err != nil {
@@ -168,6 +168,7 @@ func ReadBackRegion(ctx context.Context, options Options, shares *record.Record,
 		if err := d.Crowd.Join(region.ID, shares.Openings[at].Count, region.Treasurer); err != nil {
 			return err
 		}
+		d.Crowd.SetRoll(region.ID, shares.Openings[at].Roll)
 		d.Record.Merge(shares)
 		d.readBack(ctx)
 		own := d.Record.Record()

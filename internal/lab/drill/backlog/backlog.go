@@ -24,7 +24,11 @@ import (
 const UsualDays = 21
 
 const (
-	payers     = 45_000
+	// So many of a source's members pay, and their numbers fill the range that they were drawn from.
+	payers, payersApart = 45_000, 14_639
+	// nobody is the last number of the last generation.
+	nobody = charter.FirstDrawn - 1
+
 	meanAmount = 2_500
 
 	// The chances that an export is refused, 1% in all.
@@ -46,8 +50,6 @@ type Plan struct {
 	// Accounts is how many the destination has, and Popular ranks them.
 	Accounts int
 	Popular  func(rank int) record.Account
-	// Others bounds how many accounts it has besides, numbered after those.
-	Others int
 	// Sources, if set, keeps the backlog to so many of the absent regions.
 	Sources int
 	// Singles gives each export its own checkpoint and parcel, and a forgery.
@@ -155,7 +157,7 @@ func (s *source) trade(plan Plan, count int, now time.Time) {
 			rank = random.IntN(hotAccounts)
 		}
 		export := certificate.Export{
-			Payer: charter.AccountID(1 + random.IntN(payers)), Payee: plan.Popular(rank).Account,
+			Payer: charter.FirstDrawn + charter.AccountID(payersApart*random.IntN(payers)), Payee: plan.Popular(rank).Account,
 			Amount: 1 + charter.Amount(meanAmount*random.ExpFloat64()), Made: charter.Time(made),
 		}
 		if plan.Network.Charter.NetworkLevel() >= charter.GateExportsCarryIDs {
@@ -169,7 +171,7 @@ func (s *source) trade(plan Plan, count int, now time.Time) {
 		switch {
 		case luck < cancelChance:
 		case luck < cancelChance+unknownPayeeChance:
-			export.Payee += charter.AccountID(plan.Accounts + plan.Others)
+			export.Payee = nobody
 		case luck < cancelChance+unknownPayeeChance+lateChance:
 			export.DeliverBy = min(export.Made+24*3600*1000, charter.TimeOf(now.Add(-time.Hour)))
 		default:

@@ -63,7 +63,7 @@ func (m *model) applyOutcome(outcome record.Outcome) {
 func (m *model) postBacklog(b *backlog) {
 	m.count(P3, len(b.states))
 	m.count(P4, len(b.states))
-	accounts := m.regions[b.Destination]
+	accounts, roll := m.regions[b.Destination], m.rolls[b.Destination]
 	for i, state := range b.states {
 		id, imported := b.id(uint64(i)), state == record.Imported
 		switch {
@@ -77,11 +77,11 @@ func (m *model) postBacklog(b *backlog) {
 		}
 		if !imported {
 			m.counts.Refused++
-		} else if int(b.Payees[i]) >= len(accounts) {
+		} else if place := roll.Place(b.Payees[i]); place >= len(accounts) {
 			m.fail(P3, "export %v was imported for nobody", id)
 		} else {
 			m.counts.Credited++
-			accounts[b.Payees[i]].postBacklog(b.Offered, b.Amounts[i])
+			accounts[place].postBacklog(b.Offered, b.Amounts[i])
 		}
 	}
 }

@@ -204,7 +204,7 @@ func story() *bank {
 func (b *bank) scan() {
 	b.Charters = append(b.Charters, record.CharterRead{Account: ann, Here: skerry})
 	b.Payees = append(b.Payees,
-		record.PayeeRead{Account: ann, Payee: bob, Shown: bob, Name: record.SumOf(record.NameOf(bob.Account)), Open: true},
+		record.PayeeRead{Account: ann, Payee: bob, Shown: bob, Name: record.SumOf(record.NameOf(int(bob.Account))), Open: true},
 		record.PayeeRead{Account: ann, Payee: dan, Shown: dan, Elsewhere: true},
 	)
 }

@@ -18,6 +18,7 @@ type model struct {
 
 	accounts []*account
 	regions  map[charter.RegionID][]account
+	rolls    map[charter.RegionID]*record.Roll
 	exports  map[record.ExportID]*export
 	backlogs map[stream]*backlog
 }
@@ -61,6 +62,7 @@ func newModel(r *record.Record) *model {
 	m := &model{
 		Record:   r,
 		regions:  map[charter.RegionID][]account{},
+		rolls:    map[charter.RegionID]*record.Roll{},
 		exports:  map[record.ExportID]*export{},
 		backlogs: map[stream]*backlog{},
 	}
@@ -90,21 +92,21 @@ func (m *model) open(opening record.Opening) {
 		return
 	}
 	accounts := make([]account, 1+opening.Count)
-	m.regions[opening.Region] = accounts
+	m.regions[opening.Region], m.rolls[opening.Region] = accounts, opening.Roll
 	for i := range accounts {
-		accounts[i].address = record.Account{Region: opening.Region, Account: charter.AccountID(i)}
+		accounts[i].address = record.Account{Region: opening.Region, Account: opening.Roll.Number(i)}
 		if i != int(charter.Treasury) {
-			accounts[i].open(opening)
+			accounts[i].open(opening, i)
 			m.accounts = append(m.accounts, &accounts[i])
 		}
 	}
 }
 
-func (a *account) open(opening record.Opening) {
+func (a *account) open(opening record.Opening, place int) {
 	a.opening = opening
 	a.funded = opening.Lines
-	if int(a.address.Account) < len(opening.Pasts) {
-		past := opening.Pasts[a.address.Account]
+	if place < len(opening.Pasts) {
+		past := opening.Pasts[place]
 		a.opening.Lines += past.Lines
 		a.opening.Balance += past.Change
 	}
@@ -124,8 +126,8 @@ func deal[T any](m *model, entries []T, about func(*T) record.Account, list func
 
 // account returns nil for an address that was never opened.
 func (m *model) account(address record.Account) *account {
-	if accounts := m.regions[address.Region]; int(address.Account) < len(accounts) {
-		return &accounts[address.Account]
+	if accounts, place := m.regions[address.Region], m.rolls[address.Region].Place(address.Account); place < len(accounts) {
+		return &accounts[place]
 	}
 	return nil
 }

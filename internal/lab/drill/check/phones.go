@@ -15,7 +15,7 @@ func (m *model) checkScans() {
 		want := record.PayeeRead{Call: read.Call, Account: read.Account, Payee: read.Payee, Shown: read.Payee}
 		if read.Payee.Region == read.Account.Region {
 			want.Open = true
-			want.Name = record.SumOf(record.NameOf(read.Payee.Account))
+			want.Name = record.SumOf(record.NameOf(m.rolls[read.Payee.Region].Place(read.Payee.Account)))
 		} else {
 			want.Elsewhere = true
 		}

@@ -58,9 +58,6 @@ func Names() (names []string) {
 	return names
 }
 
-// MostAccounts bounds how many accounts a gang opens, purses included, at a force of 1 or less.
-const MostAccounts = 200
-
 // A Gang is every attacker of one drill. Call its methods in this order: Extend,
 // Prepare, Start, Stop, Judge, Close.
 type Gang struct {

@@ -35,11 +35,12 @@ type Crowd struct {
 	payers      [1 << 14]atomic.Pointer[payerView]
 }
 
-// A community is one region's members, numbered from 1, and its treasurer.
+// A community is one region's members and its treasurer.
 type community struct {
 	client   atomic.Pointer[client.Client]
-	history  atomic.Pointer[string] // its name, which changes at a restore
-	secrets  []atomic.Pointer[charter.Secret]
+	history  atomic.Pointer[string]           // its name, which changes at a restore
+	secrets  []atomic.Pointer[charter.Secret] // by place
+	roll     *record.Roll
 	counters counters
 }
 
@@ -54,6 +55,16 @@ func (c *Crowd) Join(region charter.RegionID, members int, treasurer *charter.Se
 	c.regions[region].secrets[charter.Treasury].Store(treasurer)
 	return c.Connect(region, c.charter)
 }
+
+// SetRoll says which numbers a region drew for its members. It comes before any of their calls.
+func (c *Crowd) SetRoll(region charter.RegionID, roll *record.Roll) { c.regions[region].roll = roll }
+
+// Member returns the account at a place of a region's roll.
+func (c *Crowd) Member(region charter.RegionID, place int) record.Account {
+	return record.Account{Region: region, Account: c.regions[region].roll.Number(place)}
+}
+
+func (c *Crowd) placeOf(a record.Account) int { return c.regions[a.Region].roll.Place(a.Account) }
 
 // Connect sends a region's later calls to the nodes that a charter names.
 func (c *Crowd) Connect(region charter.RegionID, amended *charter.Charter) error {
@@ -74,7 +85,7 @@ func (c *Crowd) Connect(region charter.RegionID, amended *charter.Charter) error
 func (c *Crowd) Keys(region charter.RegionID) []charter.Key {
 	keys := make([]charter.Key, c.Members(region))
 	inParallel(runtime.GOMAXPROCS(0), len(keys), func(i int) {
-		keys[i] = c.secret(record.Account{Region: region, Account: charter.AccountID(1 + i)}).Key()
+		keys[i] = c.secretAt(region, 1+i).Key()
 	})
 	return keys
 }
@@ -96,13 +107,8 @@ func (c *Crowd) Members(region charter.RegionID) int { return len(c.regions[regi
 // Popular returns the account that is paid most often, or with a rank above 0,
 // one further down. Ranks are scattered, so that popular accounts share no page.
 func (c *Crowd) Popular(region charter.RegionID, rank int) record.Account {
-	return PopularAmong(c.Members(region), region, rank)
-}
-
-// PopularAmong is Popular for a region of so many members, which need not have joined yet.
-func PopularAmong(members int, region charter.RegionID, rank int) record.Account {
 	const prime = 2654435761
-	return record.Account{Region: region, Account: charter.AccountID(1 + uint64(rank)*prime%uint64(members))}
+	return c.Member(region, 1+int(uint64(rank)*prime%uint64(c.Members(region))))
 }
 
 // Client returns a client that acts as a member. Its calls are not recorded.
@@ -110,19 +116,20 @@ func (c *Crowd) Client(a record.Account) *client.Client {
 	return c.regions[a.Region].client.Load().As(c.secret(a))
 }
 
-// secret follows from the network's id, so every machine that shares the load has it.
-func (c *Crowd) secret(a record.Account) *charter.Secret {
-	held := &c.regions[a.Region].secrets[a.Account]
+func (c *Crowd) secret(a record.Account) *charter.Secret { return c.secretAt(a.Region, c.placeOf(a)) }
+
+// secretAt follows from the network's id, so every machine that shares the load has it.
+func (c *Crowd) secretAt(region charter.RegionID, place int) *charter.Secret {
+	held := &c.regions[region].secrets[place]
 	if held.Load() == nil {
-		held.Store(charter.SecretFromSeed(sha256.Sum256(fmt.Appendf(nil, "drill member %v %v", c.charter.Network, a))))
+		held.Store(charter.SecretFromSeed(sha256.Sum256(fmt.Appendf(nil, "drill member %v %d %d", c.charter.Network, region, place))))
 	}
 	return held.Load()
 }
 
 // neighbour returns some other member of the same region.
 func (c *Crowd) neighbour(a record.Account) record.Account {
-	a.Account = 1 + a.Account%charter.AccountID(c.Members(a.Region))
-	return a
+	return c.Member(a.Region, 1+c.placeOf(a)%c.Members(a.Region))
 }
 
 // through narrows a client to a single attempt at one node, if one is named.

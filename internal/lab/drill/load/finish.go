@@ -94,7 +94,7 @@ func (c *Crowd) finalReads(random *rand.Rand) (reads []record.AccountRead) {
 	}
 	for region, community := range c.regions {
 		for i := range community.secrets {
-			add(record.Account{Region: region, Account: charter.AccountID(i)}, inTurn(i))
+			add(c.Member(region, i), inTurn(i))
 		}
 		for i := range min(askEveryNode, c.Members(region)) * charter.RegionSize {
 			add(c.Popular(region, i/charter.RegionSize), inTurn(i))

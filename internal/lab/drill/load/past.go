@@ -22,7 +22,7 @@ type Past struct {
 	spec  Spec
 
 	mu     sync.Mutex
-	sums   []record.Past // by account
+	sums   []record.Past // by place
 	oldest []record.Reply
 	err    error
 }
@@ -32,7 +32,7 @@ func (c *Crowd) NewPast(spec Spec) *Past {
 	return &Past{crowd: c, spec: spec, sums: make([]record.Past, 1+c.Members(spec.Region))}
 }
 
-// Sums returns what the payments did, by account.
+// Sums returns what the payments did, by place.
 func (p *Past) Sums() []record.Past { return p.sums }
 
 // Fill is Crowd.Fill, but every payment must be decided, and none is recorded.
@@ -92,7 +92,7 @@ func (p *Past) add(n int, o *record.Order) {
 }
 
 func (p *Past) post(to record.Account, amount charter.Amount) {
-	sum := &p.sums[to.Account]
+	sum := &p.sums[p.crowd.placeOf(to)]
 	sum.Lines++
 	sum.Change += amount
 }

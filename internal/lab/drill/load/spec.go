@@ -121,7 +121,7 @@ func (d *dealer) payment(n int) record.Content {
 	case d.chance(d.PopularPayers):
 		c.Payer = d.popular(d.Region)
 	default:
-		c.Payer = record.Account{Region: d.Region, Account: charter.AccountID(1 + d.random.IntN(d.Members(d.Region)))}
+		c.Payer = d.Member(d.Region, 1+d.random.IntN(d.Members(d.Region)))
 	}
 	switch {
 	case d.Payee != nil:

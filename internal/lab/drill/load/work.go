@@ -110,7 +110,7 @@ func newShift(cues *gob.Decoder) (*shift, error) {
 		return nil, err
 	}
 	s.Crowd = NewCrowd(network, new(record.Recorder))
-	s.regions[s.Region] = &community{secrets: make([]atomic.Pointer[charter.Secret], 1+s.job.Members)}
+	s.regions[s.Region] = &community{secrets: make([]atomic.Pointer[charter.Secret], 1+s.job.Members), roll: s.Roll}
 	s.site = phone.NewSite(network, s.Region, s.Nodes)
 	return s, nil
 }

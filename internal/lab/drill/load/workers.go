@@ -34,6 +34,7 @@ type job struct {
 	Region  charter.RegionID
 	Nodes   []string
 	Members int
+	Roll    *record.Roll
 	Phones  Phones
 	Mobile  bool
 	Tills   []record.Account
@@ -115,7 +116,7 @@ func (c *Crowd) jobFor(spec Spec) job {
 	if c.Mobile {
 		nodes = sky.ByMobile(nodes)
 	}
-	return job{Charter: text, Region: spec.Region, Nodes: nodes, Members: c.Members(spec.Region), Phones: *spec.Phones, Mobile: c.Mobile}
+	return job{Charter: text, Region: spec.Region, Nodes: nodes, Members: c.Members(spec.Region), Roll: c.regions[spec.Region].roll, Phones: *spec.Phones, Mobile: c.Mobile}
 }
 
 // startWorker gives a worker one core. Waking a second thread for each answer would cost a

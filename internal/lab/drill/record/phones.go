@@ -59,8 +59,7 @@ var (
 	familyNames = []string{"Flett", "Isbister", "Linklater", "Mouat", "Rendall", "Sandison", "Tulloch"}
 )
 
-// NameOf returns the name that an account has in a drill with phones.
-func NameOf(account charter.AccountID) string {
-	n := int(account)
+// NameOf returns the name that the member at a place of the [Roll] has in a drill with phones.
+func NameOf(n int) string {
 	return fmt.Sprintf("%s %s %d", givenNames[n%len(givenNames)], familyNames[n%len(familyNames)], n)
 }

@@ -87,10 +87,11 @@ type Account = charter.Address
 type Opening struct {
 	Region  charter.RegionID
 	Count   int
+	Roll    *Roll
 	Balance charter.Amount
 	// Lines is how long each history was by then.
 	Lines uint64
-	// Pasts is empty, or says by account what followed before the record begins.
+	// Pasts is empty, or says by place what followed before the record begins.
 	Pasts []Past
 }
 
