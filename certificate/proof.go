@@ -71,9 +71,12 @@ func (p *pyramid) reset(leaves int) {
 }
 
 // add appends the hash of a leaf, given with its prefix.
-func (p *pyramid) add(prefixed []byte) {
+func (p *pyramid) add(prefixed []byte) { p.due.Add(p.nextLeaf(), prefixed) }
+
+// nextLeaf returns where the hash of one more leaf belongs.
+func (p *pyramid) nextLeaf() *[len(Hash{})]byte {
 	p.hashes = p.hashes[:len(p.hashes)+1]
-	p.due.Add((*[len(Hash{})]byte)(&p.hashes[len(p.hashes)-1]), prefixed)
+	return (*[len(Hash{})]byte)(&p.hashes[len(p.hashes)-1])
 }
 
 // climb hashes from the leaves to the root, which it returns. The proof must

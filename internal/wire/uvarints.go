@@ -13,17 +13,26 @@ func AppendUvarints(to []byte, numbers ...uint64) []byte {
 	to = slices.Grow(to, binary.MaxVarintLen64*len(numbers))
 	to = to[:cap(to)]
 	for _, n := range numbers {
-		if n >= 1<<56 {
+		if n > MaxWord {
 			end += binary.PutUvarint(to[end:], n)
 			continue
 		}
-		// Halve the groups of bits three times, until each byte has seven.
-		n = n&0xfffffff | n&^0xfffffff<<4
-		n += n & 0x0fffc000_0fffc000 * 3
-		n += n & 0x3f803f80_3f803f80
-		last := uint(bits.Len64(n|1)-1) / 8
-		binary.LittleEndian.PutUint64(to[end:], n|0x80808080_80808080&(1<<(8*last%64)-1))
-		end += int(last) + 1
+		word, length := UvarintWord(n)
+		binary.LittleEndian.PutUint64(to[end:], word)
+		end += length
 	}
 	return to[:end]
+}
+
+// MaxWord is the largest number whose varint fits in eight bytes.
+const MaxWord = 1<<56 - 1
+
+// UvarintWord returns the varint of a number up to MaxWord as a little-endian word, and its length.
+func UvarintWord(n uint64) (word uint64, length int) {
+	// Halve the groups of bits three times, until each byte has seven.
+	n = n&0xfffffff | n&^0xfffffff<<4
+	n += n & 0x0fffc000_0fffc000 * 3
+	n += n & 0x3f803f80_3f803f80
+	last := uint(bits.Len64(n|1)-1) / 8
+	return n | 0x80808080_80808080&(1<<(8*last%64)-1), int(last) + 1
 }

@@ -8,6 +8,6 @@ var canHashTwo, canHashSixteen = false, false
 
 const noInstructions = "shabatch: no instructions for this"
 
-func hashTwo(sumA, sumB *[32]byte, a, b *byte, blocks int)               { panic(noInstructions) }
-func hashSixteen(sums *[16]*[32]byte, padded *[16][128]byte, blocks int) { panic(noInstructions) }
-func hashSixteenPairs(sums *[16]*[32]byte, pairs *[32]byte, prefix byte) { panic(noInstructions) }
+func hashTwo(sumA, sumB *[32]byte, a, b *byte, blocks int)                { panic(noInstructions) }
+func hashSixteen(sums *[16]*[32]byte, padded *[16 * 128]byte, blocks int) { panic(noInstructions) }
+func hashSixteenPairs(sums *[16]*[32]byte, pairs *[32]byte, prefix byte)  { panic(noInstructions) }

@@ -16,6 +16,7 @@ const (
 	// Padding is a 1 bit, zeros, and the length in eight bytes.
 	leastPadding = 1 + 8
 	maxBlocks    = 2
+	messageBytes = maxBlocks * sha256.BlockSize
 	// Messages wait in a queue, so that the processor has finished writing each
 	// before it must read it back.
 	queueLength = 16
@@ -28,41 +29,56 @@ type Batch struct {
 
 type queue struct {
 	length int
-	padded [queueLength][maxBlocks * sha256.BlockSize]byte
+	// padded has room for each message, and then for what the last one's draft may spoil.
+	padded [(queueLength-1)*messageBytes + len(Draft{})]byte
 	sums   [queueLength]*[sha256.Size]byte
 }
 
-// Draft returns room for two blocks, empty, for the next message, which Add then need not copy if it is short.
-// The buffer lasts until that call.
-func (b *Batch) Draft() []byte {
-	q := &b.queues[0]
-	return q.padded[q.length][:0]
+func (q *queue) draft(i int) *Draft { return (*Draft)(q.padded[i%queueLength*messageBytes:]) }
+
+// MaxDraft is the longest message that can be written where it is hashed.
+const MaxDraft = messageBytes - leastPadding
+
+// A Draft begins with a message. Its writer may spoil the rest, and so can copy whole words and blocks.
+type Draft [messageBytes + sha256.BlockSize]byte
+
+// queueFor takes no branch, since the lengths of a tree's leaves cannot be predicted.
+func (b *Batch) queueFor(length int) (q *queue, blocks int) {
+	more := uint(length+leastPadding-1) / sha256.BlockSize % maxBlocks
+	return &b.queues[more], int(more) + 1
+}
+
+// Draft returns room for the next message, whose length is at most MaxDraft. AddDraft must follow.
+func (b *Batch) Draft(length int) *Draft {
+	q, _ := b.queueFor(length)
+	return q.draft(q.length)
+}
+
+// AddDraft is Add for the message that has just been drafted.
+func (b *Batch) AddDraft(sum *[sha256.Size]byte, length int) {
+	q, blocks := b.queueFor(length)
+	padded := q.draft(q.length)
+	if !canHashTwo {
+		*sum = sha256.Sum256(padded[:length])
+		return
+	}
+	*(*[sha256.BlockSize]byte)(padded[length:]) = [sha256.BlockSize]byte{0x80}
+	binary.BigEndian.PutUint64(padded[blocks*sha256.BlockSize-8:], 8*uint64(length))
+	q.sums[q.length] = sum
+	if q.length++; q.length == queueLength {
+		q.flush(blocks)
+	}
 }
 
 // Add arranges for sum to be the hash of message once Flush has returned. The
 // caller may then reuse the message.
 func (b *Batch) Add(sum *[sha256.Size]byte, message []byte) {
-	blocks := (len(message) + leastPadding + sha256.BlockSize - 1) / sha256.BlockSize
-	if !canHashTwo || blocks > maxBlocks {
+	if len(message) > MaxDraft {
 		*sum = sha256.Sum256(message)
 		return
 	}
-	q := &b.queues[blocks-1]
-	padded := &q.padded[q.length]
-	if len(message) > 0 && &message[0] != &padded[0] {
-		copy(padded[:], message)
-	}
-	if tail := padded[len(message):]; blocks == 1 {
-		*(*[sha256.BlockSize]byte)(tail) = [sha256.BlockSize]byte{} // A fixed length needs no call.
-	} else {
-		clear(tail)
-	}
-	padded[len(message)] = 0x80
-	binary.BigEndian.PutUint64(padded[blocks*sha256.BlockSize-8:], 8*uint64(len(message)))
-	q.sums[q.length] = sum
-	if q.length++; q.length == queueLength {
-		q.flush(blocks)
-	}
+	copy(b.Draft(len(message))[:], message)
+	b.AddDraft(sum, len(message))
 }
 
 // Flush computes every hash that is still due.
@@ -98,12 +114,12 @@ func bytesOf[Hash ~[sha256.Size]byte](h *Hash) *[sha256.Size]byte {
 
 func (q *queue) flush(blocks int) {
 	if canHashSixteen && q.length == queueLength {
-		hashSixteen(&q.sums, &q.padded, blocks)
+		hashSixteen(&q.sums, (*[queueLength * messageBytes]byte)(q.padded[:]), blocks)
 		q.length = 0
 	}
 	for i := 0; i < q.length; i += 2 {
 		j := min(i+1, q.length-1) // An odd one out is its own partner.
-		hashTwo(q.sums[i], q.sums[j], &q.padded[i][0], &q.padded[j][0], blocks)
+		hashTwo(q.sums[i], q.sums[j], &q.draft(i)[0], &q.draft(j)[0], blocks)
 	}
 	q.length = 0
 }

@@ -15,10 +15,14 @@ func agrees(t *testing.T, data, lengths []byte) {
 	for i, length := range lengths {
 		message := data[:min(int(length), len(data))]
 		data, want[i] = data[len(message):], sha256.Sum256(message)
-		if (i+len(data))%2 == 0 {
-			message = append(batch.Draft(), message...)
+		if (i+len(data))%2 == 0 || len(message) > MaxDraft {
+			batch.Add(&got[i], message)
+			continue
 		}
-		batch.Add(&got[i], message)
+		draft := batch.Draft(len(message))
+		*draft = Draft(bytes.Repeat([]byte{0xff}, len(draft)))
+		copy(draft[:], message)
+		batch.AddDraft(&got[i], len(message))
 	}
 	batch.Flush()
 	for i := range got {

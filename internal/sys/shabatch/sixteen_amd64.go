@@ -11,7 +11,7 @@ var canHashSixteen = canHashTwo && cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX51
 // hashSixteen hashes sixteen padded messages of the same number of blocks.
 //
 //go:noescape
-func hashSixteen(sums *[16]*[32]byte, padded *[16][128]byte, blocks int)
+func hashSixteen(sums *[16]*[32]byte, padded *[16 * 128]byte, blocks int)
 
 // hashSixteenPairs hashes sixteen pairs of hashes, which lie together from the first on, each behind a prefix.
 //

@@ -165,7 +165,7 @@ TEXT store<>(SB), NOSPLIT|NOFRAME, $0
 	LEAQ 63(SP), R9; \
 	ANDQ $~63, R9
 
-// func hashSixteen(sums *[16]*[32]byte, padded *[16][128]byte, blocks int)
+// func hashSixteen(sums *[16]*[32]byte, padded *[16 * 128]byte, blocks int)
 TEXT ·hashSixteen(SB), 0, $576-24
 	MOVQ padded+8(FP), BX
 	MOVQ blocks+16(FP), CX
