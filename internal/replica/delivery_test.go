@@ -60,3 +60,21 @@ func TestAVerdictDoesNotDependOnHowEarlyASliceWasVerified(t *testing.T) {
 		t.Error("the replicas differ")
 	}
 }
+
+func TestScreeningVouchesOnlyForTheVeryBytesThatItSaw(t *testing.T) {
+	r, source := loneReplica(t), certificatetest.NewSource(fuzzed, 2, 1, certificate.Exports)
+	source.Export(certificate.Export{Payer: 1, Amount: 3, Memo: "eggs"}, certificate.Export{Payer: 1, Amount: 4, Memo: "fish"})
+	genuine := source.Slice(0, 2)
+	reused := slices.Clone(genuine)
+	if _, _, err := r.Screen(reused); err != nil || len(r.screened.slices) != 1 {
+		t.Fatalf("%d are kept: %v", len(r.screened.slices), err)
+	}
+	reused[len(reused)-1]++
+	results, err := r.Apply(consensus.Run{Index: 2, Entries: []consensus.Entry{{Index: 2, Proposals: [][]byte{ProposeSlices(reused, genuine, genuine)}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := results[0].([]Imported); got[0].Err == nil || got[1].Counts.Credited != 2 || got[2].Counts.Duplicates != 2 || len(r.screened.slices) != 0 {
+		t.Errorf("they came to %+v, and %d are still kept", got, len(r.screened.slices))
+	}
+}
