@@ -4,12 +4,14 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 func signSeal(seal certificate.VolumeSeal) entry {
@@ -95,6 +97,25 @@ func TestAStoreThatDiffersFromASealSaysSoAndTakesNoVolume(t *testing.T) {
 		s.Close()
 		if err := open(t, fs).CheckSeal(); (err != nil) != (name == "history") {
 			t.Errorf("after a restart, a store that differs in %s says %v", name, err)
+		}
+	}
+}
+
+func TestOnlyAFullVolumeThatFilledQuicklyWaitsForTheNextToBeSealed(t *testing.T) {
+	const full = VolumeBytes / pageBytes
+	previous := &closing{at: time.Unix(1, 0)}
+	for _, c := range []struct {
+		number, pages uint64
+		open, want    time.Duration
+	}{
+		{2, full, 3 * time.Second, 6 * time.Second},
+		{2, full / 2, 3 * time.Second, 0},
+		{2, full, time.Minute, 0},
+		{sealedEvery, full, 3 * time.Second, 0},
+	} {
+		next := &closing{label: volume.Label{Number: c.number, End: c.pages}, at: previous.at.Add(c.open)}
+		if got := next.patienceAfter(previous); got != c.want || next.patienceAfter(nil) != 0 {
+			t.Errorf("%+v waits %v", c, got)
 		}
 	}
 }
