@@ -41,6 +41,9 @@ const (
 
 	// GateMarkedLines keeps the lowest level of an account's index in its lines, and not in its row.
 	GateMarkedLines = Level4
+
+	// GateArchiveByHeader knows an archived slice by the hash of its header, and not of all its bytes.
+	GateArchiveByHeader = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

@@ -197,3 +197,21 @@ func TestEachOfAnAccountsNewestLinesIsOnePageAway(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheVerySliceThatWasArchivedPassesForItAtEitherLevel(t *testing.T) {
+	u := newUpgrade(t, 1)
+	u.run(u.imports(5))
+	u.activate()
+	u.run(u.imports(5), closeVolume)
+	for number, genuine := range u.books.Kept {
+		wrongs := [][]byte{nil, u.books.Kept[1-number], certificate.HeaderBytes(genuine), genuine[:len(genuine)-1], append(slices.Clone(genuine), 0)}
+		for at := range genuine {
+			wrongs = append(wrongs, slices.Clone(genuine))
+			wrongs[len(wrongs)-1][at] ^= 1 << (at % 8)
+		}
+		passes := func(slice []byte) bool { return u.steady.books.IsArchived(uint64(number), slice) }
+		if wrong := slices.IndexFunc(wrongs, passes); !passes(genuine) || wrong >= 0 {
+			t.Errorf("slice %d passes: %t, and so does wrong one %d", number, passes(genuine), wrong)
+		}
+	}
+}
