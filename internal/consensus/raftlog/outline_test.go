@@ -82,6 +82,25 @@ func TestAStartReadsNoAppliedSegmentButTheFirstAndLast(t *testing.T) {
 	}
 }
 
+func TestASegmentIsOutlinedWithoutBeingReadBack(t *testing.T) {
+	disk, reads := vfs.NewMem(), 0
+	l, err := Open(outlining(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			reads++
+		}
+		return nil
+	})), 1, 0))
+	check(t, err)
+	defer l.Close()
+	reads = 0
+	for i := uint64(1); i <= 100; i++ {
+		check(t, errors.Join(l.Write(&Write{Entries: []*pb.Entry{entry(i, 1, strings.Repeat("x", 1000))}}), l.Tidy()))
+	}
+	if _, err := disk.Stat(l.outlinePath(l.segments[1].number)); err != nil || reads > 0 {
+		t.Errorf("after %d reads: %v", reads, err)
+	}
+}
+
 func TestRotUnderAnOutlineIsNotReturnedAndIsFoundAtTheNextStart(t *testing.T) {
 	disk := withOutlines(t)
 	l, err := Open(outlining(disk, 2, 400))
