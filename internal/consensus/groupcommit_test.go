@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -16,7 +15,7 @@ func underGroupCommit(t *testing.T) (r *region, leader, follower *member) {
 	leader, follower, _, _, _ = r.settle()
 	for _, n := range r.nodes[1:] {
 		n.withProcessor(1.5, 0)
-		n.core.config.Processor.Serving = func() time.Duration { return 0 } // Bulk is not to be paced.
+		n.core.config.Processor.Members = nil // Bulk is not to be paced.
 	}
 	r.run(1000)
 	for _, n := range r.nodes[1:] {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -13,11 +12,11 @@ import (
 func (n *member) withProcessor(membersCores, costMs float64) {
 	const millisecond = float64(time.Millisecond)
 	began := n.now
-	serving := func() time.Duration { return time.Duration(membersCores * float64(n.now-began) * millisecond) }
 	used := func() time.Duration {
-		return serving() + time.Duration(costMs*float64(len(n.diary.lines()))*millisecond)
+		return time.Duration((membersCores*float64(n.now-began) + costMs*float64(len(n.diary.lines()))) * millisecond)
 	}
-	n.core.config.Processor = Processor{Cores: 2, Used: used, Serving: serving}
+	members := func() (served bool, wait time.Duration) { return membersCores > 0, 0 }
+	n.core.config.Processor = Processor{Cores: 2, Used: used, Members: members}
 }
 
 // bulkPerSecond returns the rate of a flood, over a second that begins after so many milliseconds of it.
@@ -36,17 +35,17 @@ func quick(r *region) {
 	r.applyMs = 2
 }
 
-func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *testing.T) {
+func TestBulkFindsThePaceThatTheMostPressedFollowerCanSpareWhateverAnEntryCosts(t *testing.T) {
 	t.Parallel()
-	for _, costMs := range []float64{1.5, 3, 8} {
+	for _, costMs := range []float64{5, 10, 30} {
 		r := newRegion(t, 18, quick)
 		leader, a, b, _, _ := r.settle()
 		leader.withProcessor(0, costMs)
 		a.withProcessor(0.3, costMs)
 		b.withProcessor(1, costMs)
-		busy := (1 + a.bulkPerSecond(1500)*costMs/1000) / 2
-		if want := 1 - flow.MostHeadroom; busy < want-0.03 || busy > want+0.03 {
-			t.Errorf("at %v ms an entry the follower is %.2f busy, want %.2f", costMs, busy, want)
+		percent := 100 * (1 + a.bulkPerSecond(3000)*costMs/1000) / 2
+		if percent < flow.FullPercent-15 || percent > flow.FullPercent {
+			t.Errorf("at %v ms an entry the follower is %.0f%% busy", costMs, percent)
 		}
 	}
 }
@@ -54,18 +53,9 @@ func TestBulkLeavesTheMostPressedFollowerItsHeadroomWhateverAnEntryCosts(t *test
 func TestAFloodIsPacedFromItsFirstSecond(t *testing.T) {
 	r := newRegion(t, 18, quick)
 	_, a, b, _, _ := r.settle()
-	b.withProcessor(0.8, 3)
-	if busy := (0.8 + a.bulkPerSecond(0)*3/1000) / 2; busy > 1.03-flow.MostHeadroom {
-		t.Errorf("the follower is %.2f busy", busy)
-	}
-}
-
-func TestANodeWithNothingToSpareCannotStallBulk(t *testing.T) {
-	r := newRegion(t, 19, quick)
-	_, a, b, _, _ := r.settle()
-	b.withProcessor(2, 0)
-	if got, want := a.bulkPerSecond(500), float64(flow.LeastBulkPerSecond); got < want-2 || got > want+2 {
-		t.Errorf("%v entries a second, want %v", got, want)
+	b.withProcessor(0.8, 15)
+	if percent := 100 * (0.8 + a.bulkPerSecond(0)*15/1000) / 2; percent > flow.FullPercent {
+		t.Errorf("the follower is %.0f%% busy", percent)
 	}
 }
 
@@ -81,45 +71,70 @@ func TestABareMajorityWithNothingToSpareTakesOnlyATrickleOfBulk(t *testing.T) {
 	}
 }
 
-// withWait has the node's members wait so long for each turn, from now on.
+// withWait has the node's members wait so long, from now on.
 func (n *member) withWait(wait time.Duration) {
-	n.core.config.Processor.Wait = func() time.Duration { return wait }
+	n.core.config.Processor.Members = func() (bool, time.Duration) { return true, wait }
 }
 
-func TestBulkGivesWayToMembersWhoWaitThoughTheCoresSeemIdle(t *testing.T) {
+func TestBulkYieldsWithin150msToATrickleThatNothingStops(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		waiting, dead []int // 0 is the leader
-		want          float64
-	}{
-		"at one follower":                {waiting: []int{1}, want: flow.LeastBulkPerSecond},
-		"at two followers":               {waiting: []int{1, 2}, want: flow.LeastBulkPerSecond},
-		"at the leader":                  {waiting: []int{0}, want: flow.TricklePerSecond},
-		"at three followers":             {waiting: []int{1, 2, 3}, want: flow.TricklePerSecond},
-		"at two of three that are alive": {waiting: []int{1, 2}, dead: []int{3, 4}, want: flow.TricklePerSecond},
+	keepWaiting := func(n *member) { n.withWait(50 * time.Millisecond) }
+	collect := func(n *member) { n.core.config.Processor.Collecting = func() bool { return true } }
+	for name, press := range map[string]func(leader, b, c *member){
+		"members wait at a follower": func(_, b, _ *member) { keepWaiting(b) },
+		"members wait at the leader": func(leader, _, _ *member) { keepWaiting(leader) },
+		"a follower collects":        func(_, b, _ *member) { collect(b) },
+		"the leader collects":        func(leader, _, _ *member) { collect(leader) },
+		"a follower falls silent":    func(_, _, c *member) { c.pausedUntil = c.now + 60_000 },
+		"all at once": func(leader, b, c *member) {
+			keepWaiting(leader)
+			collect(b)
+			c.pausedUntil = c.now + 60_000
+		},
 	} {
-		leader, a, b, c, d := newRegion(t, 19, quick).settle()
-		nodes := []*member{leader, a, b, c, d}
-		for _, i := range test.waiting {
-			nodes[i].withProcessor(0.5, 0)
-			nodes[i].withWait(50 * time.Millisecond)
+		r := newRegion(t, 19, quick)
+		leader, a, b, c, _ := r.settle()
+		for _, n := range r.nodes[1:] {
+			n.withProcessor(1.2, 0)
 		}
-		for _, i := range test.dead {
-			nodes[i].cutPower()
+		if got := a.bulkPerSecond(0); got < 50 {
+			t.Fatalf("a calm region takes %v entries a second", got)
 		}
-		if got := a.bulkPerSecond(500); got < test.want-2 || got > test.want+2 {
-			t.Errorf("%s: %v entries a second, want %v", name, got, test.want)
+		press(leader, b, c)
+		r.run(150)
+		before := leader.core.last
+		if r.run(1000); leader.core.last-before < flow.TricklePerSecond-1 || leader.core.last-before > flow.TricklePerSecond+1 {
+			t.Errorf("%s: %d entries a second", name, leader.core.last-before)
 		}
 	}
 }
 
-func TestHeadroomGrowsWithTheMembersWait(t *testing.T) {
-	_, a, b, _, _ := newRegion(t, 18, quick).settle()
-	b.withProcessor(1, 3)
-	b.withWait(10 * time.Millisecond)
-	busy := (1 + a.bulkPerSecond(1500)*3/1000) / 2
-	if want := 1 - flow.MostHeadroom - math.Pow(0.010/flow.LongestWaitSeconds, 2); busy < want-0.03 || busy > want+0.03 {
-		t.Errorf("the follower is %.2f busy, want %.2f", busy, want)
+func TestBulkYieldsUntilANodeThatWasAwayHasCaughtUp(t *testing.T) {
+	r := newRegion(t, 19, quick)
+	_, a, b, _, _ := r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1.2, 0)
+	}
+	b.extraApplyMs = 300
+	if got := a.bulkPerSecond(1000); got > flow.TricklePerSecond+1 {
+		t.Errorf("%v entries a second while it is behind", got)
+	}
+	b.extraApplyMs = 0
+	if got := a.bulkPerSecond(1000); got < 50 {
+		t.Errorf("%v entries a second once it has caught up", got)
+	}
+}
+
+func TestAQuietRegionImportsThoughTwoNodesAreAway(t *testing.T) {
+	r := newRegion(t, 19, quick)
+	leader, a, b, c, d := r.settle()
+	c.cutPower()
+	d.cutPower()
+	for _, n := range []*member{leader, a, b} {
+		n.withProcessor(0.1, 10)
+	}
+	if got := a.bulkPerSecond(1000); got < 50 {
+		t.Errorf("%v entries a second", got)
 	}
 }
 

@@ -61,6 +61,18 @@ func TestARestIsLongerWhileAFollowersProcessorIsBusy(t *testing.T) {
 	}
 }
 
+func TestBulkThatIsSlowerThanTheRoundsRidesInThem(t *testing.T) {
+	r := newRegion(t, 1, instant)
+	leader, a, b, _, _ := r.settle()
+	b.withProcessor(2, 0)
+	r.run(1000)
+	busyRound(leader)
+	imported := a.offer("imported", Bulk)
+	if r.within(flow.LongestPauseMs-1, imported.ok) || !r.within(1, imported.ok) {
+		t.Fatalf("the import did not wait for the next round: %+v", imported)
+	}
+}
+
 func TestBulkEndsARestForAllThatWaits(t *testing.T) {
 	r := newRegion(t, 1, instant)
 	leader, a, b, _, _ := r.settle()

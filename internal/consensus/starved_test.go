@@ -100,3 +100,31 @@ func TestOneStallOfAllTheNodesDoesNotSlowTheNextFailover(t *testing.T) {
 		}
 	}
 }
+
+// loseTime stops a node for 10 to 50 ms at a time, and for a fifth of its time in all.
+func (n *member) loseTime() {
+	stallMs := 10 + n.rand.Int64N(41)
+	n.pausedUntil = max(n.pausedUntil, n.now+stallMs)
+	n.in(stallMs+n.about(4*stallMs), n.loseTime)
+}
+
+func TestABusyHostCausesNoElectionAndAFrozenLeaderIsStillSoonReplaced(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		r := newRegion(t, seed)
+		r.settle()
+		r.run(warmUpMs)
+		for _, n := range r.nodes[1:] {
+			n.withProcessor(1.2, 0)
+			n.loseTime()
+		}
+		crowd := r.payEvery(2)
+		if terms := crowd.measure(30_000); terms != 0 || crowd.busy > 0 {
+			t.Errorf("seed %d: %d terms began, and %d payments were turned away", seed, terms, crowd.busy)
+		}
+		freeze(r.leader())
+		if terms := crowd.measure(1000); terms != 1 || crowd.gapMs > 250 {
+			t.Errorf("seed %d: after the freeze %d terms began, and the gap was %d ms", seed, terms, crowd.gapMs)
+		}
+	}
+}

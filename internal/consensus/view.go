@@ -16,6 +16,7 @@ func (v view) of(p *peer) flow.Node {
 	n := flow.Node{
 		Peer: &p.Peer, Trusted: p.trust == Clean, Applied: p.applied,
 		Present: c.heardWithin(p, presentTicks), Active: c.heardWithin(p, c.leaseTicks()),
+		Serving: c.heardWithin(p, heartbeatTicks) && p.Load != flow.Load{},
 	}
 	if p == c.self {
 		n.Applied = c.applying.at.Index

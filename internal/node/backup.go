@@ -26,7 +26,7 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 	if err := n.readyToBackUp(ctx, nil); err != nil {
 		return err
 	}
-	return WriteBackup(n.Store, to)
+	return WriteBackup(n.Store, n.copyPace.writer(ctx, to))
 }
 
 // BackupIncrement is Backup without the files that its reader holds. It also goes without the
@@ -45,7 +45,7 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 	if err != nil {
 		return err
 	}
-	return errors.Join(snapshot.WriteIncrement(to, held, lost), snapshot.Close())
+	return errors.Join(snapshot.WriteIncrement(n.copyPace.writer(ctx, to), held, lost), snapshot.Close())
 }
 
 // lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.

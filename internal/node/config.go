@@ -65,7 +65,7 @@ type Config struct {
 	ClockSkew time.Duration
 	// Uptime, if set, stands in for [consensus.Uptime].
 	Uptime func() time.Duration
-	// Processor, if set, lets imports be paced by what this node can spare. The node fills in Serving.
+	// Processor, if set, lets the background yield before members wait. The node fills in Members.
 	Processor consensus.Processor
 	// Patience is how long a leader may leave this node unanswered. Zero is the default.
 	Patience time.Duration

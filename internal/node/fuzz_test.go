@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/node/follower"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
@@ -16,6 +17,7 @@ func FuzzAnAppealGetsOnlyWhatIsTrueSigned(f *testing.F) {
 	n := &Node{Replica: replicatest.Lone(f), life: context.Background()}
 	n.Tracker = follower.NewTracker(n.life, follower.Config{HomeDir: f.TempDir()}, n.Replica, nil, followerHost{n}, slog.Default())
 	n.donor = repair.NewDonor(n.Replica)
+	n.copyPace = newCopyPace(func() flow.Demand { return flow.Idle })
 	checkpoint, _ := n.Checkpoint(certificate.Stream{Source: 1, Destination: 2, Kind: certificate.Exports})
 	notes := []certificate.Note{checkpoint}
 	if statement, _ := n.Unsigned(); statement != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -43,7 +44,12 @@ type liveRegion struct {
 }
 
 func (n *Node) liveRegion() liveRegion {
-	return liveRegion{n.runner, repair.Peers{Life: n.life, Send: n.runner.Fetch}, n}
+	return liveRegion{n.runner, repair.Peers{Life: n.life, Send: n.fetchPaced}, n}
+}
+
+func (n *Node) fetchPaced(ctx context.Context, peer consensus.NodeID, request []byte, silence time.Duration) ([]byte, error) {
+	reply, err := n.runner.Fetch(ctx, peer, request, silence)
+	return reply, cmp.Or(err, n.copyPace.rest(ctx, len(reply)))
 }
 
 func (r liveRegion) Inventory(peer consensus.NodeID) *replica.Inventory {

@@ -34,9 +34,9 @@ func (l *CatchUpLimit) RoundSent(bytes int) {
 	l.allowance = min(l.allowance+CatchUpShare*bytes, l.batchBytes)
 }
 
-// RoundCommitted grants a piece if the round was quick.
-func (l *CatchUpLimit) RoundCommitted(tookMs int64) {
-	if tookMs <= QuickRoundMs {
+// RoundCommitted grants a piece if the round was quick, and the leader's members can spare its time.
+func (l *CatchUpLimit) RoundCommitted(tookMs int64, demand Demand) {
+	if tookMs <= QuickRoundMs && demand != Pressed {
 		l.GrantPiece()
 	}
 }

@@ -2,8 +2,8 @@
 // and whom to give up on.
 //
 //   - Group commit: [GroupCommit] and [PauseMs] space out rounds under load.
-//   - Backpressure: [LoadMeter] measures a node's processor, and [BulkPacer] holds
-//     the bulk lane to what the nodes can spare.
+//   - Backpressure: [LoadMeter] finds what members [Demand] of a node, and [BulkPacer] has
+//     the bulk lane yield to that.
 //   - Replication backlog: [CatchUpLimit] throttles what a follower has missed, and
 //     [Lag] tells a follower that it is too far behind to serve clients.
 //   - Latency monitoring: [LatencyMonitor] finds a node that is slower than most.
@@ -18,6 +18,13 @@
 //
 // A parameter named now is a reading of a monotonic clock in milliseconds, and one
 // named tick is a count of ticks. No type here is safe for concurrent use.
+//
+// # Yielding to members
+//
+// A node is [Pressed] while its members queue for a core or a handshake, its cores are 85% full, or it
+// collects garbage. While another node is away, half full is enough. As long as any node is pressed, only
+// a trickle of bulk enters the log. Otherwise bulk keeps a pace that each pressed tick lowers and each calm
+// one raises, so the rule needs to know nothing of what an entry costs.
 //
 // # Changing leaders
 //

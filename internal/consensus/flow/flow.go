@@ -18,6 +18,8 @@ type Node struct {
 	// Present is set if its periodic reports are arriving, and Active if it was
 	// heard within a lease. The local node is always both.
 	Present, Active bool
+	// Serving is set if it takes members, and was heard within 150 ms. Only a leader hears every node so often.
+	Serving bool
 	// Trusted is set if its disk is known to be current.
 	Trusted bool
 	// CatchingUp is set if it has applied far less than the local node. It serves nobody, so it only seems quick.
@@ -41,11 +43,6 @@ type Cluster interface {
 	// Voters counts those that vote. During joint consensus they are the incoming ones.
 	Voters() int
 	Voter(i int) Node
-}
-
-// HasNoneToSpare reports whether no more than a bare majority of the voters are sound.
-func HasNoneToSpare(cluster Cluster) bool {
-	return countVoters(cluster, Node.Sound) <= cluster.Voters()/2+1
 }
 
 func isMajority(cluster Cluster, counts func(Node) bool) bool {

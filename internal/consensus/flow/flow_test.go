@@ -1,6 +1,11 @@
 package flow
 
-import "testing"
+import (
+	"bytes"
+	"testing"
+
+	"kestrelsound.coop/islandline/internal/wire"
+)
 
 // These tests take each type alone. Package consensus tests them together, in simulated regions.
 
@@ -15,7 +20,7 @@ func (v voters) Voter(i int) Node { return v[i] }
 
 func five() (cluster voters) {
 	for range 5 {
-		cluster = append(cluster, Node{Peer: &Peer{}, Present: true, Active: true, Trusted: true})
+		cluster = append(cluster, Node{Peer: &Peer{}, Present: true, Active: true, Serving: true, Trusted: true})
 	}
 	return cluster
 }
@@ -48,7 +53,7 @@ func TestTheBulkWindowWaitsForTheLeaderAndAMajority(t *testing.T) {
 			cluster[i].Applied = applied[i]
 		}
 		pacer := NewBulkPacer(cluster, 2)
-		pacer.Appended(2, 9)
+		pacer.Appended(2, 9, 0)
 		if got, _ := pacer.Admit(5, 0); got != want {
 			t.Errorf("with %v applied, %d were admitted, not %d", applied, got, want)
 		}
@@ -70,7 +75,7 @@ func TestTimingARoundAllocatesNothing(t *testing.T) {
 	var cluster Cluster = five()
 	var rounds GroupCommit
 	pacer, detector := NewBulkPacer(cluster, 2), NewDetector(cluster, 60)
-	pacer.Appended(1, 9)
+	pacer.Appended(1, 9, 0)
 	allocations := testing.AllocsPerRun(100, func() {
 		admitted, _ := pacer.Admit(1, 0)
 		rounds.NoteRound(0, PauseMs(cluster, 2), func() bool { return admitted > 0 })
@@ -78,5 +83,37 @@ func TestTimingARoundAllocatesNothing(t *testing.T) {
 	})
 	if allocations != 0 {
 		t.Errorf("it makes %v allocations", allocations)
+	}
+}
+
+func TestOnlyAQueueThatOutlastsATickPressesANode(t *testing.T) {
+	var meter LoadMeter
+	const long = 5 * LongestWait
+	for tick, step := range []struct {
+		Sample
+		want Demand
+	}{
+		{Sample{Collecting: true}, Idle},
+		{Sample{Served: true, Wait: long}, Calm},
+		{Sample{Served: true}, Calm},
+		{Sample{Wait: long}, Calm},
+		{Sample{Wait: long}, Pressed},
+		{Sample{}, Calm},
+	} {
+		if got := meter.Measure(step.Sample, int64(tick)*TickMs); got.Demand != step.want || got == (Load{}) {
+			t.Errorf("at tick %d the load is %+v", tick, got)
+		}
+	}
+}
+
+func TestADemandTravelsAsTheRateThatLevel3Names(t *testing.T) {
+	for demand, encoded := range map[Demand][]byte{Idle: {7, 0, 0, 0, 0}, Calm: {7, 1, 100, 0, 0}, Pressed: {7, 1, 0, 0, 0}} {
+		load := Load{7, demand}
+		if got := load.Append(nil); !bytes.Equal(got, encoded) || ReadLoad(wire.NewReader(got)) != load {
+			t.Errorf("%+v is written as %v", load, got)
+		}
+	}
+	if got := ReadLoad(wire.NewReader([]byte{99, 1, 49, 0, 0})); got.Demand != Pressed {
+		t.Errorf("a full node of level 3 is read as %+v", got)
 	}
 }
