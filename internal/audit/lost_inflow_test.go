@@ -221,3 +221,23 @@ func TestAPaymentThatFastClocksDatedMakesNoRoomUnderARenewalThatALossFollowed(t 
 		})
 	}
 }
+
+func TestACreditThatFastClocksDatedMakesNoRoomInALaterCountWhenItIsTakenBack(t *testing.T) {
+	const ahead = 24 * 60 * 60 * 1000
+	d := beforeDisasterIn(t, ledgertest.NewCapped(2, 30))
+	snapshot := d.holm.Books.Clone()
+	d.Now += ahead
+	sent := d.ada.Pay(d.cai, 25)
+	d.Now -= ahead
+	cargo := d.skerry.Load(d.holm, certificate.Exports)
+	d.ada.Order(order.Cancel{Destination: d.holm.ID, Index: sent.Number})
+	d.Settle()
+	d.holm.Restart(snapshot)
+	d.holm.Unload(cargo)
+	d.holdsAndOwes("Cai, before the correction,", d.cai, 125, 0)
+	d.announce(d.NewGeneration(d.holm.ID))
+	d.announce(d.SetInflowCap(30))
+	d.Now += 2 * ahead
+	d.correct(d.holm)
+	d.crosses(30, 30, 1)
+}

@@ -2,11 +2,11 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `audit.TestAPaymentThatFastClocksDatedMakesNoRoomUnderARenewalThatALossFollowed`, `losses.TestStoriesThatOnceWentWrongEndWell`
+- Test: `audit.TestAPaymentThatFastClocksDatedMakesNoRoomUnderARenewalThatALossFollowed`, `audit.TestACreditThatFastClocksDatedMakesNoRoomInALaterCountWhenItIsTakenBack`, `losses.TestStoriesThatOnceWentWrongEndWell`
 
 ## How it showed
 
-A model read [the fix for a lost history's dates](../forgotten-exports.md#what-the-simulation-found). A payment that fast clocks had dated still made room under a later renewal of the cap, if a restore followed that renewal.
+A model read [the fix for a lost history's dates](../forgotten-exports.md#what-the-simulation-found). A payment that fast clocks had dated still made room under a later renewal of the cap, if a restore followed that renewal. So did a credit from before the renewal, when it was taken back.
 It also searched 3,000 stories of balanced trade. In three, that fix left the cap full: a peer's restore brought back trade in both directions, and only the credits were counted.
 
 ## What caused it
