@@ -220,6 +220,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Upgrades and failed leaders at the full rate](failing-at-full-rate.md) | New pages against old nodes; imports that did not pause for a failure; a timeout that a slow leader raised |
 | [More work than processor](saturation.md) | The sums for two nodes down, a stall, a crush and a market; dials in order for longer; a catching up that a full leader held back |
 | [Overdue dials](overdue-dials.md) | Newest first until a dial has waited 15 s, a roll call, and the designs that a model ruled out |
+| [Needed hedges](needed-hedges.md) | A dial says which nodes it has tried; five lines in place of shedding, and the model that chose them |
 | [The return of two nodes](return.md) | Why scans gave up while two nodes caught up, and what still makes members wait |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
