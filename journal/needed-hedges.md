@@ -59,10 +59,12 @@ The cases are near their limits at this size. Before the likely line, of seeds 2
 
 ## What lost
 
+Each is against the design and the model as they then stood, before the likely line.
+
 | Option | Why |
 |---|---|
 | Reset dials that grow late, once the fresh line has stood for 2 s (bd44b6bf) | It gained no goodput, and members heard "busy" sooner without it, since room runs out. In a short deficit it made the worst window 6.8 s, against 2.3 |
-| The later lines count as one more host in each round | With few addresses that is a large share. With all phones behind eight, two silent nodes gave 9.0 s, against 0.6 |
+| The later lines count as one more host in each round | With few addresses that is a large share. With all phones behind eight, two silent nodes at 5,500 a second gave 9.0 s, against 0.6 with addresses of their own |
 | One turn in 16 for spare dials, and not in 64 | Two silent on a busy host: 1.2 s against 0.8 |
 | Dials are fresh for 500 ms | A crush clears in 0.6 s and not 1.6, but that deficit gave 2.3 s against 1.0 |
 | Held dials are never greeted | 1.08 handshakes a phone against 1.14, and no wait changed. But a program whose dial met a short stall at an idle node would wait 5 s for a reset |
