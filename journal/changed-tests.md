@@ -1177,3 +1177,10 @@ since the restored books cannot know what the lost history took. That release di
 ## The route to other islands
 
 `web.TestARequestToAnotherIslandPassesTheServiceWorkerBy` is expected to fail, since [its fix was taken out](bugs/a-polling-wallet-kept-the-old-pages.md). It makes the same check of the real worker, but starts no nodes. It passes with that fix.
+
+## The door
+
+The tests of adaptive LIFO, head starts and last resorts went with [those rules](needed-hedges.md). The door's model now demands the outcomes that they stood for:
+that a stall's backlog holds up no fresh dial and is all answered, and that neither liars nor busy hosts shut out phones behind one address. One demand is gone by design:
+a dial no longer goes first after 15 s, since that is what kept a crush from ending. The roll's test wants a silence known in 140 ms, where it allowed 400.
+A model wrote these changes, and no other has checked them yet.

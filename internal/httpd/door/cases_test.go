@@ -1,3 +1,5 @@
+//go:build !race
+
 package door
 
 import (
@@ -8,10 +10,7 @@ import (
 
 // These run the model. With -v they print its figures, and with -shrink 1 they are of a full region.
 
-const (
-	usual  = 4000 // payments a second
-	second = time.Second
-)
+const usual = 4000 // payments a second
 
 func wantAtMost(t *testing.T, what string, got, most time.Duration) {
 	t.Helper()

@@ -3,11 +3,20 @@ package door
 import (
 	"crypto/tls"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/limit/fair"
 )
+
+const second = time.Second
+
+func hostAt(n int) fair.Host {
+	return fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 32))
+}
 
 // A bench is a Door whose connections are names, each from a host of its own unless it says otherwise.
 type bench struct {

@@ -1,18 +1,18 @@
+//go:build !race
+
 package door
 
 import (
 	"container/heap"
 	"flag"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"time"
-
-	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // The model is five nodes with real Doors, and phones that follow the wallet's rules, on a
 // clock of its own. Rates, cores and limits are given at full size, and shrink together.
+// It has one goroutine, so the race detector would only make it ten times slower.
 var (
 	shrink = flag.Int("shrink", 8, "how many times smaller than a full region the model is")
 	seed   = flag.Uint64("seed", 1, "the model's seed")
@@ -126,10 +126,6 @@ func (r *region) steal(until time.Duration) {
 		}
 		slices.SortFunc(n.pauses, func(a, b span) int { return int(a.from - b.from) })
 	}
-}
-
-func hostAt(n int) fair.Host {
-	return fair.Host(netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), 32))
 }
 
 // p99 is of the waits of the phones that were due in a span, and that count.
