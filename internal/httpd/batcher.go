@@ -39,15 +39,19 @@ type Call interface {
 	// Context ends once nobody is left to answer. It is made when it is first asked for.
 	Context() context.Context
 
-	// These are as the functions of the same names, and come before the answer.
+	// ClaimUrgency reports whether the request may go ahead of handshakes. Only a connection's
+	// first two claims succeed, so that it gains little more than its own handshake waited for.
 	ClaimUrgency() bool
+	// ExpectNoMore says, before the answer, that the request is likely its connection's last. If so
+	// the connection is closed soon, and before any other when room is short.
 	ExpectNoMore()
+	// Refund is as the function of that name.
 	Refund()
 
 	Answer(status int, header, body []byte)
 
-	// Stream begins an answer of status 200 that may go on for days. As with [Detach], the Batcher must limit
-	// such answers itself. Wake is called when the client has gone, and when it has caught up after being
+	// Stream begins an answer of status 200 that may go on for days. No newcomer evicts such
+	// a connection, so the Batcher must limit them itself. Wake is called when the client has gone, and when it has caught up after being
 	// behind. Wake may run under any of the server's locks, even within Stream or Send: it must not
 	// wait or use the server, and whoever holds a lock that it takes must not use the server either.
 	Stream(header, first []byte, wake func()) Flow

@@ -282,3 +282,17 @@ func TestRequestsThatTheBatcherTakesPayTheToll(t *testing.T) {
 		t.Errorf("%d turns", p.yields())
 	}
 }
+
+func TestOnlyAConnectionsFirstTwoRequestsAreUrgent(t *testing.T) {
+	d := newDesk(t, 0)
+	c := d.dial(d.ours)
+	for n := range 4 {
+		c.send(get("/scan"))
+		call := <-d.calls
+		if urgent := call.ClaimUrgency(); urgent != (n < 2) {
+			t.Errorf("request %d is urgent: %t", n, urgent)
+		}
+		call.Answer(http.StatusOK, nil, nil)
+		c.hear()
+	}
+}

@@ -8,18 +8,22 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
+// A caller is the part of a Call that is the same however its request came.
+type caller struct{ conn *conn }
+
+func (c caller) Host() fair.Host    { return c.conn.host }
+func (c caller) ClaimUrgency() bool { return c.conn.urgencies.Add(1) <= 2 }
+func (c caller) ExpectNoMore()      { c.conn.finished.Store(true) }
+func (c caller) Refund()            { c.conn.refund() }
+
 // A call is a Call whose answer goes straight to its socket, from the goroutine that gives it.
 type call struct {
-	conn *conn
+	caller
 	// isOver keeps a second answer from being taken for that of the next request. It is under the connection's lock.
 	isOver bool
 }
 
-func (a *call) Host() fair.Host    { return a.conn.host }
-func (a *call) ClaimUrgency() bool { return a.conn.claimUrgency() }
-func (a *call) ExpectNoMore()      { a.conn.finished.Store(true) }
-func (a *call) Refund()            { a.conn.refund() }
-func (a *call) Flow() Flow         { return a.Send(nil) }
+func (a *call) Flow() Flow { return a.Send(nil) }
 
 func (a *call) Context() context.Context {
 	a.conn.mu.Lock()

@@ -1,7 +1,6 @@
 package httpd
 
 import (
-	"context"
 	"time"
 )
 
@@ -95,14 +94,6 @@ func (c *conn) park() {
 func (c *conn) retire(time time.Duration) {
 	c.loop.server.connections.Retire(c.permit)
 	c.allow(time, closeIt)
-}
-
-// ExpectNoMore says that a request is likely its connection's last. If so the connection
-// is closed soon, and before any other when room is short.
-func ExpectNoMore(ctx context.Context) {
-	if c, ok := connOf(ctx); ok {
-		c.finished.Store(true)
-	}
 }
 
 // heedShutdown closes a connection, unless its client is owed an answer.

@@ -218,7 +218,7 @@ func TestABodyThatHasBeenReadNoLongerCounts(t *testing.T) {
 func TestABodyIsNotKeptWhileItsAnswerWaits(t *testing.T) {
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/feed" {
-			Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) { _ = send([]byte("beat"), Stall) })
+			detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) { _ = send([]byte("beat"), Stall) })
 		} else {
 			io.WriteString(w, "no")
 		}
@@ -248,7 +248,7 @@ func TestTheKernelKeepsLittleForAClientThatReadsNothing(t *testing.T) {
 	var sent atomic.Int64
 	stuck := make(chan struct{})
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
-		Detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) {
+		detach(w, r, func(_ context.Context, send func([]byte, time.Duration) error) {
 			defer close(stuck)
 			for piece := make([]byte, 1<<10); send(piece, 200*time.Millisecond) == nil; {
 				sent.Add(1 << 10)

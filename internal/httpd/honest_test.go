@@ -44,7 +44,7 @@ var steps = []int{7, 536, 1400, 1 << 20}
 
 func TestBusyConnectionsEvictNoTillHoweverItsHandshakeCame(t *testing.T) {
 	p := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
-		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
+		detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			send([]byte("open"), Stall)
 			<-ctx.Done()
 		})

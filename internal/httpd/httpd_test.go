@@ -151,7 +151,8 @@ func eventually(t testing.TB, what string, happened func() bool) {
 func echo(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path {
 	case "/last":
-		ExpectNoMore(r.Context())
+		c, _ := connOf(r.Context())
+		caller{c}.ExpectNoMore()
 	case "/unread":
 		return
 	case "/flush", "/abort":
@@ -163,7 +164,7 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	case "/panic":
 		panic("a bug")
 	case "/feed/panic":
-		Detach(w, r, func(context.Context, func([]byte, time.Duration) error) { panic("a bug") })
+		detach(w, r, func(context.Context, func([]byte, time.Duration) error) { panic("a bug") })
 		return
 	}
 	body, err := io.ReadAll(r.Body)
@@ -292,7 +293,7 @@ func TestAFullServerDropsPhonesThatAreDoneAndKeepsFeeds(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
+		detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			for range beats {
 				_ = send([]byte("beat\n"), Stall) // The test reads each one.
 			}
@@ -371,7 +372,7 @@ func TestIdleConnectionsEvictNoFeedOfAHostThatHasMany(t *testing.T) {
 			echo(w, r)
 			return
 		}
-		Detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
+		detach(w, r, func(ctx context.Context, send func([]byte, time.Duration) error) {
 			_ = send(nil, Stall) // The test reads both.
 			<-beat
 			_ = send([]byte("beat"), Stall)

@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"io"
+	"net/netip"
 	"sync"
 
 	"kestrelsound.coop/islandline/internal/httpd/poller"
@@ -72,7 +73,7 @@ func (c *conn) openRecords() {
 
 func (c *conn) logFailure(err error) {
 	if err != io.EOF {
-		c.loop.server.config.Log.Debug("TLS failed", "from", c.host, "error", err)
+		c.loop.server.config.Log.Debug("TLS failed", "from", netip.Prefix(c.host), "error", err)
 	}
 }
 

@@ -71,10 +71,12 @@ func (c *conn) offer() bool {
 	c.weigh()
 	c.touch()
 	s.requests.Add(1)
+	call := &call{caller: caller{c}}
 	c.mu.Unlock()
-	taken := s.take(request, &call{conn: c}, c)
+	taken := s.take(request, call, c)
 	c.mu.Lock()
-	if !taken {
+	if !taken && !call.isOver {
+		call.isOver = true // A Batcher that has panicked may have kept it.
 		s.requests.Add(-1)
 		c.inbox = in
 		return false

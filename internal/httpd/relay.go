@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
 // streamPatience is how long a stream's client may stay behind. Meanwhile its feed cannot
@@ -18,9 +16,9 @@ const streamPatience = 5 * time.Second
 // written once. It reports false if the request was declined, and otherwise must be the last thing that
 // the Handler does. The Batcher's fields replace any of the same names that the Handler has set.
 func (s *Server) Batch(w http.ResponseWriter, r *http.Request, body []byte) bool {
-	call := &relay{ctx: r.Context(), changed: make(chan struct{}, 1)}
-	request := &Request{Method: r.Method, Target: []byte(r.URL.RequestURI()), Body: body, fields: headerFields(r.Header)}
 	from, _ := connOf(r.Context())
+	call := &relay{caller: caller{from}, ctx: r.Context(), changed: make(chan struct{}, 1)}
+	request := &Request{Method: r.Method, Target: []byte(r.URL.RequestURI()), Body: body, fields: headerFields(r.Header)}
 	if !s.take(request, call, from) {
 		return false
 	}
@@ -31,7 +29,7 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, body []byte) bool
 		w.Header().Set(name, strings.TrimSpace(value))
 	}
 	if call.wake != nil {
-		Detach(w, r, call.follow)
+		detach(w, r, call.follow)
 		return true
 	}
 	w.WriteHeader(call.status)
@@ -50,6 +48,7 @@ func (h headerFields) Peek(name string) []byte {
 
 // A relay is a Call whose answer is written by the Handler's goroutine.
 type relay struct {
+	caller
 	ctx     context.Context
 	changed chan struct{}
 	// These are set before changed is first signalled.
@@ -63,11 +62,7 @@ type relay struct {
 	ended  bool
 }
 
-func (r *relay) Host() fair.Host          { return HostOf(r.ctx) }
 func (r *relay) Context() context.Context { return r.ctx }
-func (r *relay) ClaimUrgency() bool       { return ClaimUrgency(r.ctx) }
-func (r *relay) ExpectNoMore()            { ExpectNoMore(r.ctx) }
-func (r *relay) Refund()                  { Refund(r.ctx) }
 func (r *relay) Flow() Flow               { return r.Send(nil) }
 
 func (r *relay) Answer(status int, header, body []byte) {

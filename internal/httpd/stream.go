@@ -7,16 +7,14 @@ import (
 	"time"
 )
 
-// A Follower writes an answer that may go on for days, and returns when ctx ends or send
+// A follower writes an answer that may go on for days, and returns when ctx ends or send
 // fails. Each send is flushed, and fails if the client has not taken it within the timeout.
-type Follower func(ctx context.Context, send func(data []byte, timeout time.Duration) error)
+type follower func(ctx context.Context, send func(data []byte, timeout time.Duration) error)
 
-// Detach has the rest of an answer written by follow, and must be the last thing that a
+// detach has the rest of an answer written by follow, and must be the last thing that a
 // Handler does. Over HTTP/1.1 it returns at once, so that the answer keeps nothing of
 // its request: follow must not use r or w. It is always called, exactly once.
-//
-// Nor is such a connection evicted for a newcomer, so the Handler must limit them itself.
-func Detach(w http.ResponseWriter, r *http.Request, follow Follower) {
+func detach(w http.ResponseWriter, r *http.Request, follow follower) {
 	if e, ok := w.(*exchange); ok {
 		e.beginStream().detached = follow
 		return
@@ -39,7 +37,7 @@ type stream struct {
 	// head goes with the first piece.
 	head     []byte
 	chunked  bool // unless the client speaks HTTP/1.0
-	detached Follower
+	detached follower
 }
 
 func (e *exchange) beginStream() *stream {
@@ -64,7 +62,7 @@ func (s *stream) follow() {
 			c.abort(cause)
 		}
 	}()
-	s.lease.detach()
+	s.lease.beginDetached()
 	s.detached(c.ctx, func(data []byte, timeout time.Duration) error {
 		s.lease.SetWriteDeadline(time.Now().Add(timeout))
 		return s.send(data)
@@ -72,7 +70,7 @@ func (s *stream) follow() {
 	s.finish()
 }
 
-func (l *lease) detach() {
+func (l *lease) beginDetached() {
 	c := l.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -66,12 +66,3 @@ func Exempt(ctx context.Context) {
 		c.exempt.Store(true)
 	}
 }
-
-// ClaimUrgency reports whether a request may go ahead of handshakes. Only a connection's
-// first two claims succeed, so that it gains little more than its own handshake waited for.
-func ClaimUrgency(ctx context.Context) bool {
-	c, ok := connOf(ctx)
-	return ok && c.claimUrgency()
-}
-
-func (c *conn) claimUrgency() bool { return c.urgencies.Add(1) <= 2 }
