@@ -185,13 +185,11 @@ func TestHTTP2IsClosedOnceItHasNoStreamForLong(t *testing.T) {
 // TLS gathers a whole message of the handshake before it asks whether one is due.
 func TestALongHandshakeMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
 	p := serve(t, 0, echo)
-	var secrets strings.Builder
-	c := p.dialWith(p.ours, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &secrets})
-	secret, _ := hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(secrets.String())[1])
+	c, secret := p.dialForSecret()
 	c.ask("/") // Now only a minute's silence would end it.
 	const certificateOf256KiB = "\x0b\x04\x00\x00"
 	for n := range 15 {
-		c.NetConn().Write(handshakeRecord(c.ConnectionState().CipherSuite, secret, 1+n, certificateOf256KiB+strings.Repeat("x", 16000)))
+		c.NetConn().Write(sealRecord(c.ConnectionState().CipherSuite, secret, 1+n, certificateOf256KiB+strings.Repeat("x", 16000)+ofHandshake))
 	}
 	_, err := c.Read(make([]byte, 1))
 	if err != nil && strings.Contains(err.Error(), "remote error") {
@@ -202,8 +200,34 @@ func TestALongHandshakeMessageAfterTheHandshakeEndsTheConnection(t *testing.T) {
 	}
 }
 
-// handshakeRecord seals the nth record under a secret, as RFC 8446 does.
-func handshakeRecord(suite uint16, secret []byte, n int, content string) []byte {
+func TestManyEmptyRecordsAtOnceEndTheConnection(t *testing.T) {
+	p := serve(t, 0, echo)
+	for empty, want := range map[int]string{1: "200 ", 2 * maxEmptyRecords: "nothing"} {
+		c, secret := p.dialForSecret()
+		c.ask("/") // Its Finished has been read, so the rest come in one read.
+		var records []byte
+		for n, content := range append(make([]string, empty), get("/unread")) {
+			records = append(records, sealRecord(c.ConnectionState().CipherSuite, secret, 1+n, content+ofData)...)
+		}
+		c.NetConn().Write(records)
+		if heard := c.hear(); heard != want {
+			t.Errorf("after %d it heard %q", empty, heard)
+		}
+	}
+}
+
+func (p pair) dialForSecret() (_ phone, secret []byte) {
+	var secrets strings.Builder
+	c := p.dialWith(p.ours, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &secrets})
+	secret, _ = hex.DecodeString(regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(secrets.String())[1])
+	return c, secret
+}
+
+// A record's content ends with its type.
+const ofHandshake, ofData = "\x16", "\x17"
+
+// sealRecord seals the nth record under a secret, as RFC 8446 does.
+func sealRecord(suite uint16, secret []byte, n int, content string) []byte {
 	derive := func(label string, size byte) []byte {
 		info := append([]byte{0, size, byte(len(label))}, label+"\x00"...)
 		key, _ := hkdf.Expand(sha256.New, secret, string(info), int(size))
@@ -216,7 +240,6 @@ func handshakeRecord(suite uint16, secret []byte, n int, content string) []byte 
 	}
 	nonce := derive("tls13 iv", 12)
 	nonce[11] ^= byte(n)
-	const handshake = "\x16"
-	header := binary.BigEndian.AppendUint16([]byte("\x17\x03\x03"), uint16(len(content)+1+sealer.Overhead()))
-	return append(header, sealer.Seal(nil, nonce, []byte(content+handshake), header)...)
+	header := binary.BigEndian.AppendUint16([]byte("\x17\x03\x03"), uint16(len(content)+sealer.Overhead()))
+	return append(header, sealer.Seal(nil, nonce, []byte(content), header)...)
 }

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"errors"
 	"io"
 	"net/netip"
 	"sync"
@@ -8,8 +9,15 @@ import (
 	"kestrelsound.coop/islandline/internal/httpd/poller"
 )
 
-// inboxBytes holds the longest record of TLS.
-const inboxBytes = 18 << 10
+const (
+	// inboxBytes holds the longest record of TLS.
+	inboxBytes = 18 << 10
+	// A record with no data may ask for new keys and a reply, and one read could bring
+	// hundreds, while the loop waited. maxEmptyRecords is for one read. An honest client sends one at most.
+	maxEmptyRecords = 8
+)
+
+var errEmptyRecords = errors.New("too many records at once carry no data")
 
 // An inbox holds what has been read from a socket: first data that nobody has taken, and later part of a
 // record. Records are opened where they lie. A connection has one only while it is not empty, so it may be nil.
@@ -55,20 +63,30 @@ func (c *conn) fill() int {
 }
 
 func (c *conn) openRecords() {
-	in := c.inbox
-	for len(in.raw()) > 0 {
+	if err := c.openWholeRecords(); err != nil && err != errShort {
+		c.ended = true
+		c.logFailure(err)
+	}
+	c.consume(0)
+}
+
+func (c *conn) openWholeRecords() error {
+	for in, empty := c.inbox, 0; len(in.raw()) > 0; {
+		isEstablished := c.session.Stage() >= speaksHTTP1
 		data, rest, err := c.session.Open(in.raw(), c.wire())
-		if err != nil && err != errShort {
-			c.ended = true
-			c.logFailure(err)
-		}
 		if err != nil {
-			break
+			return err
 		}
 		in.dataTo += copy(in.bytes[in.dataTo:], data)
 		in.rawFrom = in.rawTo - len(rest)
+		if isEstablished && len(data) == 0 {
+			c.owed.Add(emptyRecordCost)
+			if empty++; empty > maxEmptyRecords {
+				return errEmptyRecords
+			}
+		}
 	}
-	c.consume(0)
+	return nil
 }
 
 func (c *conn) logFailure(err error) {

@@ -14,9 +14,10 @@ import (
 //
 // Costs are in bytes received.
 const (
-	allowance   = 16 << 10 // twice what a phone needs
-	requestCost = 2 << 10
-	frameCost   = 128
+	allowance       = 16 << 10 // twice what a phone needs
+	requestCost     = 2 << 10
+	frameCost       = 128
+	emptyRecordCost = 2 << 10
 )
 
 type yielder struct{}
