@@ -44,3 +44,26 @@ The first package made its directories with `systemd-tmpfiles`. That passed the 
 `/proc` was not mounted. Images are built in just that way. The script now makes them itself.
 
 The container file was removed. It had never been built, and there was no engine to build it with.
+
+## Which Go package holds what
+
+Three types had grown by taking on whatever needed them, and a newcomer could not guess that the audit drafts corrections. Nothing below changed a rule, a byte, a flag or a message.
+
+| From | To | What | Methods before | After |
+|---|---|---|---|---|
+| `audit` | `recovery` | Confirmations, corrections, stops, cases and rounds | | |
+| `node.Node` | `follower.Tracker` | Naming, feeding and awaiting the backup follower, and the notes of backups | 190 | 130, and 61 in the tracker |
+| `cli.session` | `office` and the packages under it | Keys, the outbox, drafts, recovery's papers, statements, spreadsheets and the survey of nodes | 301 | 101, and 18 that it has from `office.Office` |
+
+The counts are of declared methods outside tests, as by `grep -c '^func (s \*session)'`. The largest new types are `outbox.Outbox`, with 50, and `keyring.Keyring`, with 36.
+Imports point down, so none of them can reach the session. A throw-away program did the moving, from the type checker's list of uses.
+
+**What went wrong.** To export a field is not harmless here. Four would have appeared in `--json`, and one would have become a flag, so they now have `"-"` tags.
+The program also dropped comments that belonged to no declaration. A comparison of all comments before and after found them.
+
+**What stayed.**
+
+- The ledger's `confirmations.go`, `crossings.go` and `gaps.go`. They read its private rows through a dozen helpers, which would all have had to be exported.
+- Recovery's tests are in `audit`. Each story corrects a loss and then audits the books, on one rig.
+- The steps of `recover` and of `payroll` are in `cli`, since they run other commands and print between steps. `outbox.Flags` carries its own flags' help.
+- Recovery has its own `bounded`, `isLoad` and `sale`, a line or two each, and does not borrow its judge's.

@@ -8,9 +8,11 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/desk"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
+	"kestrelsound.coop/islandline/internal/office/tables"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -43,93 +45,70 @@ type openCommand struct {
 }
 
 func (c openCommand) Run(s *session) error {
-	by, err := s.officer(registrar)
+	by, err := s.keys.Officer(keyring.Registrar)
 	switch {
 	case err != nil:
 		return err
 	case (c.Key == "") == (c.File == ""):
-		return usagef("give a key or --file")
+		return failure.Usagef("give a key or --file")
 	case c.File != "" && c.Name != "":
-		return usagef("with --file, each name goes in the file")
+		return failure.Usagef("with --file, each name goes in the file")
 	case c.File != "":
 		return c.openFile(s, by)
 	case c.Again:
-		return usagef("--again goes only with --file").hinting("a second account takes another --name")
+		return failure.Usagef("--again goes only with --file").Hinting("a second account takes another --name")
 	case c.Name != "" && isBlank(c.Name):
-		return usagef("the name is blank")
+		return failure.Usagef("the name is blank")
 	}
-	key, err := s.parsePublicKey(c.Key)
-	if err := cmp.Or(err, checkText("name", c.Name)); err != nil {
+	key, err := s.keys.ParsePublicKey(c.Key)
+	if err := cmp.Or(err, tables.CheckText("name", c.Name)); err != nil {
 		return err
 	}
 	return c.openOne(s, by, order.Member{Key: key, Name: c.Name})
 }
 
 // openOne opens another account only if the member's last has been closed.
-func (c openCommand) openOne(s *session, by *actor, member order.Member) error {
+func (c openCommand) openOne(s *session, by *keyring.Actor, member order.Member) error {
 	if err := s.finishOpenings(by, func(open order.Open) bool { return slices.Equal(open.Members, []order.Member{member}) }); err != nil {
 		return err
 	}
-	page, err := by.MembersWith(s.patience(), member.Key)
+	page, err := by.MembersWith(s.Patience(), member.Key)
 	if err != nil && client.CodeOf(err) != client.CodeNotFound {
 		return err
 	}
-	account := openedAccount{Member: member}
-	if other := account.findAmong(page.Members); other != nil && account.mayBeNamed(other.Name) {
-		return usagef("%s. Nothing was opened.", keyIsTaken(other)).hinting("a second account takes another --name")
+	account := tables.OpenedAccount{Member: member}
+	if other := account.FindAmong(page.Members); other != nil && account.MayBeNamed(other.Name) {
+		return failure.Usagef("%s. Nothing was opened.", keyIsTaken(other)).Hinting("a second account takes another --name")
 	}
-	if slices.ContainsFunc(page.Members, func(m client.Member) bool { return m.Address == account.address && m.Revoked && !m.Closed }) {
-		return usagef("that key opened the account %s, and has since been revoked there. Nothing was opened.", account.address).hinting("a second account takes another --name")
+	if slices.ContainsFunc(page.Members, func(m client.Member) bool { return m.Address == account.Address && m.Revoked && !m.Closed }) {
+		return failure.Usagef("that key opened the account %s, and has since been revoked there. Nothing was opened.", account.Address).Hinting("a second account takes another --name")
 	}
-	for account.address == "" || account.closed {
-		s.forgetReported()
-		opened, err := s.open(by, []order.Member{member}, account.address)
+	for account.Address == "" || account.Closed {
+		s.outbox.ForgetReported()
+		opened, err := s.open(by, []order.Member{member}, account.Address)
 		if err != nil {
 			return err
 		}
 		account = opened[0]
 	}
-	if err := s.rememberAccount(c.Key, account.address); err != nil {
+	if err := s.keys.RememberAccount(c.Key, account.Address); err != nil {
 		return err
 	}
-	if err := s.forgetOtherAccounts([]openedAccount{account}); err != nil {
+	if err := s.keys.ForgetOtherAccounts(addressesOf([]tables.OpenedAccount{account})); err != nil {
 		return err
 	}
 	return s.reportOpened(account)
 }
 
-type openedAccount struct {
-	order.Member
-	address string
-	closed  bool
-}
-
-// findAmong takes the account that the member's key opened under her name. If there is none, it returns one that her key opened
-// under another name, or was added to under hers. The latter may be a stranger's, since anyone can add any key to his own.
-func (a *openedAccount) findAmong(accounts []client.Member) (other *client.Member) {
-	for _, account := range accounts {
-		switch {
-		case account.Key == a.Key && a.isNamed(account.Name):
-			if a.address == "" || a.closed {
-				a.address, a.closed = account.Address, account.Closed
-			}
-		case (account.Key == a.Key || slices.Contains(account.LaterKeys, a.Key) && !account.Closed && a.mayBeNamed(account.Name)) && (other == nil || a.mayBeNamed(account.Name)):
-			other = &account
+// addressesOf leaves out those that are closed.
+func addressesOf(opened []tables.OpenedAccount) map[charter.Key]string {
+	addressOf := map[charter.Key]string{}
+	for _, account := range opened {
+		if !account.Closed {
+			addressOf[account.Key] = account.Address
 		}
 	}
-	if a.address != "" {
-		return nil
-	}
-	return other
-}
-
-func (a *openedAccount) isNamed(name string) bool {
-	return sheet.PlainWords(name) == sheet.PlainWords(a.Name)
-}
-
-// mayBeNamed allows for "Berg, Åse" in the place of "Ase Berg".
-func (a *openedAccount) mayBeNamed(name string) bool {
-	return desk.NameKey(name) == desk.NameKey(a.Name)
+	return addressOf
 }
 
 func keyIsTaken(by *client.Member) string {
@@ -137,31 +116,31 @@ func keyIsTaken(by *client.Member) string {
 }
 
 // open names its order for the members, and for the closed account that it comes after, so that none is opened twice.
-func (s *session) open(by *actor, members []order.Member, after string) (opened []openedAccount, err error) {
+func (s *session) open(by *keyring.Actor, members []order.Member, after string) (opened []tables.OpenedAccount, err error) {
 	open := order.Open{Members: members}
-	receipt, err := s.send(by, derivedID(by, ledger.OpeningID(open, after)), open)
+	receipt, err := s.outbox.Send(by, outbox.DerivedID(by, ledger.OpeningID(open, after)), open)
 	if err != nil {
 		return nil, err
 	}
-	address, err := s.charter.ParseAddress(receipt.Opened)
+	address, err := s.Charter.ParseAddress(receipt.Opened)
 	if err != nil {
 		return nil, err
 	}
 	for _, member := range members {
 		var payee client.Payee
 		if receipt.Replayed {
-			if payee, err = by.Payee(s.patience(), address.Account); err != nil {
+			if payee, err = by.Payee(s.Patience(), address.Account); err != nil {
 				return nil, err
 			}
 		}
-		opened = append(opened, openedAccount{member, s.charter.FormatAddress(address), payee.State == "closed"})
+		opened = append(opened, tables.OpenedAccount{Member: member, Address: s.Charter.FormatAddress(address), Closed: payee.State == "closed"})
 		address.Account++
 	}
 	return opened, nil
 }
 
-func (s *session) reportOpened(account openedAccount) error {
-	return s.report(fields{"address": account.address, "key": account.Key, "name": account.Name}, "%s  %s  %s", account.address, account.Key, account.Name)
+func (s *session) reportOpened(account tables.OpenedAccount) error {
+	return s.report(fields{"address": account.Address, "key": account.Key, "name": account.Name}, "%s  %s  %s", account.Address, account.Key, account.Name)
 }
 
 type recoverCommand struct {
@@ -173,14 +152,14 @@ type recoverCommand struct {
 }
 
 func (c recoverCommand) Run(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	address, err := s.parseAddress(c.Address)
+	address, err := s.keys.ParseAddress(c.Address)
 	if err != nil {
 		return err
 	}
-	key, err := s.parsePublicKey(c.Key)
+	key, err := s.keys.ParsePublicKey(c.Key)
 	if err != nil {
 		return err
 	}
@@ -195,32 +174,32 @@ func (c recoverCommand) Run(s *session) error {
 func (c recoverCommand) checkTyping(key charter.Key) error {
 	switch typed := strings.EqualFold(c.Key, key.String()); {
 	case typed && c.Checksum == "":
-		return usagef("a key in hexadecimal may be mistyped, so it needs --checksum. Nothing was drafted.").
-			hinting(`the member's wallet shows it under the key, and so does "islandline key list" on her machine`)
+		return failure.Usagef("a key in hexadecimal may be mistyped, so it needs --checksum. Nothing was drafted.").
+			Hinting(`the member's wallet shows it under the key, and so does "islandline key list" on her machine`)
 	case c.Checksum != "" && !strings.EqualFold(c.Checksum, checksumOf(key)):
-		return usagef("the key does not match the checksum, so one of them is mistyped. Nothing was drafted.")
+		return failure.Usagef("the key does not match the checksum, so one of them is mistyped. Nothing was drafted.")
 	}
 	return nil
 }
 
 type accountChange struct {
-	Address string     `arg:""`
-	Order   orderFlags `embed:""`
+	Address string       `arg:""`
+	Order   outbox.Flags `embed:""`
 }
 
 // parties returns the account, and a registrar of its region.
-func (c accountChange) parties(s *session) (address charter.Address, by *actor, err error) {
-	if err := s.readCharter(); err != nil {
+func (c accountChange) parties(s *session) (address charter.Address, by *keyring.Actor, err error) {
+	if err := s.ReadCharter(); err != nil {
 		return address, nil, err
 	}
-	address, err = s.parseAddress(c.Address)
+	address, err = s.keys.ParseAddress(c.Address)
 	if err != nil {
 		return address, nil, err
 	}
-	if err := s.actIn(s.regionName(address.Region)); err != nil {
+	if err := s.ActIn(s.RegionName(address.Region)); err != nil {
 		return address, nil, err
 	}
-	by, err = s.officer(registrar)
+	by, err = s.keys.Officer(keyring.Registrar)
 	return address, by, err
 }
 
@@ -229,7 +208,7 @@ func (c accountChange) send(s *session, state string, change func(charter.Accoun
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(by, c.Order, change(address.Account), "%s is %s.", s.charter.FormatAddress(address), state)
+	return s.sendAndReport(by, c.Order, change(address.Account), "%s is %s.", s.Charter.FormatAddress(address), state)
 }
 
 type (
@@ -244,7 +223,7 @@ func (c freezeCommand) Run(s *session) error {
 type thawCommand struct {
 	Address string       `arg:""`
 	Last    replacesFlag `embed:""`
-	Order   orderFlags   `embed:""`
+	Order   outbox.Flags `embed:""`
 }
 
 func (c thawCommand) Run(s *session) error {
@@ -257,20 +236,20 @@ func (c thawCommand) Run(s *session) error {
 	case c.Last.Replaces != nil:
 		thaw = order.Replacing(*c.Last.Replaces, thaw)
 	case c.Order.ID != nil:
-		return usagef("a thaw names the freeze that it lifts, and so may be another order each time: --id needs --replaces. Nothing was sent.").
-			hinting(`"islandline resend" repeats an order that got no answer`)
+		return failure.Usagef("a thaw names the freeze that it lifts, and so may be another order each time: --id needs --replaces. Nothing was sent.").
+			Hinting(`"islandline resend" repeats an order that got no answer`)
 	default:
-		thaw, err = by.Replacing(s.patience(), thaw)
+		thaw, err = by.Replacing(s.Patience(), thaw)
 		if err != nil {
 			return err
 		}
 	}
-	receipt, err := s.send(by, c.Order, thaw)
+	receipt, err := s.outbox.Send(by, c.Order, thaw)
 	if err != nil {
 		return err
 	}
-	account, waiting := s.charter.FormatAddress(address), ""
-	if registry, err := by.Registry(s.patience(), address.Account); err == nil && registry.Handover != nil { // It is thawed even if this read fails.
+	account, waiting := s.Charter.FormatAddress(address), ""
+	if registry, err := by.Registry(s.Patience(), address.Account); err == nil && registry.Handover != nil { // It is thawed even if this read fails.
 		waiting = fmt.Sprintf("\nIts %s still waits for a second registrar. To end that, run \"islandline account hand-over %s --withdraw\".", registry.Handover.Errand, account)
 	}
 	return s.reportApplied(receipt, c.Order, thaw, "%s is thawed.%s", account, waiting)
@@ -281,10 +260,10 @@ func (c closeCommand) Run(s *session) error {
 }
 
 type budgetCommand struct {
-	Address string     `arg:""`
-	Times   uint16     `arg:"" help:"How many standard budgets, up to 1000. 1 puts it back, at once."`
-	Out     string     `short:"o" placeholder:"FILE" help:"Where to write the draft of a larger budget."`
-	Order   orderFlags `embed:""`
+	Address string       `arg:""`
+	Times   uint16       `arg:"" help:"How many standard budgets, up to 1000. 1 puts it back, at once."`
+	Out     string       `short:"o" placeholder:"FILE" help:"Where to write the draft of a larger budget."`
+	Order   outbox.Flags `embed:""`
 }
 
 func (c budgetCommand) Run(s *session) error {
@@ -292,7 +271,7 @@ func (c budgetCommand) Run(s *session) error {
 		return c.draft(s)
 	}
 	if c.Out != "" {
-		return usagef("only a budget above the standard is drafted. Nothing was changed.")
+		return failure.Usagef("only a budget above the standard is drafted. Nothing was changed.")
 	}
 	return accountChange{c.Address, c.Order}.send(s, "back on the standard budget", func(a charter.AccountID) order.Body {
 		return order.SetBudget{Account: a, Times: c.Times}
@@ -300,13 +279,13 @@ func (c budgetCommand) Run(s *session) error {
 }
 
 func (c budgetCommand) draft(s *session) error {
-	if c.Out == "" || c.Order != (orderFlags{}) {
-		return usagef("a larger budget takes two registrars, so it needs --out, and no --id, --generation or --not-after. Nothing was changed.")
+	if c.Out == "" || c.Order != (outbox.Flags{}) {
+		return failure.Usagef("a larger budget takes two registrars, so it needs --out, and no --id, --generation or --not-after. Nothing was changed.")
 	}
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	address, err := s.parseAddress(c.Address)
+	address, err := s.keys.ParseAddress(c.Address)
 	if err != nil {
 		return err
 	}

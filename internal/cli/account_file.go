@@ -8,18 +8,16 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/tables"
 	"kestrelsound.coop/islandline/order"
 )
 
-// A listedMember is a row of a file of members. It has an address once its account is known.
-type listedMember struct {
-	openedAccount
-	line int
-}
-
 // openFile gives an account to each row whose key was never given one, and prints every row's in the file's order.
-func (c openCommand) openFile(s *session, by *actor) error {
-	listed, err := s.readMembers(c.File)
+func (c openCommand) openFile(s *session, by *keyring.Actor) error {
+	listed, err := s.tables.ReadMembers(c.File)
 	if err != nil {
 		return err
 	}
@@ -29,78 +27,55 @@ func (c openCommand) openFile(s *session, by *actor) error {
 	if err := c.findOpened(s, by, listed); err != nil {
 		return err
 	}
-	newcomers := slices.DeleteFunc(slices.Clone(listed), func(member *listedMember) bool { return member.address != "" })
+	newcomers := slices.DeleteFunc(slices.Clone(listed), func(member *tables.ListedMember) bool { return member.Address != "" })
 	if known := len(listed) - len(newcomers); known > 0 {
-		fmt.Fprintf(s.stderr, "Opened before, and not again: %s of %d.\n", count(known, "row"), len(listed))
+		fmt.Fprintf(s.Stderr, "Opened before, and not again: %s of %d.\n", describe.Count(known, "row"), len(listed))
 	}
 	for batch := range slices.Chunk(newcomers, order.MaxList) {
 		if err := s.openListed(by, batch); err != nil {
-			return failureOf(err).hinting("earlier rows may have been opened. Run the file again: it opens the rest, and prints every address")
+			return failure.Of(err).Hinting("earlier rows may have been opened. Run the file again: it opens the rest, and prints every address")
 		}
 	}
 	return s.reportListed(listed)
 }
 
-func (s *session) readMembers(path string) (listed []*listedMember, err error) {
-	rows, err := s.readTable(path, s.membersTable())
-	if err != nil {
-		return nil, err
-	}
-	lineOf := map[charter.Key]int{}
-	for _, row := range rows {
-		key, err := s.parsePublicKey(row.Cells[0])
-		if err == nil {
-			err = checkText("name", row.Cells[1])
-		}
-		if err != nil {
-			return nil, usagef("%s, line %d: %v. Nothing was opened.", path, row.Line, err)
-		}
-		if lineOf[key] != 0 {
-			return nil, usagef("%s: lines %d and %d have the same key. Nothing was opened.", path, lineOf[key], row.Line)
-		}
-		lineOf[key] = row.Line
-		listed = append(listed, &listedMember{openedAccount{Member: order.Member{Key: key, Name: row.Cells[1]}}, row.Line})
-	}
-	return listed, nil
-}
-
 // finishOpenings learns the answers that earlier runs did not see. Otherwise a
 // later resend could open a row that this run has opened meanwhile.
-func (s *session) finishOpenings(by *actor, matters func(order.Open) bool) error {
-	box := s.readOutbox()
-	for _, signed := range slices.Concat(box.abandoned, box.sending) {
-		if open, is := signed.Body.(order.Open); is && signed.Region == by.region.ID && matters(open) {
-			if _, err := s.deliver(by.Client, signed, true); err != nil && string(failureOf(err).Code) != ledger.AlreadyMember.Code() {
+func (s *session) finishOpenings(by *keyring.Actor, matters func(order.Open) bool) error {
+	box := s.outbox.Read()
+	for _, signed := range slices.Concat(box.Abandoned, box.Sending) {
+		if open, is := signed.Body.(order.Open); is && signed.Region == by.Region.ID && matters(open) {
+			if _, err := s.outbox.Deliver(by.Client, signed, true); err != nil && string(failure.Of(err).Code) != ledger.AlreadyMember.Code() {
 				return err
 			}
-			s.forgetReported()
+			s.outbox.ForgetReported()
 		}
 	}
 	return nil
 }
 
 // findOpened gives each row the account that was opened for its key, by anyone and from any file.
-func (c openCommand) findOpened(s *session, by *actor, listed []*listedMember) error {
+func (c openCommand) findOpened(s *session, by *keyring.Actor, listed []*tables.ListedMember) error {
 	accounts, err := s.accountsByKey(by)
-	if err != nil && failureOf(err).Code != client.CodeNotFound {
+	if err != nil && failure.Of(err).Code != client.CodeNotFound {
 		return err
 	} else if err != nil && !c.Again {
-		return failf("a node of %s runs an older version, which cannot say who has an account already. Nothing was opened.", by.region.Name).
-			hinting("finish the upgrade, or if every row is a new member, add --again")
+		return failure.Newf("a node of %s runs an older version, which cannot say who has an account already. Nothing was opened.", by.Region.Name).
+			Hinting("finish the upgrade, or if every row is a new member, add --again")
 	}
 	for _, member := range listed {
-		if other := member.findAmong(accounts[member.Key]); other != nil && !c.Again {
-			return usagef("%s, line %d: %s. Nothing was opened.", c.File, member.line, keyIsTaken(other)).
-				hinting("delete the row, or add --again to give it a second account")
+		if other := member.FindAmong(accounts[member.Key]); other != nil && !c.Again {
+			return failure.Usagef("%s, line %d: %s. Nothing was opened.", c.File, member.Line, keyIsTaken(other)).
+				Hinting("delete the row, or add --again to give it a second account")
 		}
 	}
 	return nil
 }
 
-func (s *session) accountsByKey(by *actor) (map[charter.Key][]client.Member, error) {
+func (s *session) accountsByKey(by *keyring.Actor) (map[charter.Key][]client.Member, error) {
 	accounts := map[charter.Key][]client.Member{}
 	for after := ""; ; {
-		page, err := by.Members(s.patience(), after)
+		page, err := by.Members(s.Patience(), after)
 		for _, member := range page.Members {
 			for _, key := range append(member.LaterKeys, member.Key) {
 				accounts[key] = append(accounts[key], member)
@@ -112,7 +87,7 @@ func (s *session) accountsByKey(by *actor) (map[charter.Key][]client.Member, err
 	}
 }
 
-func (s *session) openListed(by *actor, batch []*listedMember) error {
+func (s *session) openListed(by *keyring.Actor, batch []*tables.ListedMember) error {
 	var members []order.Member
 	for _, member := range batch {
 		members = append(members, member.Member)
@@ -122,24 +97,24 @@ func (s *session) openListed(by *actor, batch []*listedMember) error {
 		return err
 	}
 	for i, account := range opened {
-		batch[i].openedAccount = account
+		batch[i].OpenedAccount = account
 	}
-	s.forgetReported() // The region can say again what was opened.
-	return s.forgetOtherAccounts(opened)
+	s.outbox.ForgetReported() // The region can say again what was opened.
+	return s.keys.ForgetOtherAccounts(addressesOf(opened))
 }
 
-func (s *session) reportListed(listed []*listedMember) error {
+func (s *session) reportListed(listed []*tables.ListedMember) error {
 	var closed []string
 	for _, member := range listed {
-		if member.closed {
-			closed = append(closed, member.address)
-		} else if err := s.reportOpened(member.openedAccount); err != nil {
+		if member.Closed {
+			closed = append(closed, member.Address)
+		} else if err := s.reportOpened(member.OpenedAccount); err != nil {
 			return err
 		}
 	}
 	if len(closed) > 0 {
-		return failf("some rows were opened before, and have since been closed for good: %s", strings.Join(closed, ", ")).
-			hinting(`"islandline account open KEY" gives such a member a new account`)
+		return failure.Newf("some rows were opened before, and have since been closed for good: %s", strings.Join(closed, ", ")).
+			Hinting(`"islandline account open KEY" gives such a member a new account`)
 	}
 	return nil
 }

@@ -4,21 +4,23 @@ import (
 	"errors"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/order"
 )
 
 // elsewhere is the argument that every allowance has.
 type elsewhere struct {
-	There string     `arg:"" name:"region" help:"The region that holds the allowance."`
-	Order orderFlags `embed:""`
+	There string       `arg:"" name:"region" help:"The region that holds the allowance."`
+	Order outbox.Flags `embed:""`
 }
 
-func (e elsewhere) resolve(s *session) (*actor, charter.RegionID, error) {
-	there, err := s.parseRegion(e.There)
+func (e elsewhere) resolve(s *session) (*keyring.Actor, charter.RegionID, error) {
+	there, err := s.ParseRegion(e.There)
 	if err != nil {
 		return nil, 0, err
 	}
-	member, err := s.member()
+	member, err := s.keys.Member()
 	return member, there.ID, err
 }
 
@@ -37,12 +39,12 @@ func (c loadPurseCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	amount, err := s.parseAmount(c.Amount)
+	amount, err := s.ParseAmount(c.Amount)
 	if err != nil {
 		return err
 	}
 	return s.sendAndReport(member, c.Where.Order, order.LoadPurse{Region: there, Amount: amount},
-		"Sent %s to your purse in %s.", s.money(amount), c.Where.There)
+		"Sent %s to your purse in %s.", s.Money(amount), c.Where.There)
 }
 
 type sendHomeCommand struct {
@@ -55,7 +57,7 @@ func (c sendHomeCommand) Run(s *session) error {
 		return err
 	}
 	done := "What is left in %s will come home."
-	if member.region.ID == there {
+	if member.Region.ID == there {
 		done += " The purse asks for no more top-ups, until a standing allowance is set again."
 	}
 	return s.sendAndReport(member, c.Where.Order, order.SendHome{Region: there}, done, c.Where.There)
@@ -80,18 +82,18 @@ func (c setStandingCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	limit, badCap := s.parseAmount(c.Cap)
-	low, badLow := s.parseAmount(c.Low)
-	high, badHigh := s.parseAmount(c.High)
+	limit, badCap := s.ParseAmount(c.Cap)
+	low, badLow := s.ParseAmount(c.Low)
+	high, badHigh := s.ParseAmount(c.High)
 	if err := errors.Join(badCap, badLow, badHigh); err != nil {
 		return err
 	}
 	var condition string
-	if member.account == charter.Treasury {
+	if member.AccountID == charter.Treasury {
 		condition = " It asks only while its treasurer gives this region an allowance too. Each treasury can then learn the other's balance."
 	}
 	return s.spend(member, spendFlags{c.Propose, c.Where.Order}, order.Standing{Region: there, Cap: limit, Low: low, High: high},
-		"%s may ask for top-ups of %s in all.%s", c.Where.There, s.money(limit), condition)
+		"%s may ask for top-ups of %s in all.%s", c.Where.There, s.Money(limit), condition)
 }
 
 type endStandingCommand struct {

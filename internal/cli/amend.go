@@ -8,6 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
 type amendCommand struct {
@@ -23,7 +26,7 @@ type amendCommand struct {
 	InflowCap string         `xor:"what" placeholder:"AMOUNT" help:"Set the charter's cap on inflow, and begin every count under it afresh. Do so after each clean audit."`
 	Treasury  string         `xor:"what" name:"treasury-limit" placeholder:"AMOUNT" help:"Set the most that one officer alone may spend from a treasury in a day."`
 	Stolen    bool           `xor:"what" name:"stolen-keys" help:"Make the region's old checkpoint keys void, and begin its streams afresh. The roll must have five new ones."`
-	Since     moment         `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
+	Since     office.Moment  `name:"stolen-since" placeholder:"DATE" help:"With --stolen-keys: the earliest date or time at which they may have been stolen. Without it, each forgery must be approved by name before it is undone."`
 	Fence     charter.Time   `placeholder:"NUMBER" help:"With --restart after a restore: the fence's number, which status shows."`
 	// Destroyed is as in oldMachinesFlags.
 	Destroyed bool           `help:"With --fence: state that all but two of the old machines are destroyed or in hand, and that none in hand knows more than the backup."`
@@ -32,72 +35,72 @@ type amendCommand struct {
 }
 
 func (c amendCommand) Run(s *session) (err error) {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	amendment := s.charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Destroyed: c.Destroyed, Mends: c.Mend})
-	if !c.Since.start.IsZero() {
-		amendment.StolenSince = charter.Time(c.Since.start.UnixMilli())
+	amendment := s.Charter.Next(charter.Amendment{Reason: c.Reason, Fence: c.Fence, Destroyed: c.Destroyed, Mends: c.Mend})
+	if !c.Since.Start.IsZero() {
+		amendment.StolenSince = charter.Time(c.Since.Start.UnixMilli())
 	}
-	amendment.Rivals, err = c.rivals(s.charter)
+	amendment.Rivals, err = c.rivals(s.Charter)
 	if err != nil {
 		return err
 	}
-	roll := c.Placement.roll(s, s.charter.NetworkLevel())
+	roll := c.Placement.roll(s, s.Charter.NetworkLevel())
 	switch entry := s.entryFor(home.RegionName(c.From)); {
 	case len(c.Held.HeldBy) > 0 && !c.Displace:
-		err = usagef("--held-by goes with --displace")
+		err = failure.Usagef("--held-by goes with --displace")
 	case c.Mend:
 	case c.InflowCap != "" && c.From != "":
-		err = usagef("the charter's cap is for all regions, so name none").hinting(`"islandline cap" is for one pair`)
+		err = failure.Usagef("the charter's cap is for all regions, so name none").Hinting(`"islandline cap" is for one pair`)
 	case c.InflowCap != "":
-		amendment.InflowCap, err = parseInflowCap(s.charter.Currency, c.InflowCap)
+		amendment.InflowCap, err = parseInflowCap(s.Charter.Currency, c.InflowCap)
 	case c.Treasury != "" && c.From != "":
-		err = usagef("the limit is for every treasury, so name no region")
+		err = failure.Usagef("the limit is for every treasury, so name no region")
 	case c.Treasury != "":
-		amendment.TreasuryLimit, err = parseTreasuryLimit(s.charter.Currency, c.Treasury)
+		amendment.TreasuryLimit, err = parseTreasuryLimit(s.Charter.Currency, c.Treasury)
 	case c.From == "":
-		err = usagef("name the directory in the roll that is to be written into the charter")
+		err = failure.Usagef("name the directory in the roll that is to be written into the charter")
 	case c.Quorum != 0:
 		amendment.Trustees = new(charter.Trustees)
 		*amendment.Trustees, err = s.roll().Trustees(c.From, c.Quorum)
 		if err == nil {
-			amendment.Authority, err = s.newAuthority(c.From, s.charter)
+			amendment.Authority, err = s.newAuthority(c.From, s.Charter)
 		}
 	case c.Restart:
-		_, err = s.parseRegion(home.RegionName(c.From))
+		_, err = s.ParseRegion(home.RegionName(c.From))
 		entry.Generation++
 		amendment.Region = &entry
 	case c.Displace:
 		entry, err = s.displacing(roll, c.From, c.Held)
 		amendment.Region = &entry
 	case c.Stolen:
-		entry, err = withNewKeys(roll, c.From, entry, s.charter)
+		entry, err = withNewKeys(roll, c.From, entry, s.Charter)
 		entry.Generation++
 		amendment.Region = &entry
 	default:
-		entry, err = roll.Region(c.From, entry, []byte(s.charter.Authority))
+		entry, err = roll.Region(c.From, entry, []byte(s.Charter.Authority))
 		amendment.Region = &entry
 	}
 	if err != nil {
 		return err
 	}
-	if err := checkJoinerID(s.charter, amendment.Region); err != nil {
+	if err := signing.CheckJoinerID(s.Charter, amendment.Region); err != nil {
 		return err
 	}
-	if _, err := s.charter.Preview(amendment); err != nil {
-		return failf("that amendment would be refused: %v", err)
+	if _, err := s.Charter.Preview(amendment); err != nil {
+		return failure.Newf("that amendment would be refused: %v", err)
 	}
 	if amendment.Region != nil && !c.Restart {
-		if err := home.CheckAddresses(amendment.Region, s.charter.Regions); err != nil {
-			return failf("%v", err).hinting(readdress)
+		if err := home.CheckAddresses(amendment.Region, s.Charter.Regions); err != nil {
+			return failure.Newf("%v", err).Hinting(readdress)
 		}
 	}
-	if c.Fence != 0 && s.runsUnfenced(amendment.Region.ID) {
-		return failf("%s is not behind a fence, and an amendment that names one would put it there", amendment.Region.Name).
-			hinting("check the region's name. Leave out --fence unless it has just been restored")
+	if c.Fence != 0 && s.survey.RunsUnfenced(amendment.Region.ID) {
+		return failure.Newf("%s is not behind a fence, and an amendment that names one would put it there", amendment.Region.Name).
+			Hinting("check the region's name. Leave out --fence unless it has just been restored")
 	}
-	return c.Draft.writeDocument(s, amendment.Draft(), describeAmendment(s.charter, amendment))
+	return c.Draft.writeDocument(s, amendment.Draft(), signing.DescribeAmendment(s.Charter, amendment))
 }
 
 // rivals returns the amendments that a mend is to name.
@@ -109,24 +112,12 @@ func (c amendCommand) rivals(held *charter.Charter) ([]charter.Hash, error) {
 			return nil, err
 		}
 		if branch.Current.Hash() != held.Hash() {
-			return nil, failf("%s has the hash %.16s…, and your charter has %.16s…", path, branch.Current.Hash(), held.Hash()).
-				hinting("give each branch the amendments that it lacks, and bring both files up to date")
+			return nil, failure.Newf("%s has the hash %.16s…, and your charter has %.16s…", path, branch.Current.Hash(), held.Hash()).
+				Hinting("give each branch the amendments that it lacks, and bring both files up to date")
 		}
 		rivals = append(rivals, held.RivalsWith(branch.Current)...)
 	}
 	return rivals, nil
-}
-
-// runsUnfenced is false for a region that does not answer, since a draft may be made far from any network.
-func (s *session) runsUnfenced(id charter.RegionID) bool {
-	region, err := s.connect(id)
-	if err != nil {
-		return false
-	}
-	answers := askNodes(s.ctx, region)
-	ready := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Ready })
-	fenced := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Fenced != "" })
-	return ready && !fenced
 }
 
 // newAuthority returns the roll's authority, if it has one that is not the charter's.
@@ -143,7 +134,7 @@ func (s *session) newAuthority(roll string, held *charter.Charter) (string, erro
 		if hostname, err := home.Hostname(authority, region.Name); err != nil {
 			return "", err
 		} else if hostname != region.Hostname {
-			return "", failf("the roll's authority would certify %s, and not %s", hostname, region.Hostname).hinting("make it with the same --domain as the last")
+			return "", failure.Newf("the roll's authority would certify %s, and not %s", hostname, region.Hostname).Hinting("make it with the same --domain as the last")
 		}
 	}
 	return string(authority), nil
@@ -153,7 +144,7 @@ func (s *session) newAuthority(roll string, held *charter.Charter) (string, erro
 // Nobody can know that a thief who took three did not take the other two.
 func withNewKeys(roll home.Roll, dir string, was charter.Region, network *charter.Charter) (charter.Region, error) {
 	if len(was.Nodes) == 0 {
-		return was, failf("the charter has no region named %s", filepath.Base(dir))
+		return was, failure.Newf("the charter has no region named %s", filepath.Base(dir))
 	}
 	is, err := roll.Region(dir, was, []byte(network.Authority))
 	if err != nil {
@@ -161,7 +152,7 @@ func withNewKeys(roll home.Roll, dir string, was charter.Region, network *charte
 	}
 	for _, node := range is.Nodes {
 		if old := was.Node(node.ID); old != nil && old.CheckpointKey == node.CheckpointKey {
-			return is, failf("node %d still has its old checkpoint key. Run islandline rotate on it, and copy its new card to the roll", node.ID)
+			return is, failure.Newf("node %d still has its old checkpoint key. Run islandline rotate on it, and copy its new card to the roll", node.ID)
 		}
 	}
 	return is, nil
@@ -169,8 +160,8 @@ func withNewKeys(roll home.Roll, dir string, was charter.Region, network *charte
 
 // entryFor returns the region with that name, or a blank one with the id that the name gives it.
 func (s *session) entryFor(name string) charter.Region {
-	if region := s.charter.RegionNamed(name); region != nil {
+	if region := s.Charter.RegionNamed(name); region != nil {
 		return *region
 	}
-	return charter.Region{ID: s.charter.JoinerID(name)}
+	return charter.Region{ID: s.Charter.JoinerID(name)}
 }

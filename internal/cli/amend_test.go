@@ -7,12 +7,14 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
 // joiner returns a new region's entry, under the id that a drafter would give it.
 func joiner(held *charter.Charter, name string) *charter.Region {
 	entry := chartertest.New(name, 1).NewRegion(1)
-	entry.ID = (&session{charter: held}).entryFor(name).ID
+	entry.ID = newSession(&office.Office{Charter: held}, nil).entryFor(name).ID
 	entry.Name = name
 	return &entry
 }
@@ -21,7 +23,7 @@ func TestBranchesThatEachAddedARegionCanBeMended(t *testing.T) {
 	network := chartertest.New("rivals", 2)
 	enact := func(held *charter.Charter, amendment charter.Amendment) *charter.Charter {
 		t.Helper()
-		if _, err := (&session{charter: held}).readDraftAmendment(amendment.Draft()); err != nil {
+		if _, err := newSession(&office.Office{Charter: held}, nil).drafts.ReadDraftAmendment(amendment.Draft()); err != nil {
 			t.Fatal(err)
 		}
 		amended, err := held.Amend(network.Sign(amendment.Draft()))
@@ -46,7 +48,7 @@ func TestNoRegionIsAddedUnderAnotherIDThanItsNames(t *testing.T) {
 	held := network.Charter
 	numbered := joiner(held, "holm")
 	numbered.ID = 3
-	_, err := (&session{charter: held}).readDraftAmendment(held.Next(charter.Amendment{Region: numbered}).Draft())
+	_, err := newSession(&office.Office{Charter: held}, nil).drafts.ReadDraftAmendment(held.Next(charter.Amendment{Region: numbered}).Draft())
 	if err == nil || !strings.Contains(err.Error(), "might never be mended") {
 		t.Errorf("signing for the next free id: %v", err)
 	}
@@ -59,7 +61,7 @@ func TestNoRegionIsAddedUnderAnotherIDThanItsNames(t *testing.T) {
 	for i := 0; held.JoinerID(namesake) != held.JoinerID("holm"); i++ {
 		namesake = fmt.Sprint("voe", i)
 	}
-	if err := checkJoinerID(held, joiner(held, namesake)); err == nil || !strings.Contains(err.Error(), "that of holm") {
+	if err := signing.CheckJoinerID(held, joiner(held, namesake)); err == nil || !strings.Contains(err.Error(), "that of holm") {
 		t.Errorf("adding a name that has Holm's id: %v", err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -28,11 +29,11 @@ func checkArguments(command *kong.Context) error {
 			continue
 		}
 		if seen[argument] && !argument.IsCumulative() && !argument.IsBool() {
-			return usagef("%s is given more than once", argument.ShortSummary())
+			return failure.Usagef("%s is given more than once", argument.ShortSummary())
 		}
 		seen[argument] = true
 		if isEmpty(command.Value(step)) && !mayBeEmpty[argument.Name] {
-			return usagef("%s is empty", argument.ShortSummary())
+			return failure.Usagef("%s is empty", argument.ShortSummary())
 		}
 	}
 	return nil
@@ -49,7 +50,7 @@ func saveNew(path string, content []byte) error {
 		if held, err := durable.ReadFile(path); err == nil && bytes.Equal(held, content) {
 			return nil // The command is being run again.
 		}
-		return usagef("%s exists, and was left as it is", path).hinting("move it away, or give another name")
+		return failure.Usagef("%s exists, and was left as it is", path).Hinting("move it away, or give another name")
 	}
 	return err
 }

@@ -11,6 +11,9 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type auditCommand struct {
@@ -59,10 +62,10 @@ func (c auditCommand) Run(s *session) error {
 	if c.Deep {
 		result.Deep, err = s.auditOperated(result.Regions)
 	}
-	s.charter = result.Charter
+	s.Charter = result.Charter
 	result.HeldUp = result.findHeldUp()
 
-	var p page
+	var p describe.Page
 	s.describeSupply(&p, result)
 	findings := result.Findings
 	for _, deep := range result.Deep {
@@ -75,16 +78,16 @@ func (c auditCommand) Run(s *session) error {
 		return err
 	case err != nil: // What was found must not be lost: a second run may ask a sound replica.
 		result.Unfinished = err.Error()
-		p.line("The deep audit did not finish: %s", sentence(result.Unfinished))
+		p.Line("The deep audit did not finish: %s", failure.Sentence(result.Unfinished))
 	case len(findings) == 0:
-		p.line("%s", c.verdictOn(result))
+		p.Line("%s", c.verdictOn(result))
 	}
 	s.report(result, "%s", p.String())
 	switch {
 	case len(findings) > 0, result.isHeldUp(), c.Settled && !result.Settled:
 		return errFinding
 	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
-		return exitStatus(exitUnknown)
+		return exitStatus(failure.Unknown)
 	}
 	return nil
 }
@@ -92,19 +95,19 @@ func (c auditCommand) Run(s *session) error {
 // auditSupply looks a second time if it must, since regions that trade are never
 // caught at one instant. With --wait it goes on looking.
 func (c auditCommand) auditSupply(s *session) (result auditResult, err error) {
-	patience := s.patience()
+	patience := s.Patience()
 	first, err := c.gather(s, &result)
 	if err != nil {
 		return result, err
 	}
-	result.Report = result.qualify(audit.Statements(s.charter, first))
+	result.Report = result.qualify(audit.Statements(s.Charter, first))
 	for !c.decides(result.Report) {
 		later, err := c.gather(s, &result)
 		if err != nil {
 			return result, err
 		}
-		result.Report = result.qualify(audit.Statements(s.charter, slices.Concat(first, later)))
-		rechecked := result.qualify(audit.Recheck(s.charter, first, later))
+		result.Report = result.qualify(audit.Statements(s.Charter, slices.Concat(first, later)))
+		rechecked := result.qualify(audit.Recheck(s.Charter, first, later))
 		if !c.decides(result.Report) && c.decides(rechecked) {
 			result.Report = rechecked
 		}
@@ -150,11 +153,11 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 		if err != nil {
 			return nil, err
 		} else if opened.Blank() {
-			return nil, failf("%s", s.blank(opened, driveArgument{c.Drive}))
+			return nil, failure.Newf("%s", s.blank(opened, driveArgument{c.Drive}))
 		}
 		notices, skipped := opened.Notices()
 		if skipped.TooOld > 0 {
-			return nil, failf(olderDrive, c.Drive)
+			return nil, failure.Newf(olderDrive, c.Drive)
 		}
 		return notices, nil
 	}
@@ -162,8 +165,8 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	if err != nil {
 		return nil, err
 	}
-	officer := s.anyOfficer()
-	ctx := s.patience()
+	officer := s.keys.AnyOfficer()
+	ctx := s.Patience()
 	held := make([]client.Notices, len(asked))
 	failures := make([]error, len(asked))
 	result.statuses = make([]client.Status, len(asked))
@@ -181,21 +184,21 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	result.Unasked = nil
 	result.Behind = nil
 	result.Fenced = nil
-	for _, region := range s.charter.Regions {
-		if !slices.ContainsFunc(asked, func(a *actor) bool { return a.region.ID == region.ID }) {
+	for _, region := range s.Charter.Regions {
+		if !slices.ContainsFunc(asked, func(a *keyring.Actor) bool { return a.Region.ID == region.ID }) {
 			result.Unasked = append(result.Unasked, region.Name)
 		}
 	}
 	for i, failure := range failures {
 		if failure != nil {
-			result.Unreached = append(result.Unreached, asked[i].region.Name)
+			result.Unreached = append(result.Unreached, asked[i].Region.Name)
 		} else if held[i].Behind {
-			result.Behind = append(result.Behind, asked[i].region.Name)
+			result.Behind = append(result.Behind, asked[i].Region.Name)
 		}
 		notices = append(notices, held[i].Notices...)
 		// A restored region's statements may agree with all the others', and yet be of books that no longer exist.
 		if result.statuses[i].Fenced != "" {
-			result.Fenced = append(result.Fenced, asked[i].region.Name)
+			result.Fenced = append(result.Fenced, asked[i].Region.Name)
 		}
 	}
 	if len(result.Unreached) == len(asked) {
@@ -206,16 +209,16 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 
 // whomToAsk is every region under --settled, whichever --region names: as its operator
 // if we hold that key, and otherwise as any officer.
-func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
-	asked, err := s.watchers(operator)
+func (c auditCommand) whomToAsk(s *session) ([]*keyring.Actor, error) {
+	asked, err := s.keys.Watchers(keyring.Operator)
 	if err != nil || !c.Settled {
 		return asked, err
 	}
 	defer func(named string) { s.Region = named }(s.Region)
 	asked = nil
-	for _, region := range s.charter.Regions {
+	for _, region := range s.Charter.Regions {
 		s.Region = region.Name
-		one, err := s.watchers(operator)
+		one, err := s.keys.Watchers(keyring.Operator)
 		if err != nil {
 			return nil, err
 		}
@@ -224,34 +227,18 @@ func (c auditCommand) whomToAsk(s *session) ([]*actor, error) {
 	return asked, nil
 }
 
-// anyOfficer returns a held key to which regions show their statements, or nil.
-func (s *session) anyOfficer() *charter.Secret {
-	keys, _ := s.candidates() // A region that then withholds them is reported.
-	for _, key := range keys {
-		if !s.charter.InOffice(key.Public()) {
-			continue
-		}
-		key, err := s.unlock(key)
-		if err == nil {
-			return key.Secret
-		}
-		fmt.Fprintln(s.stderr, "islandline:", err)
-	}
-	return nil
-}
-
 // noticesOf does without a fresh statement if the region will make none, as a
 // fenced one will not. The audit shows the age of the one that it uses.
-func noticesOf(ctx context.Context, region *actor, officer *charter.Secret) (client.Notices, error) {
-	operated := region.key.Secret != nil
+func noticesOf(ctx context.Context, region *keyring.Actor, officer *charter.Secret) (client.Notices, error) {
+	operated := region.Key.Secret != nil
 	reader := region.Client
 	if !operated && officer != nil {
 		reader = reader.As(officer)
 	}
 	held, err := reader.HeldNotices(ctx)
 	if held.Withheld {
-		return held, usagef("%s shows its statements only to officers and trustees", region.region.Name).
-			hinting("audit with the key of one, or with --drive")
+		return held, failure.Usagef("%s shows its statements only to officers and trustees", region.Region.Name).
+			Hinting("audit with the key of one, or with --drive")
 	}
 	if err == nil && operated {
 		if fresh, err := region.Statement(ctx); err == nil && len(fresh) > 0 {
@@ -262,56 +249,56 @@ func noticesOf(ctx context.Context, region *actor, officer *charter.Secret) (cli
 	return held, err
 }
 
-func (s *session) describeSupply(p *page, result auditResult) {
-	p.line("REGION\tISSUED\tBALANCES\tPENDING\tSTATEMENT")
+func (s *session) describeSupply(p *describe.Page, result auditResult) {
+	p.Line("REGION\tISSUED\tBALANCES\tPENDING\tSTATEMENT")
 	for _, region := range result.Regions {
 		if region.Missing {
-			p.line("%s\t\t\t\tmissing", region.Name)
+			p.Line("%s\t\t\t\tmissing", region.Name)
 		} else {
-			p.line("%s\t%s\t%s\t%s\t%s", region.Name, s.money(region.Issued), s.money(region.Balances), s.money(region.Pending), s.ageOf(region))
+			p.Line("%s\t%s\t%s\t%s\t%s", region.Name, s.Money(region.Issued), s.Money(region.Balances), s.Money(region.Pending), s.ageOf(region))
 		}
 	}
 	if len(result.Flights) > 0 {
-		p.line("\nIN FLIGHT FROM\tTO\tEXPORTS\tVALUE")
+		p.Line("\nIN FLIGHT FROM\tTO\tEXPORTS\tVALUE")
 	}
 	for _, flight := range result.Flights {
-		p.line("%s\t%s\t%d\t%s", s.regionName(flight.Source), s.regionName(flight.Destination), flight.Count, s.money(flight.Value))
+		p.Line("%s\t%s\t%d\t%s", s.RegionName(flight.Source), s.RegionName(flight.Destination), flight.Count, s.Money(flight.Value))
 	}
 	if slices.ContainsFunc(result.Flights, func(flight audit.Flight) bool { return flight.Value < 0 }) {
-		p.line("A negative value was sent after its source's statement, and a later one covers it.")
+		p.Line("A negative value was sent after its source's statement, and a later one covers it.")
 	}
-	p.line("\nIssued\t%s\nBalances\t%s\nIn flight\t%s", s.money(result.Issued), s.money(result.Balances), s.money(result.InFlight))
+	p.Line("\nIssued\t%s\nBalances\t%s\nIn flight\t%s", s.Money(result.Issued), s.Money(result.Balances), s.Money(result.InFlight))
 	if result.Loss != 0 {
-		p.line("Booked as lost\t%s", s.money(result.Loss))
+		p.Line("Booked as lost\t%s", s.Money(result.Loss))
 	}
-	p.line("Difference\t%s\n", s.money(result.Difference))
+	p.Line("Difference\t%s\n", s.Money(result.Difference))
 	for _, name := range result.Unreached {
-		p.line("No answer from %s.", name)
+		p.Line("No answer from %s.", name)
 	}
 	for _, held := range result.HeldUp {
-		p.line("HELD UP in %s: %s.", held.Region, held.Detail)
+		p.Line("HELD UP in %s: %s.", held.Region, held.Detail)
 	}
 	if result.Skipped > 0 {
-		p.line("Not signed by anyone in the charter, and left out: %s.", count(result.Skipped, "notice"))
+		p.Line("Not signed by anyone in the charter, and left out: %s.", describe.Count(result.Skipped, "notice"))
 	}
 }
 
 func (s *session) ageOf(region audit.Region) string {
 	switch {
 	case region.Stale:
-		return when(region.Made) + ", stale"
+		return describe.When(region.Made) + ", stale"
 	case region.Stranded != 0:
-		return fmt.Sprintf("%s, with %s stranded", when(region.Made), s.money(region.Stranded))
+		return fmt.Sprintf("%s, with %s stranded", describe.When(region.Made), s.Money(region.Stranded))
 	}
-	return when(region.Made)
+	return describe.When(region.Made)
 }
 
-func (s *session) describeFindings(p *page, findings []audit.Finding) {
+func (s *session) describeFindings(p *describe.Page, findings []audit.Finding) {
 	if len(findings) > 0 {
-		p.line("The audit does not balance:")
+		p.Line("The audit does not balance:")
 	}
 	for _, finding := range findings {
-		p.line("  %s%s (%s)", s.prefixOf(finding.Region), finding.Text, finding.Code)
+		p.Line("  %s%s (%s)", s.prefixOf(finding.Region), finding.Text, finding.Code)
 	}
 }
 
@@ -319,7 +306,7 @@ func (s *session) prefixOf(region charter.RegionID) string {
 	if region == 0 {
 		return ""
 	}
-	return s.regionName(region) + ": "
+	return s.RegionName(region) + ": "
 }
 
 func (c auditCommand) verdictOn(result auditResult) string {

@@ -12,10 +12,13 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
 	snapshot, err := key.replay(s, path, true, untilDamage)
@@ -28,7 +31,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	report, err := audit.Backup(s.ctx, s.papers.Founding, bufio.NewReaderSize(snapshot, 1<<20), scratch)
+	report, err := audit.Backup(s.Ctx, s.Papers.Founding, bufio.NewReaderSize(snapshot, 1<<20), scratch)
 	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
@@ -37,19 +40,19 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 		return err
 	}
 	if err := key.checkRest(s, path, backup.Dir.CheckOlder); err != nil && len(report.Findings) == 0 {
-		return failf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.regionName(info.Region)), err).
-			hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
+		return failure.Newf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.RegionName(info.Region)), err).
+			Hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
 	}
 	if err := key.checkRest(s, path, backup.Dir.CheckNotes); err != nil && len(report.Findings) == 0 {
-		return failf("%s\nThat is undamaged, but a note beside it is not: %v", info.describe(path, s.regionName(info.Region)), err).
-			hinting("it can still be restored; check the drive, delete that note, and give the next backup its key with --backup-key. A follower needs no key")
+		return failure.Newf("%s\nThat is undamaged, but a note beside it is not: %v", info.describe(path, s.RegionName(info.Region)), err).
+			Hinting("it can still be restored; check the drive, delete that note, and give the next backup its key with --backup-key. A follower needs no key")
 	}
 	if len(info.Lacks) > 0 {
-		return failf("%s", info.describe(path, s.regionName(info.Region))).
-			hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")
+		return failure.Newf("%s", info.describe(path, s.RegionName(info.Region))).
+			Hinting("what it holds is undamaged, but its balances cannot be recomputed without those volumes")
 	}
-	var p page
-	p.line("%s", info.describe(path, s.regionName(info.Region)))
+	var p describe.Page
+	p.Line("%s", info.describe(path, s.RegionName(info.Region)))
 	s.describeDeep(&p, report)
 	s.describeFindings(&p, report.Findings)
 	result := struct {
@@ -76,9 +79,9 @@ func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepRepo
 			signed = append(signed, region.Statement)
 		}
 	}
-	operated, err := s.officers(operator)
+	operated, err := s.keys.Officers(keyring.Operator)
 	if err == nil && len(operated) == 0 {
-		err = usagef("a deep audit needs an operator's key").hinting("or ask an operator for a backup, and name it with --backup")
+		err = failure.Usagef("a deep audit needs an operator's key").Hinting("or ask an operator for a backup, and name it with --backup")
 	}
 	for _, region := range operated {
 		report, err := s.auditRegion(region, signed)
@@ -90,7 +93,7 @@ func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepRepo
 	return reports, err
 }
 
-func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
+func (s *session) auditRegion(operated *keyring.Actor, signed []*certificate.Statement) (report audit.DeepReport, err error) {
 	scratch, err := os.MkdirTemp("", "islandline-audit")
 	if err != nil {
 		return report, err
@@ -101,11 +104,11 @@ func (s *session) auditRegion(operated *actor, signed []*certificate.Statement) 
 		return report, err
 	}
 	defer backup.Close()
-	length, err := fetchHistory(backup, operated.region.Name, func() (io.ReadCloser, error) { return s.download(operated.Backup) })
+	length, err := fetchHistory(backup, operated.Region.Name, func() (io.ReadCloser, error) { return s.streams.Download(operated.Backup) })
 	if err != nil {
 		return report, err
 	}
-	return audit.Backup(s.ctx, s.papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
+	return audit.Backup(s.Ctx, s.Papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
 }
 
 // historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.
@@ -124,15 +127,15 @@ func fetchHistory(into io.WriterAt, region string, open func() (io.ReadCloser, e
 			return length, nil
 		}
 		if !errors.Is(err, io.ErrUnexpectedEOF) {
-			return 0, failf("fetching the history of %s: %v", region, err).
-				hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
+			return 0, failure.Newf("fetching the history of %s: %v", region, err).
+				Hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
 		}
 	}
-	return 0, failf("fetching the history of %s: a node broke off %d times, so the books were not checked", region, historyAttempts).
-		hinting(`a node does so if it stops, loses its connection or finds one of its files damaged: see "islandline status", and run it again`)
+	return 0, failure.Newf("fetching the history of %s: a node broke off %d times, so the books were not checked", region, historyAttempts).
+		Hinting(`a node does so if it stops, loses its connection or finds one of its files damaged: see "islandline status", and run it again`)
 }
 
-func (s *session) describeDeep(p *page, deep audit.DeepReport) {
+func (s *session) describeDeep(p *describe.Page, deep audit.DeepReport) {
 	verdict := "All of it holds."
 	switch {
 	case len(deep.Findings) > 0:
@@ -140,21 +143,21 @@ func (s *session) describeDeep(p *page, deep audit.DeepReport) {
 	case unvouched(deep):
 		verdict += " No signed statement vouches that it is the region's own history."
 	}
-	p.line("%s: %s, %s and %s checked again; %s is in %s. %s", s.regionName(deep.Region),
-		count(deep.Postings, "posting"), count(deep.Orders, "signed order"), count(deep.Slices, "slice"),
-		s.money(deep.Balances), count(deep.Accounts, "account"), verdict)
+	p.Line("%s: %s, %s and %s checked again; %s is in %s. %s", s.RegionName(deep.Region),
+		describe.Count(deep.Postings, "posting"), describe.Count(deep.Orders, "signed order"), describe.Count(deep.Slices, "slice"),
+		s.Money(deep.Balances), describe.Count(deep.Accounts, "account"), verdict)
 	if deep.Unstated > 0 && !unvouched(deep) {
-		p.line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", count(deep.Unstated, "order"))
+		p.Line("  NOT VOUCHED FOR: the %s after the newest statement. One node could have left others out among them.", describe.Count(deep.Unstated, "order"))
 	}
 	if deep.Unjudged > 0 {
-		p.line("  NOT JUDGED: refusals that the history can neither bear out nor deny: %d.", deep.Unjudged)
+		p.Line("  NOT JUDGED: refusals that the history can neither bear out nor deny: %d.", deep.Unjudged)
 	}
 	for _, unclaimed := range deep.Unclaimed {
-		p.line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
-			s.money(unclaimed.Amount), s.charter.FormatAddress(charter.Address{Region: deep.Region, Account: unclaimed.Account}))
+		p.Line("  UNCLAIMED: its treasury took in %s for %s, which a restore forgot. Its owner is owed that, unless the treasurer has paid it.",
+			s.Money(unclaimed.Amount), s.Charter.FormatAddress(charter.Address{Region: deep.Region, Account: unclaimed.Account}))
 	}
 	for _, purse := range deep.Keyless {
-		p.line("  UNCLAIMED: the purse of %s holds %s, and has no key. Its owner may not know of it, and can fetch it with \"islandline purse home\".",
-			s.charter.FormatAddress(purse.Home), s.money(purse.Amount))
+		p.Line("  UNCLAIMED: the purse of %s holds %s, and has no key. Its owner may not know of it, and can fetch it with \"islandline purse home\".",
+			s.Charter.FormatAddress(purse.Home), s.Money(purse.Amount))
 	}
 }

@@ -14,6 +14,10 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
@@ -37,7 +41,7 @@ type makeBackupCommand struct {
 }
 
 func (c makeBackupCommand) Run(s *session) error {
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
@@ -52,46 +56,46 @@ func (c makeBackupCommand) Run(s *session) error {
 	}
 	var unanswered error
 	added, err := dir.Add(func(held store.Held) (increment io.ReadCloser, err error) {
-		increment, unanswered = s.download(func(ctx context.Context) (io.ReadCloser, error) {
+		increment, unanswered = s.streams.Download(func(ctx context.Context) (io.ReadCloser, error) {
 			return by.BackupIncrement(ctx, slices.Collect(maps.Keys(held)))
 		})
 		return increment, unanswered
 	}, checkFollows)
-	if unanswered != nil && s.findsOtherNodes(by.region.ID) {
+	if unanswered != nil && s.survey.FindsOtherNodes(by.Region.ID) {
 		return c.Run(s)
 	} else if unanswered != nil {
 		return unanswered
 	} else if errors.Is(err, backup.ErrNeedsKey) {
-		return usagef("no backup was made in %s: %v", c.Into, err).hinting("name its key this once, with --backup-key, or else another directory")
+		return failure.Usagef("no backup was made in %s: %v", c.Into, err).Hinting("name its key this once, with --backup-key, or else another directory")
 	} else if err != nil {
-		return failf("no backup was made, and any earlier one in %s is as it was: %v", c.Into, err).
-			hinting("if it was cut short, run it again, and it keeps what had come; otherwise name another directory")
+		return failure.Newf("no backup was made, and any earlier one in %s is as it was: %v", c.Into, err).
+			Hinting("if it was cut short, run it again, and it keeps what had come; otherwise name another directory")
 	}
 	made, err := describeSnapshot(added.SnapshotInfo)
 	if err != nil {
 		return err
 	}
 	// Nodes of the first release keep no note of backups.
-	if err := by.NoteBackup(s.patience()); err != nil && client.CodeOf(err) != client.CodeNotFound {
-		fmt.Fprintf(s.stderr, "The backup is made, but %s could not be told, and may call it overdue: %v\n", by.region.Name, err)
+	if err := by.NoteBackup(s.Patience()); err != nil && client.CodeOf(err) != client.CodeNotFound {
+		fmt.Fprintf(s.Stderr, "The backup is made, but %s could not be told, and may call it overdue: %v\n", by.Region.Name, err)
 	}
-	if durable.Exists(s.path(backup.KeyFile)) {
-		fmt.Fprintf(s.stderr, "Whoever steals %s can read every backup, and making them needs only %s. Once the key has copies in two other buildings, delete it here.\n",
-			s.path(backup.KeyFile), backup.RecipientsFile)
+	if durable.Exists(s.Path(backup.KeyFile)) {
+		fmt.Fprintf(s.Stderr, "Whoever steals %s can read every backup, and making them needs only %s. Once the key has copies in two other buildings, delete it here.\n",
+			s.Path(backup.KeyFile), backup.RecipientsFile)
 	}
 	if len(made.Lacks) > 0 {
-		return failf("%s", made.describe(c.Into, by.region.Name)).
-			hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and run "backup refill" from one that has them`)
+		return failure.Newf("%s", made.describe(c.Into, by.Region.Name)).
+			Hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and run "backup refill" from one that has them`)
 	}
-	result := made.fields(c.Into, by.region.Name)
+	result := made.fields(c.Into, by.Region.Name)
 	result["written"] = added.Written
-	unmounted := s.onOwnDisk(c.Into)
+	unmounted := s.OnOwnDisk(c.Into)
 	result["own_disk"] = unmounted
 	var warning string
 	if unmounted {
 		warning = "\n" + c.Into + " is on this computer's own disk or in its memory, and would be lost with it. If you meant a drive, mount it and make the backup again."
 	}
-	return s.report(result, "%s\nOf that, %s was written now.%s", made.describe(c.Into, by.region.Name), size(uint64(added.Written)), warning)
+	return s.report(result, "%s\nOf that, %s was written now.%s", made.describe(c.Into, by.Region.Name), describe.Size(uint64(added.Written)), warning)
 }
 
 type verifyBackupCommand struct {
@@ -125,7 +129,7 @@ type restoreBackupCommand struct {
 func (c restoreBackupCommand) Run(s *session) error {
 	// A lone node would vote without its history, whether or not three others had that.
 	if !c.WholeRegion && (len(c.Without) > 0 || c.HistoryLater || c.UntilDamage) {
-		return usagef("--until-damage, --without and --history-later go with --whole-region")
+		return failure.Usagef("--until-damage, --without and --history-later go with --whole-region")
 	}
 	h, config, err := c.Where.stoppedNode()
 	if err != nil {
@@ -164,11 +168,11 @@ func (c restoreBackupCommand) Run(s *session) error {
 }
 
 func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config node.Config, base io.Reader, log node.FollowedLog) error {
-	if running, err := s.regionRuns(h); err != nil {
+	if running, err := s.survey.RegionRuns(h); err != nil {
 		return err
 	} else if running {
-		return failf("%s is still running, so nothing was restored", h.Config.Region).
-			hinting("restore this node alone, without --whole-region")
+		return failure.Newf("%s is still running, so nothing was restored", h.Config.Region).
+			Hinting("restore this node alone, without --whole-region")
 	}
 	founders, from, err := node.RestoreFollowed(config, base, log, c.Without...)
 	if err != nil {
@@ -183,7 +187,7 @@ func (c restoreBackupCommand) restoreRegion(s *session, h *home.Home, config nod
 			"Restored, as one of nodes %v. Restore the others from the same backup and start them: it waits for all but any named with --without.\n"+
 			"The region stays read-only until the trustees reconcile it.\n"+
 			"It has forgotten every revocation, recovery and freeze since the backup, so stolen keys work again: redo those before the fence is lifted, beginning with \"islandline resend\" at each registrar's desk.%s",
-		from.ClusterID, when(charter.Time(from.Time)), founders, later)
+		from.ClusterID, describe.When(charter.Time(from.Time)), founders, later)
 }
 
 func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {
@@ -191,6 +195,6 @@ func (f homeFlag) stoppedNode() (*home.Home, node.Config, error) {
 	if err != nil {
 		return nil, node.Config{}, err
 	}
-	_, config, err := nodeConfig(h, nil)
+	_, config, err := survey.NodeConfig(h, nil)
 	return h, config, err
 }

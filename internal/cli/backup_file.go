@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -51,13 +52,13 @@ func (b backupInfo) checkReplaces(old backupInfo) error {
 
 func (b backupInfo) describe(path, region string) string {
 	text := fmt.Sprintf("%s holds %s as of log entry %d, in %s.\nThat is term %d of lineage %v, at %s.",
-		path, region, b.place.Index, size(uint64(b.Bytes)), b.place.Term, b.place.ClusterID, when(charter.Time(b.place.Time)))
+		path, region, b.place.Index, describe.Size(uint64(b.Bytes)), b.place.Term, b.place.ClusterID, describe.When(charter.Time(b.place.Time)))
 	if b.place.Replayed {
 		text += " It was salvaged or replayed from a log, so it can restore only a whole region."
 	}
 	if len(b.Lacks) > 0 {
 		text += fmt.Sprintf("\nIt lacks %s of old history: %v. It can be restored even so, and \"backup refill\" then brings what a nightly backup has.",
-			count(len(b.Lacks), "volume"), b.Lacks)
+			describe.Count(len(b.Lacks), "volume"), b.Lacks)
 	}
 	return text
 }

@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/remote"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -32,11 +35,11 @@ func (c followBackupCommand) Run(s *session) error {
 	if err := checkNodesRunHere(); err != nil {
 		return err
 	}
-	by, err := s.follower()
+	by, err := s.keys.Follower()
 	if err != nil {
 		return err
 	}
-	if saved, _ := durable.ReadFile(s.path(siteFile)); c.At.Site == "" {
+	if saved, _ := durable.ReadFile(s.Path(remote.SiteFile)); c.At.Site == "" {
 		c.At.Site = string(saved)
 	}
 	site, err := c.At.parse()
@@ -47,41 +50,41 @@ func (c followBackupCommand) Run(s *session) error {
 	if dir.Mounted, err = c.watchDrive(s); err != nil {
 		return err
 	}
-	log := nodeCommand{}.logger(s).With("region", by.region.Name)
+	log := nodeCommand{}.logger(s).With("region", by.Region.Name)
 	failed := make(chan struct{}, 1)
 	for {
-		ctx, stop := context.WithCancel(s.ctx)
+		ctx, stop := context.WithCancel(s.Ctx)
 		ended := make(chan error, 1)
 		go func() {
 			defer stop()
-			ended <- c.follow(&session{options: s.options, ctx: ctx}, by, dir, site, failed, log)
+			ended <- c.follow(newSession(&office.Office{Options: s.Options, Ctx: ctx}, nil), by, dir, site, failed, log)
 		}()
-		s.awaitOtherNodes(ctx, by.region.ID, failed, log)
+		s.survey.AwaitOtherNodes(ctx, by.Region.ID, failed, log)
 		stop()
-		if err := <-ended; err != nil || s.ctx.Err() != nil {
+		if err := <-ended; err != nil || s.Ctx.Err() != nil {
 			return err
 		}
 		log.Info("the charter names other nodes, which are followed from now on")
 		by.Close()
-		if by, err = s.actor(by.key, charter.Address{Region: by.region.ID}); err != nil {
+		if by, err = s.keys.Actor(by.Key, charter.Address{Region: by.Region.ID}); err != nil {
 			return err
 		}
 	}
 }
 
 // follow asks the nodes that the actor knows until the session's context ends. It tells of each poll that fails.
-func (c followBackupCommand) follow(s *session, by *actor, dir backup.Dir, site string, failed chan<- struct{}, log *slog.Logger) error {
+func (c followBackupCommand) follow(s *session, by *keyring.Actor, dir backup.Dir, site string, failed chan<- struct{}, log *slog.Logger) error {
 	follower, err := backup.OpenFollower(dir, backup.Limits{})
 	if err != nil {
-		return failf("cannot keep a copy in %s: %v", c.Into, err)
+		return failure.Newf("cannot keep a copy in %s: %v", c.Into, err)
 	}
-	grant := readKeptGrant(s.path(fmt.Sprintf(grantForm, by.region.Name)), log)
+	grant := readKeptGrant(s.Path(fmt.Sprintf(grantForm, by.Region.Name)), log)
 	patience := new(pollPatience)
 	var nodes []backup.Node
 	for i := range by.Nodes() {
 		nodes = append(nodes, &followedNode{session: s, pinned: by.Pin(i).Once(), site: site, grant: grant, patience: patience, failed: failed})
 	}
-	follower.Run(s.ctx, nodes, log)
+	follower.Run(s.Ctx, nodes, log)
 	return follower.Close()
 }
 
@@ -91,13 +94,13 @@ const driveNote = "copy-is-on-a-drive"
 // watchDrive keeps a copy that has once been on a drive off the machine's own disk. Under a bare mount point
 // the follower would begin another, and vouch for payments that the drive lacks.
 func (c followBackupCommand) watchDrive(s *session) (mounted func() error, err error) {
-	note := s.path(driveNote)
+	note := s.Path(driveNote)
 	noted := durable.Exists(note)
-	if noted && c.Own.AllowOwnDisk && s.onOwnDisk(c.Into) {
+	if noted && c.Own.AllowOwnDisk && s.OnOwnDisk(c.Into) {
 		noted, err = false, durable.Remove(durable.Local, note)
 	}
 	return func() (err error) {
-		switch onDrive := !s.onOwnDisk(c.Into); {
+		switch onDrive := !s.OnOwnDisk(c.Into); {
 		case noted && !onDrive:
 			err = errors.New("the copy was on a drive, which is not there: mount it, or else start the follower once with --allow-own-disk")
 		case onDrive && !noted: // It may be mounted while the follower runs.
@@ -106,29 +109,6 @@ func (c followBackupCommand) watchDrive(s *session) (mounted func() error, err e
 		}
 		return err
 	}, err
-}
-
-// follower returns the key with which to follow, in its region.
-func (s *session) follower() (*actor, error) {
-	if err := s.readCharter(); err != nil {
-		return nil, err
-	}
-	key, err := s.chosenKey("the follower's", func(heldKey) bool { return true })
-	if err != nil {
-		return nil, err
-	}
-	region := &s.charter.Regions[0]
-	switch named := slices.IndexFunc(s.charter.Regions, func(region charter.Region) bool { return region.Follower == key.Public() }); {
-	case s.Region != "":
-		if region, err = s.parseRegion(s.Region); err != nil {
-			return nil, err
-		}
-	case named >= 0:
-		region = &s.charter.Regions[named]
-	case len(s.charter.Regions) > 1:
-		return nil, usagef("the network has %d regions", len(s.charter.Regions)).hinting("name the one to follow with --region")
-	}
-	return s.actor(key, charter.Address{Region: region.ID})
 }
 
 // A pollPatience is how long a node may leave the follower unanswered before another is asked. A sound one answers
@@ -165,7 +145,7 @@ type followedNode struct {
 }
 
 func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
-	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
+	ctx, cancel := context.WithTimeout(n.session.Ctx, n.patience.timeout())
 	defer cancel()
 	if asked.KeyID != n.keyID || time.Since(n.exchanged) > grantInterval {
 		n.exchanged, n.keyID = time.Now(), asked.KeyID
@@ -188,7 +168,7 @@ func (n *followedNode) Log(asked backup.Request) (answer []byte, err error) {
 
 func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 	request, _ := json.Marshal(asked)
-	return n.session.download(func(ctx context.Context) (io.ReadCloser, error) {
+	return n.session.streams.Download(func(ctx context.Context) (io.ReadCloser, error) {
 		if err := n.grant.exchange(ctx, n.pinned); err != nil {
 			return nil, err
 		}
@@ -197,7 +177,7 @@ func (n *followedNode) Base(asked backup.Request) (io.ReadCloser, error) {
 }
 
 func (n *followedNode) Contradict(entry consensus.Cursor) error {
-	ctx, cancel := context.WithTimeout(n.session.ctx, n.patience.timeout())
+	ctx, cancel := context.WithTimeout(n.session.Ctx, n.patience.timeout())
 	defer cancel()
 	if err := n.grant.exchange(ctx, n.pinned); err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -31,7 +33,7 @@ func (f backupKeyFlag) dir(s *session, path string) (dir backup.Dir, err error) 
 	case len(histories) == 1:
 		return histories[0].Dir, nil
 	}
-	return dir, usagef("%s holds several histories:\n%s", path, describeHistories(histories)).hinting("name the directory of one")
+	return dir, failure.Usagef("%s holds several histories:\n%s", path, describeHistories(histories)).Hinting("name the directory of one")
 }
 
 func describeHistories(histories []backup.History) string {
@@ -39,7 +41,7 @@ func describeHistories(histories []backup.History) string {
 	for _, h := range histories {
 		line := "  " + h.Path
 		if h.Base != nil {
-			line += fmt.Sprintf(": lineage %v, with a base of %s", h.Base.Cursor.ClusterID, when(h.Base.Time))
+			line += fmt.Sprintf(": lineage %v, with a base of %s", h.Base.Cursor.ClusterID, describe.When(h.Base.Time))
 		}
 		if h.Contradicted != nil {
 			line += fmt.Sprintf("; it reaches entry %d, which the region has forgotten", h.Contradicted.Index)
@@ -82,9 +84,9 @@ func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened o
 	found, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return opened, usagef("%v", err)
+		return opened, failure.Usagef("%v", err)
 	case !found.IsDir() && !history:
-		return opened, usagef("%s is a single file, whose history cannot come later", path)
+		return opened, failure.Usagef("%s is a single file, whose history cannot come later", path)
 	case !found.IsDir():
 		opened.ReadCloser, err = f.openFile(s, path, found.Mode().IsRegular())
 		return opened, err
@@ -160,15 +162,15 @@ func (f backupKeyFlag) replay(s *session, path string, history, untilDamage bool
 		return base.ReadCloser, err
 	}
 	defer base.Close()
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return nil, err
 	}
 	scratch, err := os.MkdirTemp("", "islandline-replay")
 	if err != nil {
 		return nil, err
 	}
-	s.cleanUp = append(s.cleanUp, func() { os.RemoveAll(scratch) })
-	return base.log(s, untilDamage).Replayed(s.papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
+	s.AtClose(func() { os.RemoveAll(scratch) })
+	return base.log(s, untilDamage).Replayed(s.Papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
 }
 
 // log returns what follows the snapshot, or nil.
@@ -178,12 +180,12 @@ func (b openBackup) log(s *session, untilDamage bool) node.FollowedLog {
 	}
 	return func(apply func(entries []byte) error) error {
 		err := b.followed.Replay(func(entries []byte) error {
-			if err := s.ctx.Err(); err != nil {
+			if err := s.Ctx.Err(); err != nil {
 				return err
 			}
 			return apply(entries)
 		})
-		return excuseGap(err, untilDamage, s.stderr)
+		return excuseGap(err, untilDamage, s.Stderr)
 	}
 }
 
@@ -205,7 +207,7 @@ func (f backupKeyFlag) end(s *session, path string) (consensus.Cursor, error) {
 	found, err := os.Stat(path)
 	switch {
 	case err != nil:
-		return consensus.Cursor{}, usagef("%v", err)
+		return consensus.Cursor{}, failure.Usagef("%v", err)
 	case found.IsDir():
 		newest, err := f.newest(s, path)
 		if err != nil {
@@ -213,7 +215,7 @@ func (f backupKeyFlag) end(s *session, path string) (consensus.Cursor, error) {
 		}
 		return newest.End()
 	case !found.Mode().IsRegular():
-		return consensus.Cursor{}, usagef("%s can be read only once", path).hinting("copy it to a file")
+		return consensus.Cursor{}, failure.Usagef("%s can be read only once", path).Hinting("copy it to a file")
 	}
 	file, err := f.openFile(s, path, true)
 	if err != nil {

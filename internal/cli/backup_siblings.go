@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 // siblingsOf returns the history at a path and those beside it, if that is in a follower's copy.
@@ -37,9 +38,9 @@ func (s *session) mentionSiblings(path string, passOver func(backup.History) boo
 	s.toldOfSiblings = true
 	named, all, err := siblingsOf(path, passOver)
 	if err != nil {
-		fmt.Fprintf(s.stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
+		fmt.Fprintf(s.Stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
 	} else if rivals, _ := named.Rivals(all); len(rivals) > 0 {
-		fmt.Fprintf(s.stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
+		fmt.Fprintf(s.Stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
 	}
 }
 
@@ -50,15 +51,15 @@ func (s *session) checkSiblings(path string, passOver func(backup.History) bool)
 	if best == nil {
 		s.mentionSiblings(path, passOver)
 		if older := named.Forerunners(all); len(older) > 0 {
-			fmt.Fprintf(s.stderr, "%s follows a restore. These beside it are from before that, and hold payments that it lacks if the region was restored from an older backup:\n%s\n"+
+			fmt.Fprintf(s.Stderr, "%s follows a restore. These beside it are from before that, and hold payments that it lacks if the region was restored from an older backup:\n%s\n"+
 				"If the region never reopened after that restore, stop the follower, move %[1]s out of the copy, keep it, and name the last of these.\n", path, describeHistories(older))
 		}
 		return nil
 	}
 	if best.Lineage() != named.Lineage() { // Its notes do not say what it was restored from.
-		return failf("%s follows a later restore than %s, and each may hold payments that the other lacks. These are newer:\n%s", best.Path, path, describeHistories(rivals)).
-			hinting("if the region reopened after that restore, name %s. If it never reopened and you are starting again, or that cannot be restored, stop the follower, move that history out of the copy, and keep it", best.Path)
+		return failure.Newf("%s follows a later restore than %s, and each may hold payments that the other lacks. These are newer:\n%s", best.Path, path, describeHistories(rivals)).
+			Hinting("if the region reopened after that restore, name %s. If it never reopened and you are starting again, or that cannot be restored, stop the follower, move that history out of the copy, and keep it", best.Path)
 	}
-	return failf("%s reaches entry %d of lineage %v, which %s lacks. These are newer or longer:\n%s", best.Path, best.Reached.Index, best.Lineage(), path, describeHistories(rivals)).
-		hinting("name %s. If it cannot be restored, or the trustees have chosen against it, move it out of the copy, and keep it", best.Path)
+	return failure.Newf("%s reaches entry %d of lineage %v, which %s lacks. These are newer or longer:\n%s", best.Path, best.Reached.Index, best.Lineage(), path, describeHistories(rivals)).
+		Hinting("name %s. If it cannot be restored, or the trustees have chosen against it, move it out of the copy, and keep it", best.Path)
 }

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
 // describeBackups believes the node with the freshest news, which is the one that the follower is asking.
-func describeBackups(p *page, nodes []nodeAnswer) {
-	var newest *nodeAnswer
+func describeBackups(p *describe.Page, nodes []survey.NodeAnswer) {
+	var newest *survey.NodeAnswer
 	var follower *client.FollowerStatus
 	for _, node := range nodes {
 		if node.Backups == nil {
@@ -23,14 +25,14 @@ func describeBackups(p *page, nodes []nodeAnswer) {
 	}
 	switch {
 	case follower != nil && follower.Index > 0:
-		p.line("  Its backup follower is %v behind, at entry %d.", time.Duration(follower.LagMillis)*time.Millisecond, follower.Index)
+		p.Line("  Its backup follower is %v behind, at entry %d.", time.Duration(follower.LagMillis)*time.Millisecond, follower.Index)
 		return
 	case follower != nil:
-		p.line("  Its backup follower has not been heard from, or is taking its first base.")
+		p.Line("  Its backup follower has not been heard from, or is taking its first base.")
 	case newest != nil:
-		p.line("  It has no backup follower, so a fire would lose every payment since its last backup.")
+		p.Line("  It has no backup follower, so a fire would lose every payment since its last backup.")
 	}
 	if newest != nil {
-		p.line("  Its last backup was made at %s.", when(newest.Backups.Last))
+		p.Line("  Its last backup was made at %s.", describe.When(newest.Backups.Last))
 	}
 }

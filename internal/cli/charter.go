@@ -2,11 +2,12 @@ package cli
 
 import (
 	"errors"
-	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
 type charterCommand struct {
@@ -24,31 +25,31 @@ func (c charterCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	if err := checkFingerprint(s.path("charter"), s.papers, c.Fingerprint); err != nil {
+	if err := office.CheckFingerprint(s.Path("charter"), s.Papers, c.Fingerprint); err != nil {
 		return err
 	}
 	amendments, err := c.offered(s, theirs)
 	if err != nil {
 		return err
 	}
-	err = s.keepAmendments(amendments...)
+	err = s.KeepAmendments(amendments...)
 	if errors.Is(err, charter.ErrForked) && c.Switch {
-		err = s.switchBranch(amendments)
-	} else if mended := fromMendOf(s.charter, amendments); errors.Is(err, charter.ErrForked) && mended != nil {
-		err = s.keepAmendments(mended...)
+		err = s.SwitchBranch(amendments)
+	} else if mended := fromMendOf(s.Charter, amendments); errors.Is(err, charter.ErrForked) && mended != nil {
+		err = s.KeepAmendments(mended...)
 	}
 	if errors.Is(err, charter.ErrForked) {
-		return failf("%v", err).hinting(`tell the trustees, and see "A forked charter" in docs/recover.md`)
+		return failure.Newf("%v", err).Hinting(`tell the trustees, and see "A forked charter" in docs/recover.md`)
 	}
 	if err != nil {
 		return err
 	}
-	held := s.charter
+	held := s.Charter
 	return s.report(fields{"charter": held, "amendments": held.Number, "fingerprint": held.Fingerprint(), "hash": held.Hash()},
-		"%s\n%s\nAs it stands, its hash is %s.", describeCharter(held), describeFingerprint(held), held.Hash())
+		"%s\n%s\nAs it stands, its hash is %s.", signing.DescribeCharter(held), signing.DescribeFingerprint(held), held.Hash())
 }
 
 func (c charterCommand) readTheirs(s *session) (*home.Papers, error) {
@@ -59,18 +60,18 @@ func (c charterCommand) readTheirs(s *session) (*home.Papers, error) {
 	if err != nil {
 		return nil, err
 	}
-	return theirs, s.takeFirstCharter(c.From, theirs, c.Fingerprint)
+	return theirs, s.TakeFirstCharter(c.From, theirs, c.Fingerprint)
 }
 
 // offered returns another's amendments. Their founding charter never replaces ours.
 func (c charterCommand) offered(s *session, theirs *home.Papers) ([][]byte, error) {
 	if c.Update {
-		return s.regionsAmendments()
+		return s.survey.RegionsAmendments()
 	} else if c.From == "" {
 		return nil, nil
 	}
-	if !theirs.SameFounding(s.papers) {
-		return nil, failf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)
+	if !theirs.SameFounding(s.Papers) {
+		return nil, failure.Newf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)
 	}
 	return theirs.Amendments, nil
 }
@@ -84,69 +85,4 @@ func fromMendOf(held *charter.Charter, amendments [][]byte) [][]byte {
 		}
 	}
 	return nil
-}
-
-func (s *session) switchBranch(amendments [][]byte) error {
-	if err := s.papers.Replace(amendments); err != nil {
-		return err
-	}
-	s.charter = s.papers.Current
-	return s.papers.Write(s.path("charter"))
-}
-
-func (s *session) regionsAmendments() ([][]byte, error) {
-	from, err := s.nearestRegion()
-	if err != nil {
-		return nil, err
-	}
-	region, err := s.connect(from.ID)
-	if err != nil {
-		return nil, err
-	}
-	notices, err := region.Notices(s.patience())
-	if err != nil {
-		return nil, anotherWillDo(from, err)
-	}
-	return slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.IsAmendment(notice) }), nil
-}
-
-// nearestRegion is for errands that any region can do. Others may be out of
-// reach for weeks, so unless --region says otherwise it is one where a held key
-// has an account or an office.
-func (s *session) nearestRegion() (*charter.Region, error) {
-	if s.Region != "" {
-		return s.parseRegion(s.Region)
-	}
-	keys, err := s.candidates()
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range keys {
-		if address, err := s.charter.ParseAddress(key.Account); err == nil {
-			return s.charter.Region(address.Region), nil
-		}
-		if offices := slices.Concat(s.regionsOf(key, operator), s.regionsOf(key, treasurer), s.regionsOf(key, registrar)); len(offices) > 0 {
-			return offices[0], nil
-		}
-	}
-	return &s.charter.Regions[0], nil
-}
-
-// anotherWillDo explains the failure of such an errand.
-func anotherWillDo(asked *charter.Region, err error) error {
-	if failed := failureOf(err); failed.Answer == client.Busy && !unknownAuthority(failed.Message) {
-		return failed.hinting("%s is not answering; name another region with --region", asked.Name)
-	}
-	return err
-}
-
-// keepAmendments verifies those of the notices that are amendments, and adds
-// them to the session's charter and its file.
-func (s *session) keepAmendments(notices ...[]byte) error {
-	amendments := slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return !charter.IsAmendment(notice) })
-	if err := s.papers.Amend(amendments...); err != nil || s.papers.Current == s.charter {
-		return err
-	}
-	s.charter = s.papers.Current
-	return s.papers.Write(s.path("charter"))
 }

@@ -3,6 +3,7 @@
 // A command is a struct that kong fills from the arguments, with a method
 // Run(*session). It prints through session.report, so that --json works
 // everywhere, and returns errors that say what became of the money.
+// What commands share, such as choosing a key and sending an order, is in the packages under office.
 package cli
 
 import (
@@ -16,7 +17,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -37,8 +39,13 @@ type options struct {
 	Timeout time.Duration `default:"30s" help:"How long to keep trying for an answer."`
 
 	PassphraseFile string `env:"ISLANDLINE_PASSPHRASE_FILE" placeholder:"FILE" help:"Take the key's passphrase from this file, and do not ask."`
+}
 
-	given givenOptions
+func (o options) ofOffice(command *kong.Context) office.Options {
+	return office.Options{
+		Dir: o.Dir, As: o.As, Region: o.Region, Account: o.Account, Era: o.Era,
+		Timeout: o.Timeout, PassphraseFile: o.PassphraseFile, Given: givenIn(command),
+	}
 }
 
 type commands struct {
@@ -124,19 +131,18 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&root, kong.Name("islandline"), kong.Description(description), kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true}))
 	out := &checkedWriter{to: stdout}
-	s := &session{ctx: ctx, stdout: out, stderr: stderr, unlocked: map[charter.Key]*charter.Secret{}}
+	s := newSession(&office.Office{Ctx: ctx, Stderr: stderr}, out)
 	command, err := parser.Parse(args)
 	if err == nil {
 		err = checkArguments(command)
 	}
 	if err != nil {
-		return s.fail(usagef("%v", err).hinting("add --help to see what the command takes"))
+		return s.fail(failure.Usagef("%v", err).Hinting("add --help to see what the command takes"))
 	}
-	s.options = root.Options
-	s.given.read(command)
+	s.Options, s.JSON = root.Options.ofOffice(command), root.Options.JSON
 	defer s.close()
 	// A command whose Run takes an actor is given the member.
-	if err := command.BindToProvider(s.member); err != nil {
+	if err := command.BindToProvider(s.keys.Member); err != nil {
 		return s.fail(err)
 	}
 	err = s.withEarlierDoubt(command, s.handOver(args, command.Run(s)))
@@ -144,20 +150,23 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		s.tellOfIgnored()
 	}
 	exit := s.fail(s.conclude(err, out.err()))
-	s.forgetRefused()
+	if !s.untold {
+		s.outbox.ForgetRefused()
+	}
 	return exit
 }
 
 // conclude returns how a command has ended, given its own error and that of its output.
 func (s *session) conclude(err, unprinted error) error {
 	if unprinted != nil && (err == nil || errors.Is(err, unprinted)) {
-		err = failf("the output was lost: %v", unprinted)
+		err = failure.Newf("the output was lost: %v", unprinted)
 	}
-	if err == nil || len(s.unreported) == 0 {
+	id, unreported := s.outbox.Unreported()
+	if err == nil || !unreported {
 		return err
 	}
 	// Whoever saw a plain failure would give the order again, under a new id.
-	f := unknownf("the order was applied, but the command could not finish: %v", err)
-	f.ID = s.unreported[0].order.ID.String()
-	return f.hinting(`"islandline resend" prints its receipt, and does not apply it again`)
+	f := failure.Unknownf("the order was applied, but the command could not finish: %v", err)
+	f.ID = id.String()
+	return f.Hinting(`"islandline resend" prints its receipt, and does not apply it again`)
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
@@ -24,7 +25,7 @@ func confirmationsOf(t *testing.T, network *ledgertest.Network) *recovery.Confir
 
 func showRound(t *testing.T, network *ledgertest.Network, region *ledgertest.Region, flags rulingFlags) (string, error) {
 	var shown strings.Builder
-	s := &session{ctx: t.Context(), papers: &home.Papers{}, charter: network.Charter, stdout: &shown}
+	s := newSession(&office.Office{Ctx: t.Context(), Papers: &home.Papers{}, Charter: network.Charter}, &shown)
 	err := correctionsCommand{Rulings: flags}.draftRound(s, network.Charter.Region(region.ID), confirmationsOf(t, network), region.Books)
 	return shown.String(), err
 }
@@ -91,7 +92,7 @@ func TestAStopThatRestsOnVoidKeysIsDraftedOnlyWhenThatIsAskedFor(t *testing.T) {
 	for _, asked := range []bool{false, true} {
 		var shown strings.Builder
 		command := correctionsCommand{In: network.Charter.Region(skerry.ID).Name, Files: []string{path}, Rulings: rulingFlags{Unproved: asked}}
-		err := command.Run(&session{papers: &home.Papers{}, charter: network.Charter, stdout: &shown})
+		err := command.Run(newSession(&office.Office{Papers: &home.Papers{}, Charter: network.Charter}, &shown))
 		leftOut := strings.Contains(shown.String(), "add --unproved")
 		if err == nil || leftOut == asked || !strings.Contains(shown.String(), "Revoke key "+stolen.String()) {
 			t.Errorf("asked %t, it ends with %v and shows:\n%s", asked, err, &shown)

@@ -9,6 +9,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	"kestrelsound.coop/islandline/internal/courier/drive"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 type courierCommand struct {
@@ -22,15 +23,15 @@ type driveArgument struct {
 }
 
 func (s *session) openDrive(where driveArgument) (*drive.Drive, error) {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return nil, err
 	}
-	opened, err := drive.Open(where.Path, s.charter)
+	opened, err := drive.Open(where.Path, s.Charter)
 	if errors.Is(err, drive.ErrLink) {
-		return nil, failf("%v", err).hinting("someone has tampered with the drive: use another")
+		return nil, failure.Newf("%v", err).Hinting("someone has tampered with the drive: use another")
 	}
 	if err != nil {
-		return nil, usagef("%v", err).hinting("is the drive plugged in and mounted? The directory must exist")
+		return nil, failure.Usagef("%v", err).Hinting("is the drive plugged in and mounted? The directory must exist")
 	}
 	return opened, nil
 }
@@ -43,10 +44,10 @@ func (s *session) blank(opened *drive.Drive, where driveArgument) string {
 	if opened.HoldsOlder() {
 		return fmt.Sprintf(olderDrive, where.Path)
 	}
-	return fmt.Sprintf("%s holds nothing of %s's. Unless it is a new drive, see that it is mounted there.", where.Path, s.charter.Name)
+	return fmt.Sprintf("%s holds nothing of %s's. Unless it is a new drive, see that it is mounted there.", where.Path, s.Charter.Name)
 }
 
-// notADrive is said of a path that [session.onOwnDisk] has found out.
+// notADrive is said of a path that [office.Office.OnOwnDisk] has found out.
 func notADrive(path, command string) string {
 	return fmt.Sprintf("%s is on this computer's own disk or in its memory. If you meant a drive, mount it and %s again.", path, command)
 }
@@ -57,7 +58,7 @@ func (s *session) progressBar(doing string) (progress drive.Progress, finish fun
 	if s.JSON {
 		return nil, func() {}
 	}
-	bars := mpb.New(mpb.WithOutput(s.stderr), mpb.WithWidth(48))
+	bars := mpb.New(mpb.WithOutput(s.Stderr), mpb.WithWidth(48))
 	bar := bars.AddBar(0, mpb.PrependDecorators(decor.Name(doing+" "), decor.Percentage(decor.WC{W: 5})),
 		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO), decor.Name(" left")))
 	progress = func(done, total uint64) {
@@ -68,8 +69,8 @@ func (s *session) progressBar(doing string) (progress drive.Progress, finish fun
 }
 
 // interrupted explains a load or an unload that did not finish.
-func interrupted(what string, err error) *failure {
-	f := failureOf(err)
-	f.Message = fmt.Sprintf("%s did not finish: %s Nothing is lost.", what, sentence(cause(err)))
-	return f.hinting("run the same command again; it carries on, and nothing is ever counted twice")
+func interrupted(what string, err error) *failure.Error {
+	f := failure.Of(err)
+	f.Message = fmt.Sprintf("%s did not finish: %s Nothing is lost.", what, failure.Sentence(failure.Cause(err)))
+	return f.Hinting("run the same command again; it carries on, and nothing is ever counted twice")
 }

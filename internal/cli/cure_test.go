@@ -11,6 +11,8 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
 // cureOf restarts region 1, and replaces every cargo key and so many checkpoint keys.
@@ -31,10 +33,10 @@ func cureOf(network *chartertest.Network, checkpointKeys int) charter.Amendment 
 func TestASignerIsToldWhenACureKeepsStolenKeys(t *testing.T) {
 	network := chartertest.New("cure", 2)
 	const warning = "no cure for stolen keys"
-	if shown := describeAmendment(network.Charter, cureOf(network, 2)); !strings.Contains(shown, warning) {
+	if shown := signing.DescribeAmendment(network.Charter, cureOf(network, 2)); !strings.Contains(shown, warning) {
 		t.Errorf("three keys stay, and the signer is shown:\n%s", shown)
 	}
-	if shown := describeAmendment(network.Charter, cureOf(network, 5)); strings.Contains(shown, warning) {
+	if shown := signing.DescribeAmendment(network.Charter, cureOf(network, 5)); strings.Contains(shown, warning) {
 		t.Errorf("no key stays, and the signer is shown:\n%s", shown)
 	}
 }
@@ -47,7 +49,7 @@ func TestACertificateUnderVoidKeysIsNotCalledGenuine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &session{charter: cured, stdout: io.Discard}
+	s := newSession(&office.Office{Charter: cured}, io.Discard)
 	if err := s.verify(thief.Slice(0, 1)); !errors.Is(err, certificate.ErrVoidKeys) {
 		t.Errorf("verifying gives %v", err)
 	}

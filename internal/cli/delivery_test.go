@@ -8,13 +8,14 @@ import (
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/courier/drive"
+	"kestrelsound.coop/islandline/internal/office"
 )
 
 func TestADuplicateThatMayBeTheCommandsOwnIsMarkedInJSONToo(t *testing.T) {
 	network := chartertest.New("repeats", 1)
 	for _, repeated := range []bool{false, true} {
 		var shown strings.Builder
-		s := &session{charter: network.Charter, stdout: &shown}
+		s := newSession(&office.Office{Charter: network.Charter}, &shown)
 		s.JSON = true
 		err := s.reportHandedIn(1, client.Delivery{Duplicates: 1, Repeated: repeated})
 		if err != nil || strings.Contains(shown.String(), `"repeated"`) != repeated {

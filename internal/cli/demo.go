@@ -12,6 +12,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kestrelsound.coop/islandline/internal/cli/demo"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 type demoCommand struct {
@@ -33,9 +36,9 @@ func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
 		return err
 	}
 	if c.Regions < 1 || c.Regions > 100 || c.Tour && c.Regions < 2 {
-		return usagef("a demo has 1 to 100 regions, and a tour at least 2")
+		return failure.Usagef("a demo has 1 to 100 regions, and a tour at least 2")
 	}
-	options := demo.Options{Dir: cmp.Or(s.Dir, demoDir), Regions: c.Regions, Port: 7400}
+	options := demo.Options{Dir: cmp.Or(s.Dir, office.DemoDir), Regions: c.Regions, Port: 7400}
 	if c.Tour {
 		options.Port = 0
 	}
@@ -48,13 +51,13 @@ func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
 		}
 		defer os.RemoveAll(options.Dir)
 	}
-	s.ctx = untilGoRunEnds(s.ctx)
-	fmt.Fprintf(s.stderr, "Starting the demo in %s …\n", options.Dir)
-	starting, cancel := context.WithTimeout(s.ctx, 5*time.Minute)
+	s.Ctx = untilGoRunEnds(s.Ctx)
+	fmt.Fprintf(s.Stderr, "Starting the demo in %s …\n", options.Dir)
+	starting, cancel := context.WithTimeout(s.Ctx, 5*time.Minute)
 	defer cancel()
 	running, err := demo.Start(starting, options)
-	if s.ctx.Err() != nil && err != nil {
-		return failf("interrupted")
+	if s.Ctx.Err() != nil && err != nil {
+		return failure.Newf("interrupted")
 	} else if err != nil {
 		return err
 	}
@@ -62,35 +65,35 @@ func (startDemoCommand) Run(s *session, c *demoCommand) (err error) {
 		return errors.Join(s.tour(running), running.Close())
 	}
 	s.report(fields{"ready": true, "desks": running.Desks}, "%s", s.welcome(running))
-	<-s.ctx.Done()
-	fmt.Fprintln(s.stderr, "Stopping. The same command resumes where this left off.")
+	<-s.Ctx.Done()
+	fmt.Fprintln(s.Stderr, "Stopping. The same command resumes where this left off.")
 	return running.Close()
 }
 
 func (s *session) welcome(running *demo.Demo) string {
-	var p page
-	p.line("\nregion\tpages and API\tnodes")
+	var p describe.Page
+	p.Line("\nregion\tpages and API\tnodes")
 	for i, region := range running.Network.Regions {
-		p.line("%s\t%s\t%s", region.Name, running.Desks[i], strings.Join(region.Client().Nodes(), " "))
+		p.Line("%s\t%s\t%s", region.Name, running.Desks[i], strings.Join(region.Client().Nodes(), " "))
 	}
-	p.line("\nmember\taddress")
+	p.Line("\nmember\taddress")
 	for _, member := range running.Members[:min(len(running.Members), 9)] {
-		p.line("%s\t%s", member.Name, member.Address)
+		p.Line("%s\t%s", member.Name, member.Address)
 	}
-	p.line("\nIn a browser:\n\n  console\t%s/console", running.Desks[0])
-	p.line("  wallet\t%s/wallet?as=%s", running.Desks[0], running.Members[0].Name)
-	p.line("  till\t%s/till?as=%s", running.Desks[0], running.Members[1].Name)
-	p.line("  plain phone\t%s%s", running.Desks[0], demo.HandsetPath)
-	p.line("\nIn another terminal, try:\n\n  alias islandline=%q", invocation())
+	p.Line("\nIn a browser:\n\n  console\t%s/console", running.Desks[0])
+	p.Line("  wallet\t%s/wallet?as=%s", running.Desks[0], running.Members[0].Name)
+	p.Line("  till\t%s/till?as=%s", running.Desks[0], running.Members[1].Name)
+	p.Line("  plain phone\t%s%s", running.Desks[0], demo.HandsetPath)
+	p.Line("\nIn another terminal, try:\n\n  alias islandline=%q", invocation())
 	if s.Dir != "" {
-		p.line("  export ISLANDLINE_DIR=%q", running.Network.Dir)
+		p.Line("  export ISLANDLINE_DIR=%q", running.Network.Dir)
 	}
-	p.line("  islandline pay --as baker fisher 12.40 --memo herring\n  islandline history --as fisher")
+	p.Line("  islandline pay --as baker fisher 12.40 --memo herring\n  islandline history --as fisher")
 	if regions := running.Network.Regions; len(regions) > 1 {
-		p.line("  islandline demo cut %s\n  islandline pay --as baker crofter 30", regions[0].Name)
-		p.line("  islandline pending --as baker\n  islandline demo boat\n  islandline audit")
+		p.Line("  islandline demo cut %s\n  islandline pay --as baker crofter 30", regions[0].Name)
+		p.Line("  islandline pending --as baker\n  islandline demo boat\n  islandline audit")
 	}
-	p.line("  islandline status\n\nready: payments work. Ctrl-C stops every node.")
+	p.Line("  islandline status\n\nready: payments work. Ctrl-C stops every node.")
 	return p.String()
 }
 
@@ -139,7 +142,7 @@ type boatControl struct {
 func (c boatControl) Run(s *session) error { return s.control("boat", c.Ports...) }
 
 func (s *session) control(name string, regions ...string) error {
-	reply, err := demo.Control(s.ctx, cmp.Or(s.Dir, demoDir), name, regions...)
+	reply, err := demo.Control(s.Ctx, cmp.Or(s.Dir, office.DemoDir), name, regions...)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
@@ -54,42 +55,42 @@ func answersTo(q recovery.Question) (answers []string) {
 
 // subject says what a question would book.
 func (r roundPage) subject(q recovery.Question) string {
-	var p page
+	var p describe.Page
 	switch {
 	case q.Correction != nil:
-		return r.describeExportCorrection(r.region.ID, *q.Correction)
+		return r.describe.ExportCorrection(r.region.ID, *q.Correction)
 	case q.Adjustment != nil:
-		return r.describeAdjustment(r.region.ID, *q.Adjustment)
+		return r.describe.Adjustment(r.region.ID, *q.Adjustment)
 	case q.Stop != nil:
-		r.describeStops(&p, r.region.ID, []order.Stop{*q.Stop})
+		r.describe.Stops(&p, r.region.ID, []order.Stop{*q.Stop})
 	default:
 		lost := q.Gap
-		p.line("NOT CHECKED: %s confirmed its trade with %s without some of its history.", r.regionName(lost.From), r.regionName(lost.Of))
+		p.Line("NOT CHECKED: %s confirmed its trade with %s without some of its history.", r.RegionName(lost.From), r.RegionName(lost.Of))
 		for _, gap := range lost.Exports {
-			p.line("  Exports %d-%d-%d to %d were not compared.", lost.From, lost.Of, gap.First, gap.End-1)
+			p.Line("  Exports %d-%d-%d to %d were not compared.", lost.From, lost.Of, gap.First, gap.End-1)
 		}
 		for _, gap := range lost.Imports {
-			p.line("  Exports %d-%d-%d to %d were not compared.", lost.Of, lost.From, gap.First, gap.End-1)
+			p.Line("  Exports %d-%d-%d to %d were not compared.", lost.Of, lost.From, gap.First, gap.End-1)
 		}
 	}
 	return strings.TrimSpace(p.String())
 }
 
 func (r roundPage) text() string {
-	var p page
+	var p describe.Page
 	r.describeDrafted(&p)
 	r.describeOpen(&p)
 	r.describeElsewhere(&p)
 	for _, c := range r.Waiting {
-		p.line("WAITING, since %s: %s", c.Waits, r.describeAdjustment(r.region.ID, c.Adjustment))
+		p.Line("WAITING, since %s: %s", c.Waits, r.describe.Adjustment(r.region.ID, c.Adjustment))
 	}
 	for _, obstacle := range r.Obstacles {
-		p.line("NOT FINAL: %s", obstacleAdvice[obstacle])
+		p.Line("NOT FINAL: %s", obstacleAdvice[obstacle])
 	}
 	if r.Final() {
-		p.line("Every region has confirmed its trade with %s, which has nothing to correct, and no case is open.", r.region.Name)
+		p.Line("Every region has confirmed its trade with %s, which has nothing to correct, and no case is open.", r.region.Name)
 	} else {
-		p.line("NOT FINAL: see to the above, and let cargo go both ways. Then confirm and back up afresh, and run this again.")
+		p.Line("NOT FINAL: see to the above, and let cargo go both ways. Then confirm and back up afresh, and run this again.")
 	}
 	return p.String()
 }
@@ -113,75 +114,75 @@ var questionAdvice = map[recovery.QuestionKind]string{
 	recovery.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
 }
 
-func (r roundPage) describeDrafted(p *page) {
+func (r roundPage) describeDrafted(p *describe.Page) {
 	for _, q := range r.Drafted {
 		if q.Stop == nil {
 			r.describeQuestion(p, q)
 		}
 	}
-	r.explainCorrections(p, r.region.ID, r.Corrections, r.effects)
-	r.describeStops(p, r.region.ID, r.Stops)
-	r.describeReconciled(p, r.Reconciled)
+	r.describe.ExplainCorrections(p, r.region.ID, r.Corrections, r.effects)
+	r.describe.Stops(p, r.region.ID, r.Stops)
+	r.describe.Reconciled(p, r.Reconciled)
 	for _, path := range r.drafts {
-		p.line("Drafted %s. It has no force yet. Each signer runs \"islandline sign %s\".", path, path)
+		p.Line("Drafted %s. It has no force yet. Each signer runs \"islandline sign %s\".", path, path)
 	}
 	if len(r.drafts) == 0 && len(r.Orders("")) > 0 {
-		p.line("Add -o FILE to draft them.")
+		p.Line("Add -o FILE to draft them.")
 	}
 }
 
-func (r roundPage) describeQuestion(p *page, q recovery.Question) {
-	p.line("  [%s] %s", q.Name, r.subject(q))
+func (r roundPage) describeQuestion(p *describe.Page, q recovery.Question) {
+	p.Line("  [%s] %s", q.Name, r.subject(q))
 	if q.Why != "" {
-		p.line("      Why: %s.", q.Why)
+		p.Line("      Why: %s.", q.Why)
 	}
 }
 
-func (r roundPage) describeOpen(p *page) {
+func (r roundPage) describeOpen(p *describe.Page) {
 	open := slices.Concat(r.Open, r.Offers)
 	slices.SortStableFunc(open, func(a, b recovery.Question) int { return int(a.Kind) - int(b.Kind) })
 	for i, q := range open {
 		if i == 0 || q.Kind != open[i-1].Kind {
-			p.line("%s", questionAdvice[q.Kind])
+			p.Line("%s", questionAdvice[q.Kind])
 		}
 		r.describeQuestion(p, q)
 		var lacks string
 		if q.Lacks > 0 {
-			lacks = fmt.Sprintf("The payer lacks %s. ", r.money(q.Lacks))
+			lacks = fmt.Sprintf("The payer lacks %s. ", r.Money(q.Lacks))
 		}
-		p.line("      %sAnswer with --%s %s.", lacks, strings.Join(answersTo(q), " or --"), q.Name)
+		p.Line("      %sAnswer with --%s %s.", lacks, strings.Join(answersTo(q), " or --"), q.Name)
 	}
 }
 
 // describeElsewhere gives what this region's trustees cannot settle by a draft.
-func (r roundPage) describeElsewhere(p *page) {
+func (r roundPage) describeElsewhere(p *describe.Page) {
 	if len(r.Plan.Disputed) > 0 {
-		p.line("DISPUTED, and never drafted: by the charter, %s has neither lost those books nor had its keys stolen, so the other region may be lying.", r.region.Name)
-		p.line("If it has, the trustees must restart or cure it first, and both regions must confirm again:")
+		p.Line("DISPUTED, and never drafted: by the charter, %s has neither lost those books nor had its keys stolen, so the other region may be lying.", r.region.Name)
+		p.Line("If it has, the trustees must restart or cure it first, and both regions must confirm again:")
 	}
 	for _, c := range r.Plan.Disputed {
-		p.line("  %s", r.describeExportCorrection(r.region.ID, c))
+		p.Line("  %s", r.describe.ExportCorrection(r.region.ID, c))
 	}
 	if len(r.Plan.Forgeries) > 0 {
-		p.line("FORGED with stolen keys, if the robbed region has forgotten nothing, and booked by the region that holds the account:")
+		p.Line("FORGED with stolen keys, if the robbed region has forgotten nothing, and booked by the region that holds the account:")
 	}
 	for _, forgery := range r.Plan.Forgeries {
-		p.line("  %s", r.describeExportCorrection(forgery.Region, forgery.Correction))
+		p.Line("  %s", r.describe.ExportCorrection(forgery.Region, forgery.Correction))
 	}
 	for _, missing := range r.Plan.Missing {
-		p.line("MISSING: the word of %s on its trade with %s: %s.", r.regionName(missing.From), r.regionName(missing.Of), missing.Why)
+		p.Line("MISSING: the word of %s on its trade with %s: %s.", r.RegionName(missing.From), r.RegionName(missing.Of), missing.Why)
 		if missing.From != r.region.ID && missing.Of != r.region.ID {
-			p.line(`  No link or courier brings that. Have %s run "islandline confirm", and give its file.`, r.regionName(missing.From))
+			p.Line(`  No link or courier brings that. Have %s run "islandline confirm", and give its file.`, r.RegionName(missing.From))
 		}
 	}
 	for _, home := range r.Debtors {
-		p.line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.regionName(home))
+		p.Line("Purses from %s are in debt here. Its own rounds collect what they have sent home.", r.RegionName(home))
 	}
 	for _, debt := range r.Uncollectable {
-		p.line("NOT COLLECTED: the purse of %s in %s owes %s more than its home may be charged. It repays out of whatever it is given next, and if a new purse takes its place, a later round asks for the debt. The treasurer there can forgive the debt by paying %s that much.",
-			r.charter.FormatAddress(charter.Address{Region: r.region.ID, Account: debt.Home}), r.regionName(debt.Purse.Region), r.money(debt.Amount), r.charter.FormatAddress(debt.Purse))
+		p.Line("NOT COLLECTED: the purse of %s in %s owes %s more than its home may be charged. It repays out of whatever it is given next, and if a new purse takes its place, a later round asks for the debt. The treasurer there can forgive the debt by paying %s that much.",
+			r.Charter.FormatAddress(charter.Address{Region: r.region.ID, Account: debt.Home}), r.RegionName(debt.Purse.Region), r.Money(debt.Amount), r.Charter.FormatAddress(debt.Purse))
 	}
 	for _, other := range r.Plan.Others {
-		p.line("%s has corrections of its own to make: run this for it too.", r.regionName(other))
+		p.Line("%s has corrections of its own to make: run this for it too.", r.RegionName(other))
 	}
 }

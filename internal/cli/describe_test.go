@@ -8,12 +8,14 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestNoSignedFieldOfACharterCanChangeUnseen(t *testing.T) {
 	founding := chartertest.New("shown", 2).Charter
-	checkEveryFieldIsShown(t, founding, founding.Draft, func() string { return describeCharter(founding) })
+	checkEveryFieldIsShown(t, founding, founding.Draft, func() string { return signing.DescribeCharter(founding) })
 }
 
 func TestNoSignedFieldOfAnAmendmentCanChangeUnseen(t *testing.T) {
@@ -23,13 +25,13 @@ func TestNoSignedFieldOfAnAmendmentCanChangeUnseen(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			amendment := held.Next(charter.Amendment{Region: &region, Trustees: &drafter.Charter.Trustees})
 			signed := func() []byte { return amendment.Draft() }
-			checkEveryFieldIsShown(t, &amendment, signed, func() string { return describeAmendment(held, amendment) })
+			checkEveryFieldIsShown(t, &amendment, signed, func() string { return signing.DescribeAmendment(held, amendment) })
 		})
 	}
 }
 
 func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
-	s := &session{charter: chartertest.New("shown", 3).Charter}
+	s := newSession(&office.Office{Charter: chartertest.New("shown", 3).Charter}, nil)
 	bodies := map[order.Kind]order.Body{
 		order.KindRecover:   order.Recover{Account: 7},
 		order.KindIssue:     order.Issue{Number: 1, Amount: 5},
@@ -45,15 +47,15 @@ func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 	}
 	for number := range 256 {
 		kind := order.Kind(number)
-		if !takesSeveralSigners(kind) || strings.ContainsAny(kind.String(), "0123456789") {
+		if !signing.TakesSeveralSigners(kind) || strings.ContainsAny(kind.String(), "0123456789") {
 			continue // A kind that does not exist goes by its number.
 		} else if bodies[kind] == nil {
 			t.Fatalf("this test has no order of kind %s", kind)
 		}
 		t.Run(kind.String(), func(t *testing.T) {
-			draft := order.Order{Network: s.charter.Network, Region: 1, NotAfter: 1_800_000_000_000, Body: bodies[kind]}
+			draft := order.Order{Network: s.Charter.Network, Region: 1, NotAfter: 1_800_000_000_000, Body: bodies[kind]}
 			// The digest changes with every field, and tells a signer nothing of any.
-			words := func() string { return strings.ReplaceAll(s.describeDraft(draft), draft.Digest().String(), "") }
+			words := func() string { return strings.ReplaceAll(s.describe.Draft(draft), draft.Digest().String(), "") }
 			checkEveryFieldIsShown(t, &draft, draft.Content, words)
 		})
 	}
@@ -132,34 +134,34 @@ func changeEach(value reflect.Value, field string, try func(field string)) {
 }
 
 func TestOnlyADraftThatExpiresAndIsForSeveralSignersIsSigned(t *testing.T) {
-	s := &session{charter: chartertest.New("drafts", 1).Charter}
+	s := newSession(&office.Office{Charter: chartertest.New("drafts", 1).Charter}, nil)
 	issue := order.Issue{Number: 1, Amount: 5}
 	for want, draft := range map[string]order.Order{
 		"never expires": {Body: issue},
 		"never drafted": {Body: order.Pay{To: charter.Address{Region: 1}, Amount: 5}, NotAfter: 1},
 	} {
-		draft.Network = s.charter.Network
+		draft.Network = s.Charter.Network
 		draft.Region = 1
 		unsigned, err := draft.With()
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, err := s.readDraftOrder(encodeOrder(unsigned)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := s.drafts.ReadDraftOrder(office.EncodeOrder(unsigned)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 }
 
 func TestASavedOrderIsDescribedInMoneyAndNotInMinorUnits(t *testing.T) {
-	s := &session{charter: chartertest.New("shown", 2).Charter}
+	s := newSession(&office.Office{Charter: chartertest.New("shown", 2).Charter}, nil)
 	for _, body := range []order.Body{
 		order.PayMany{Shares: []order.Share{{To: 2, Amount: 100_000}, {To: 3, Amount: 50_000}}},
 		order.Refund{Posting: 4, Amount: 150_000},
 		order.LoadPurse{Region: 2, Amount: 150_000},
 		order.Standing{Region: 2, Cap: 150_000, Low: 1, High: 2},
 	} {
-		if text := s.describe(order.Order{Region: 1, Account: 1, Body: body}); !strings.Contains(text, s.money(150_000)) {
-			t.Errorf("an order for %s is shown as %q", s.money(150_000), text)
+		if text := s.describe.Order(order.Order{Region: 1, Account: 1, Body: body}); !strings.Contains(text, s.Money(150_000)) {
+			t.Errorf("an order for %s is shown as %q", s.Money(150_000), text)
 		}
 	}
 }

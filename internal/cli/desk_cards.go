@@ -6,6 +6,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -23,17 +27,17 @@ func (c cardCommand) Run(s *session) error {
 	case c.File != "" && c.Address == "" && !given:
 		return c.fileAll(s)
 	case c.File != "" || c.Address == "" || !given:
-		return usagef("give an address with --number or --phone, or else --file")
+		return failure.Usagef("give an address with --number or --phone, or else --file")
 	}
 	address, by, err := accountChange{Address: c.Address}.parties(s)
 	if err != nil {
 		return err
 	}
-	found, err := s.findMembers(by, s.charter.FormatAddress(address))
+	found, err := s.findMembers(by, s.Charter.FormatAddress(address))
 	if err != nil {
 		return err
 	} else if found.Count == 0 {
-		return failf("%s has no such member. Nothing was changed.", by.region.Name)
+		return failure.Newf("%s has no such member. Nothing was changed.", by.Region.Name)
 	}
 	member := found.Members[0]
 	if c.Number != nil {
@@ -43,46 +47,46 @@ func (c cardCommand) Run(s *session) error {
 		member.Phone = *c.Phone
 	}
 	if err := desk.CheckCard(member.Number, member.Phone); err != nil {
-		return usagef("%v. Nothing was changed.", err)
+		return failure.Usagef("%v. Nothing was changed.", err)
 	}
 	card := order.Card{Account: address.Account, Number: member.Number, Phone: member.Phone}
-	return s.sendAndReport(by, orderFlags{}, order.FileCards{Cards: []order.Card{card}}, "%q has the member number %q and the phone %q.", member.Name, card.Number, card.Phone)
+	return s.sendAndReport(by, outbox.Flags{}, order.FileCards{Cards: []order.Card{card}}, "%q has the member number %q and the phone %q.", member.Name, card.Number, card.Phone)
 }
 
 func (c cardCommand) fileAll(s *session) error {
-	by, err := s.officer(registrar)
+	by, err := s.keys.Officer(keyring.Registrar)
 	if err != nil {
 		return err
 	}
-	table := s.amountsTable()
+	table := s.tables.AmountsTable()
 	table.Required, table.Columns = 1, []sheet.Column{table.Columns[0], desk.NumberColumn, desk.PhoneColumn}
-	rows, err := s.readTable(c.File, table)
+	rows, err := s.tables.ReadTable(c.File, table)
 	if err != nil {
 		return err
 	}
 	var cards []order.Card
 	lineOf := map[charter.AccountID]int{}
 	for _, row := range rows {
-		address, err := s.parseAddress(row.Cells[0])
+		address, err := s.keys.ParseAddress(row.Cells[0])
 		switch {
 		case err != nil:
-		case address.Region != by.region.ID || address.Account == charter.Treasury:
-			err = fmt.Errorf("%s is no member of %s", row.Cells[0], by.region.Name)
+		case address.Region != by.Region.ID || address.Account == charter.Treasury:
+			err = fmt.Errorf("%s is no member of %s", row.Cells[0], by.Region.Name)
 		case lineOf[address.Account] != 0:
 			err = fmt.Errorf("line %d has the same address", lineOf[address.Account])
 		default:
 			err = desk.CheckCard(row.Cells[1], row.Cells[2])
 		}
 		if err != nil {
-			return usagef("%s, line %d: %v. Nothing was changed.", c.File, row.Line, err)
+			return failure.Usagef("%s, line %d: %v. Nothing was changed.", c.File, row.Line, err)
 		}
 		lineOf[address.Account] = row.Line
 		cards = append(cards, order.Card{Account: address.Account, Number: row.Cells[1], Phone: row.Cells[2]})
 	}
 	for batch := range slices.Chunk(cards, desk.CardsAtOnce) {
-		if _, err := by.Send(s.patience(), charter.Treasury, order.NewID(), order.FileCards{Cards: batch}); err != nil {
-			return failureOf(err).hinting("that was for lines %d to %d, and those before are filed. It is safe to run the file again", lineOf[batch[0].Account], lineOf[batch[len(batch)-1].Account])
+		if _, err := by.Send(s.Patience(), charter.Treasury, order.NewID(), order.FileCards{Cards: batch}); err != nil {
+			return failure.Of(err).Hinting("that was for lines %d to %d, and those before are filed. It is safe to run the file again", lineOf[batch[0].Account], lineOf[batch[len(batch)-1].Account])
 		}
 	}
-	return s.report(fields{"filed": len(cards)}, "Filed %s.", count(len(cards), "card"))
+	return s.report(fields{"filed": len(cards)}, "Filed %s.", describe.Count(len(cards), "card"))
 }

@@ -2,6 +2,9 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/charter"
+
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type dismissCommand struct {
@@ -10,16 +13,16 @@ type dismissCommand struct {
 }
 
 func (c dismissCommand) Run(s *session) error {
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
 	if !c.Yes && !s.confirm("If it ran beside a new node, this can lose payments that were acknowledged.\nHas it been down since before any new node first started?") {
-		return failf("nothing was dismissed").hinting("starting node %d ends the wait without anyone's word", c.Node)
+		return failure.Newf("nothing was dismissed").Hinting("starting node %d ends the wait without anyone's word", c.Node)
 	}
-	if err := by.Dismiss(s.patience(), c.Node); err != nil {
+	if err := by.Dismiss(s.Patience(), c.Node); err != nil {
 		return err
 	}
 	return s.report(fields{"dismissed": c.Node},
-		`%s no longer waits for node %d. "islandline status" shows whether it waits for anything else.`, by.region.Name, c.Node)
+		`%s no longer waits for node %d. "islandline status" shows whether it waits for anything else.`, by.Region.Name, c.Node)
 }

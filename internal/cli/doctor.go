@@ -17,6 +17,11 @@ import (
 	"kestrelsound.coop/islandline/internal/doctor"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/server"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/internal/sys/device"
@@ -49,9 +54,9 @@ func (e *examination) keep(name string, value any) {
 
 func (c doctorCommand) Run(s *session) error {
 	if c.Log != "" && c.Bundle == "" {
-		return usagef("--log is for --bundle")
+		return failure.Usagef("--log is for --bundle")
 	}
-	e := &examination{bundle: doctor.Bundle{}, secrets: s.keyFiles()}
+	e := &examination{bundle: doctor.Bundle{}, secrets: s.keys.KeyFiles()}
 	examine := c.examineOffice
 	if c.Home != "" {
 		examine = c.examineNode
@@ -86,8 +91,8 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 	e.keep("config.json", h.Config)
 	e.bundle["files.txt"] = doctor.Listing(h.Dir, h.DataDir())
 
-	answers, err := s.askRegionOf(h) // doctor.Home has said why, if the charter is of no use.
-	answering := slices.ContainsFunc(answers, func(a nodeAnswer) bool {
+	answers, err := s.survey.AskRegionOf(h) // doctor.Home has said why, if the charter is of no use.
+	answering := slices.ContainsFunc(answers, func(a survey.NodeAnswer) bool {
 		return a.Error == "" && a.Region == h.Config.Region && a.Node == h.Config.Node
 	})
 	e.add(clockFinding(answers))
@@ -95,11 +100,11 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 	e.add(doctor.Links(courier.CheckBBR()))
 	var region *charter.Region
 	if err == nil {
-		region = s.charter.RegionNamed(h.Config.Region)
+		region = s.Charter.RegionNamed(h.Config.Region)
 		via := func(address string) string { return cmp.Or(h.Config.Via[address], address) }
 		c.examineRegion(s, e, region, answers, h.Config.Node, func(n charter.Node) []string { return []string{via(n.Peer), via(n.Link)} })
 	}
-	e.add(doctor.Loopback(s.ctx, h.Listen(), h.Config.Public, region)...)
+	e.add(doctor.Loopback(s.Ctx, h.Listen(), h.Config.Public, region)...)
 	return nil
 }
 
@@ -111,41 +116,41 @@ func storageOf(h *home.Home) doctor.Storage {
 	config.DataDir = device.NearestExisting(dir)
 	room := config.FreeSpace()
 	return doctor.Storage{
-		Dir: dir, FreeBytes: room.Free, FloorBytes: room.Floor, InMemory: lostAtReboot(dir), Encrypted: device.IsEncrypted(dir),
+		Dir: dir, FreeBytes: room.Free, FloorBytes: room.Floor, InMemory: office.LostAtReboot(dir), Encrypted: device.IsEncrypted(dir),
 		MarkDir: config.WitnessDir, MarkErr: config.WitnessErr, MarkEndsAtBoot: config.GenerationFile == home.BootID,
 	}
 }
 
 func (c doctorCommand) examineOffice(s *session, e *examination) error {
-	if err := s.readCharter(); err != nil {
-		return failureOf(err).hinting("name a node's home with --home, or an officer's directory with --dir")
+	if err := s.ReadCharter(); err != nil {
+		return failure.Of(err).Hinting("name a node's home with --home, or an officer's directory with --dir")
 	}
-	region, err := s.nearestRegion()
+	region, err := s.keys.NearestRegion()
 	if err != nil {
 		return err
 	}
 	s.Region = region.Name
-	watchers, err := s.watchers(operator, treasurer)
+	watchers, err := s.keys.Watchers(keyring.Operator, keyring.Treasurer)
 	if err != nil {
 		return err
 	}
-	answers := statusOf(s.ctx, s.charter, watchers[0]).Nodes
+	answers := survey.StatusOf(s.Ctx, s.Charter, watchers[0]).Nodes
 	e.add(clockFinding(answers))
 	c.examineRegion(s, e, region, answers, 0, func(n charter.Node) []string { return []string{n.API} })
 	return nil
 }
 
-func (c doctorCommand) examineRegion(s *session, e *examination, region *charter.Region, answers []nodeAnswer, own charter.NodeID, ports func(charter.Node) []string) {
-	e.add(doctor.Reach(s.ctx, region, own, ports)...)
-	e.add(doctor.Names(s.ctx, doctor.Resolver(c.DNS), region)...)
+func (c doctorCommand) examineRegion(s *session, e *examination, region *charter.Region, answers []survey.NodeAnswer, own charter.NodeID, ports func(charter.Node) []string) {
+	e.add(doctor.Reach(s.Ctx, region, own, ports)...)
+	e.add(doctor.Names(s.Ctx, doctor.Resolver(c.DNS), region)...)
 	for i := range answers {
 		answers[i].Status = doctor.WithoutMembers(answers[i].Status)
 	}
 	e.keep("status.json", answers)
-	e.keep("charter.json", fields{"fingerprint": s.charter.Fingerprint(), "hash": s.charter.Hash(), "amendments": s.charter.Number, "region": region})
+	e.keep("charter.json", fields{"fingerprint": s.Charter.Fingerprint(), "hash": s.Charter.Hash(), "amendments": s.Charter.Number, "region": region})
 }
 
-func clockFinding(answers []nodeAnswer) doctor.Finding {
+func clockFinding(answers []survey.NodeAnswer) doctor.Finding {
 	var told []time.Time
 	for _, answer := range answers {
 		if answer.Ready {
@@ -156,15 +161,15 @@ func clockFinding(answers []nodeAnswer) doctor.Finding {
 }
 
 func describeFindings(found []doctor.Finding) string {
-	var p page
+	var p describe.Page
 	for _, f := range found {
 		verdict := string(f.Verdict)
 		if f.Verdict == doctor.Fault {
 			verdict = strings.ToUpper(verdict)
 		}
-		p.line("%s\t%s\t%s", verdict, f.Subject, f.Detail)
+		p.Line("%s\t%s\t%s", verdict, f.Subject, f.Detail)
 		if f.Next != "" {
-			p.line("\t\t%s", f.Next)
+			p.Line("\t\t%s", f.Next)
 		}
 	}
 	return p.String()
@@ -175,12 +180,12 @@ func (c doctorCommand) writeBundle(e *examination, report string) (err error) {
 		version.Build(), runtime.GOOS, runtime.GOARCH, runtime.NumCPU(), time.Now().Format(time.RFC3339), report)
 	if c.Log != "" {
 		if e.bundle["log.txt"], err = endOfLog(c.Log); err != nil {
-			return usagef("--log: %v", err)
+			return failure.Usagef("--log: %v", err)
 		}
 	}
 	packed, err := e.bundle.Zip(e.secrets)
 	if err != nil {
-		return failf("no bundle was written: %v", err)
+		return failure.Newf("no bundle was written: %v", err)
 	}
 	return saveNew(c.Bundle, packed)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
@@ -26,18 +28,18 @@ func (f draftFlags) write(s *session, region charter.RegionID, body order.Body) 
 	if err != nil {
 		return err
 	}
-	return f.writeDocument(s, encodeOrder(unsigned), s.describeDraft(unsigned.Order))
+	return f.writeDocument(s, office.EncodeOrder(unsigned), s.describe.Draft(unsigned.Order))
 }
 
 func (s *session) draftOrder(region charter.RegionID, body order.Body) (*order.Signed, error) {
-	draft := order.Order{Network: s.charter.Network, Region: region, Account: charter.Treasury, ID: order.NewDraftID(body.Kind()), Body: body}
-	draft.Generation = s.charter.Region(region).Generation
-	now := s.draftingTime(region)
+	draft := order.Order{Network: s.Charter.Network, Region: region, Account: charter.Treasury, ID: order.NewDraftID(body.Kind()), Body: body}
+	draft.Generation = s.Charter.Region(region).Generation
+	now := s.outbox.DraftingTime(region)
 	draft.NotAfter = now.Time + charter.Time(draftLife.Milliseconds())
 	draft.Era = now.Era
 	unsigned, err := draft.With()
 	if err != nil {
-		return nil, usagef("%v", err)
+		return nil, failure.Usagef("%v", err)
 	}
 	return unsigned, nil
 }
@@ -57,7 +59,7 @@ func (f draftFlags) reportDraft(s *session, meaning string) error {
 func createDraft(path string, document []byte) error {
 	err := durable.CreateFile(path, document, 0o644)
 	if errors.Is(err, fs.ErrExist) {
-		return usagef("%s exists, and may hold signatures", path).hinting("name another file")
+		return failure.Usagef("%s exists, and may hold signatures", path).Hinting("name another file")
 	}
 	return err
 }
@@ -70,11 +72,11 @@ type issueCommand struct {
 }
 
 func (c issueCommand) Run(s *session) error {
-	region, err := s.parseRegion(c.Into)
+	region, err := s.ParseRegion(c.Into)
 	if err != nil {
 		return err
 	}
-	amount, err := s.parseAmount(c.Amount)
+	amount, err := s.ParseAmount(c.Amount)
 	if err != nil {
 		return err
 	}
@@ -91,15 +93,15 @@ type capCommand struct {
 }
 
 func (c capCommand) Run(s *session) error {
-	region, err := s.parseRegion(c.In)
+	region, err := s.ParseRegion(c.In)
 	if err != nil {
 		return err
 	}
-	source, err := s.parseRegion(c.Source)
+	source, err := s.ParseRegion(c.Source)
 	if err != nil {
 		return err
 	}
-	amount, err := s.parseAmount(c.Amount)
+	amount, err := s.ParseAmount(c.Amount)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -13,18 +15,18 @@ type evidenceCommand struct {
 }
 
 func (c evidenceCommand) Run(s *session) error {
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
 	if err := c.keepRivals(s, by); err != nil {
 		return err
 	}
-	halts, err := by.Halts(s.patience())
+	halts, err := by.Halts(s.Patience())
 	if err != nil {
 		return err
 	} else if len(halts) == 0 {
-		return s.report(fields{"halts": 0}, "%s has halted no stream.", by.region.Name)
+		return s.report(fields{"halts": 0}, "%s has halted no stream.", by.Region.Name)
 	}
 	if err := durable.MakeDir(durable.Local, c.Into, 0o700); err != nil {
 		return err
@@ -32,21 +34,21 @@ func (c evidenceCommand) Run(s *session) error {
 	for i, halt := range halts {
 		var files []string
 		for j, evidence := range halt.Evidence {
-			files = append(files, filepath.Join(c.Into, fmt.Sprintf("%s-%d%c", by.region.Name, i+1, 'a'+j)))
+			files = append(files, filepath.Join(c.Into, fmt.Sprintf("%s-%d%c", by.Region.Name, i+1, 'a'+j)))
 			if err := saveNew(files[j], evidence); err != nil {
 				return err
 			}
 		}
-		source, destination := s.regionName(halt.Source), s.regionName(halt.Destination)
+		source, destination := s.RegionName(halt.Source), s.RegionName(halt.Destination)
 		s.report(fields{"source": source, "destination": destination, "time": halt.Time, "why": halt.Why, "files": files},
 			"The stream from %s to %s was halted at %s: %s.\n  islandline verify %s",
-			source, destination, when(halt.Time), halt.Why, strings.Join(files, " "))
+			source, destination, describe.When(halt.Time), halt.Why, strings.Join(files, " "))
 	}
 	return nil
 }
 
-func (c evidenceCommand) keepRivals(s *session, by *actor) error {
-	rivals, err := by.Rivals(s.patience())
+func (c evidenceCommand) keepRivals(s *session, by *keyring.Actor) error {
+	rivals, err := by.Rivals(s.Patience())
 	if err != nil {
 		return err
 	}
@@ -54,12 +56,12 @@ func (c evidenceCommand) keepRivals(s *session, by *actor) error {
 		if err := durable.MakeDir(durable.Local, c.Into, 0o700); err != nil {
 			return err
 		}
-		file := filepath.Join(c.Into, fmt.Sprintf("%s-rival-%d", by.region.Name, rival.Number))
+		file := filepath.Join(c.Into, fmt.Sprintf("%s-rival-%d", by.Region.Name, rival.Number))
 		if err := saveNew(file, rival.Amendment); err != nil {
 			return err
 		}
 		s.report(fields{"amendment": rival.Number, "time": rival.Time, "file": file},
-			"At %s, %s was shown an amendment %d of another branch of the charter.\n  islandline verify %s", when(rival.Time), by.region.Name, rival.Number, file)
+			"At %s, %s was shown an amendment %d of another branch of the charter.\n  islandline verify %s", describe.When(rival.Time), by.Region.Name, rival.Number, file)
 	}
 	return nil
 }

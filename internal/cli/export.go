@@ -9,6 +9,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -21,39 +25,39 @@ type exportCommand struct {
 
 func (c exportCommand) Run(s *session) error {
 	if c.Certificate != "" && c.Certificate == c.Refusal {
-		return usagef("the certificate and the refusal need a file each")
+		return failure.Usagef("the certificate and the refusal need a file each")
 	}
-	payer, err := s.member()
+	payer, err := s.keys.Member()
 	if err != nil {
 		return err
 	}
-	export, err := payer.Export(s.patience(), payer.account, c.Export)
+	export, err := payer.Export(s.Patience(), payer.AccountID, c.Export)
 	if err == nil && c.Wait {
-		export, err = awaitSettled(s.patience(), payer.Client, payer.account, c.Export)
+		export, err = awaitSettled(s.Patience(), payer.Client, payer.AccountID, c.Export)
 	}
 	if err != nil {
 		return err
 	}
-	var p page
-	p.line("%s to %s, sent %s: %s", s.money(export.Amount), payeeOf(export), when(export.Time), sentence(export.Words))
+	var p describe.Page
+	p.Line("%s to %s, sent %s: %s", s.Money(export.Amount), payeeOf(export), describe.When(export.Time), failure.Sentence(export.Words))
 	type fetch func(context.Context, charter.AccountID, client.ExportID) ([]byte, error)
 	for file, fetch := range map[string]fetch{c.Certificate: payer.Certificate, c.Refusal: payer.Refusal} {
 		if file == "" {
 			continue
 		}
-		proof, err := fetch(s.patience(), payer.account, c.Export)
+		proof, err := fetch(s.Patience(), payer.AccountID, c.Export)
 		if err != nil {
 			return err
 		}
 		if err := saveNew(file, proof); err != nil {
 			return err
 		}
-		p.line(`Saved %s. "islandline verify" checks it offline, and "islandline submit" hands it in.`, file)
+		p.Line(`Saved %s. "islandline verify" checks it offline, and "islandline submit" hands it in.`, file)
 	}
 	if err := s.report(export, "%s", &p); err != nil || !c.Wait || export.State != client.ExportRefunded {
 		return err
 	}
-	return exitStatus(exitRefused)
+	return exitStatus(failure.Refused)
 }
 
 func payeeOf(export client.Export) string {
@@ -64,7 +68,7 @@ func awaitSettled(ctx context.Context, payer *client.Client, account charter.Acc
 	for words := "it has not been read"; ; {
 		export, err := payer.Export(ctx, account, id)
 		if ctx.Err() != nil {
-			return export, failf("export %s is still on its way: %s", id, words)
+			return export, failure.Newf("export %s is still on its way: %s", id, words)
 		} else if err != nil || export.State != client.ExportPending && export.State != client.ExportCancelling {
 			return export, err
 		}
@@ -75,22 +79,22 @@ func awaitSettled(ctx context.Context, payer *client.Client, account charter.Acc
 
 type pendingCommand struct{}
 
-func (pendingCommand) Run(s *session, payer *actor) error {
-	accounts, hidden, err := s.replacedPurses(payer)
+func (pendingCommand) Run(s *session, payer *keyring.Actor) error {
+	accounts, hidden, err := s.keys.ReplacedPurses(payer)
 	if err != nil {
 		return err
 	}
 	if hidden {
-		fmt.Fprintln(s.stderr, "islandline: this purse has replaced one that only an older key of yours may read. What that has on its way is not shown.")
+		fmt.Fprintln(s.Stderr, "islandline: this purse has replaced one that only an older key of yours may read. What that has on its way is not shown.")
 	}
-	accounts = append(accounts, payer.account)
+	accounts = append(accounts, payer.AccountID)
 	isRead := false // of the first of the accounts
 	return s.reportPending(func(after *client.ExportID) (page client.ExportPage, err error) {
 		for page.More = true; err == nil && page.More && len(page.Exports) == 0; {
 			if isRead {
 				accounts, after = accounts[1:], nil
 			}
-			page, err = payer.PendingExports(s.patience(), accounts[0], after)
+			page, err = payer.PendingExports(s.Patience(), accounts[0], after)
 			isRead, page.More = !page.More, page.More || len(accounts) > 1
 		}
 		return page, err
@@ -140,26 +144,26 @@ func (s *session) printPending(exports []client.Export, first bool) error {
 		_, err = s.stdout.Write(array[:len(array)-1])
 		return err
 	}
-	var p page
+	var p describe.Page
 	if first {
-		p.line("export\tsent\tamount\tto\t")
+		p.Line("export\tsent\tamount\tto\t")
 	}
 	for _, export := range exports {
-		p.line("%s\t%s\t%s\t%s\t%s", export.ID, when(export.Time), s.money(export.Amount), payeeOf(export), export.Words)
+		p.Line("%s\t%s\t%s\t%s\t%s", export.ID, describe.When(export.Time), s.Money(export.Amount), payeeOf(export), export.Words)
 	}
 	return s.print(nil, p.String())
 }
 
 type cancelCommand struct {
 	Export client.ExportID `arg:"" help:"Such as 1-2-0, as pay printed it."`
-	Order  orderFlags      `embed:""`
+	Order  outbox.Flags    `embed:""`
 }
 
-func (c cancelCommand) Run(s *session, payer *actor) error {
-	if c.Export.Source != payer.region.ID {
-		return usagef("export %s did not leave from %s", c.Export, payer.region.Name)
+func (c cancelCommand) Run(s *session, payer *keyring.Actor) error {
+	if c.Export.Source != payer.Region.ID {
+		return failure.Usagef("export %s did not leave from %s", c.Export, payer.Region.Name)
 	}
 	return s.sendAndReport(payer, c.Order, order.Cancel{Destination: c.Export.Destination, Index: c.Export.Index},
 		"%s will be asked to refuse it. The money returns once it says that it has, unless the payment got there first.",
-		s.regionName(c.Export.Destination))
+		s.RegionName(c.Export.Destination))
 }

@@ -1,4 +1,8 @@
 package cli
 
+import (
+	"kestrelsound.coop/islandline/internal/office"
+)
+
 // TakeMemoryForDrives lets a directory in memory stand for a mounted drive.
-func TakeMemoryForDrives() { lostAtReboot = func(string) bool { return false } }
+func TakeMemoryForDrives() { office.LostAtReboot = func(string) bool { return false } }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/bundled"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 // errForBundled ends a command whose work is all for the bundled 0.3.
@@ -16,7 +17,7 @@ var errForBundled = errors.New("this is work for release 0.3")
 
 // checkFloor leaves a network's upgrade and its recovery from loss to 0.3, until the charter has the switch to level 3.
 func (s *session) checkFloor() error {
-	if err := s.readCharter(); err != nil || s.charter.NetworkLevel() >= charter.Floor {
+	if err := s.ReadCharter(); err != nil || s.Charter.NetworkLevel() >= charter.Floor {
 		return err
 	}
 	return errForBundled
@@ -37,14 +38,14 @@ func checkPipeAboveFloor(h *home.Home, path string) error {
 // handOver runs the bundled 0.3 in this process's place, if that is how a command has ended. Otherwise it returns the command's error.
 func (s *session) handOver(args []string, err error) error {
 	if errors.Is(err, node.ErrLeftBehind) {
-		return failf("%v", err).hinting("while the region runs, start this node with an empty data directory, and it copies the ledger. " +
+		return failure.Newf("%v", err).Hinting("while the region runs, start this node with an empty data directory, and it copies the ledger. " +
 			`If the region is lost, restore a backup of any age with "islandline backup restore --whole-region"`)
 	}
 	if errors.Is(err, errForBundled) || errors.Is(err, node.ErrBelowFloor) {
 		err = s.execBundled(args)
 	}
 	if missing, is := errors.AsType[bundled.Missing](err); is {
-		return failf("%v. Data from before level 3 is left to that release", err).hinting("%s", missing.Remedy())
+		return failure.Newf("%v. Data from before level 3 is left to that release", err).Hinting("%s", missing.Remedy())
 	}
 	return err
 }
@@ -56,10 +57,10 @@ func (s *session) execBundled(args []string) error {
 	}
 	s.close()
 	signal.Reset() // One that this process caught would be lost to the next.
-	if err := s.ctx.Err(); err != nil {
+	if err := s.Ctx.Err(); err != nil {
 		return err
 	}
-	return failf("%s cannot be run: %v", program, bundled.Exec(program, args))
+	return failure.Newf("%s cannot be run: %v", program, bundled.Exec(program, args))
 }
 
 type migrateCommand struct {

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type historyCommand struct {
@@ -18,9 +20,9 @@ type historyCommand struct {
 
 func (c historyCommand) Run(s *session) error {
 	if c.Limit < 1 {
-		return usagef("--limit is at least 1")
+		return failure.Usagef("--limit is at least 1")
 	}
-	member, err := s.member()
+	member, err := s.keys.Member()
 	if err != nil {
 		return err
 	}
@@ -43,9 +45,9 @@ func (c historyCommand) Run(s *session) error {
 		}
 		return nil
 	}
-	for line, err := range member.FeedFrom(s.ctx, member.account, newest) {
+	for line, err := range member.FeedFrom(s.Ctx, member.AccountID, newest) {
 		if code := client.CodeOf(err); code == client.CodeStaleCursor || code == client.CodeNotFound { // The latter after a rollback.
-			fmt.Fprintln(s.stderr, "The region has been restored or restarted, and may have forgotten lines shown above. This is how the history ends now.")
+			fmt.Fprintln(s.Stderr, "The region has been restored or restarted, and may have forgotten lines shown above. This is how the history ends now.")
 			return c.Run(s)
 		}
 		if err != nil {
@@ -59,11 +61,11 @@ func (c historyCommand) Run(s *session) error {
 }
 
 // newest returns the lines asked for, newest first, from as many pages as that takes.
-func (c historyCommand) newest(s *session, member *actor) (all client.HistoryPage, err error) {
+func (c historyCommand) newest(s *session, member *keyring.Actor) (all client.HistoryPage, err error) {
 	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History}
 	for {
 		query.Limit = min(c.Limit-len(all.Lines), client.MaxPage)
-		found, err := member.History(s.patience(), member.account, query)
+		found, err := member.History(s.Patience(), member.AccountID, query)
 		if err != nil {
 			return all, err
 		}
@@ -82,28 +84,14 @@ func (c historyCommand) newest(s *session, member *actor) (all client.HistoryPag
 const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) error {
-	number := s.charter.Currency.Number
-	memo := oneLine(mistake.MemoOn(line))
+	number := s.Charter.Currency.Number
+	memo := describe.OneLine(mistake.MemoOn(line))
 	if line.Name != "" {
-		memo = fmt.Sprintf("(%s) %s", oneLine(line.Name), memo)
+		memo = fmt.Sprintf("(%s) %s", describe.OneLine(line.Name), memo)
 	}
 	if line.Export != nil {
 		memo = fmt.Sprintf("[%s] %s", line.Export, memo)
 	}
-	text := fmt.Sprintf(lineLayout, line.Cursor(), when(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.otherParty(line), memo)
+	text := fmt.Sprintf(lineLayout, line.Cursor(), describe.When(line.Time), line.Kind, number(line.Amount), number(line.Balance), s.describe.OtherParty(line), memo)
 	return s.report(line, "%s", strings.TrimRight(text, " "))
-}
-
-// otherParty gives only the region for an export to account 0, since that also
-// stands for a purse, whose number its region chooses.
-func (s *session) otherParty(line client.Line) string {
-	party, export := line.Counterparty, line.Export
-	if line.Corrects.Counterparty != "" { // The line's own is the treasury.
-		party, export = line.Corrects.Counterparty, &line.Corrects.Export
-	}
-	address, err := s.charter.ParseAddress(party)
-	if err == nil && export != nil && export.Destination == address.Region && address.Account == charter.Treasury {
-		return s.regionName(address.Region)
-	}
-	return party
 }

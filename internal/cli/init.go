@@ -2,20 +2,21 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -45,7 +46,7 @@ func (f homeFlag) open() (*home.Home, error) {
 	}
 	h, err := home.Open(f.Home)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, usagef("%s is not a node's home: %v", f.Home, err).hinting(`"islandline init node" makes one`)
+		return nil, failure.Usagef("%s is not a node's home: %v", f.Home, err).Hinting(`"islandline init node" makes one`)
 	}
 	return h, err
 }
@@ -53,8 +54,8 @@ func (f homeFlag) open() (*home.Home, error) {
 // checkOwner keeps root from leaving files that the node's own user cannot read.
 func (f homeFlag) checkOwner() error {
 	if owner := ownerOf(f.Home); os.Geteuid() == 0 && owner != 0 {
-		return usagef("%s belongs to user %d, who could not read what root wrote there", f.Home, owner).
-			hinting(`run this as that user, such as with "runuser -u islandline -- islandline …"`)
+		return failure.Usagef("%s belongs to user %d, who could not read what root wrote there", f.Home, owner).
+			Hinting(`run this as that user, such as with "runuser -u islandline -- islandline …"`)
 	}
 	return nil
 }
@@ -71,13 +72,13 @@ type initNodeCommand struct {
 func (c initNodeCommand) Run(s *session) error {
 	public, err := home.ParseAddresses(c.Address)
 	if err != nil {
-		return usagef("%v", err)
+		return failure.Usagef("%v", err)
 	}
 	if err := charter.CheckRegionName(c.Of); err != nil {
-		return usagef("no region can be called %q: %v", c.Of, err)
+		return failure.Usagef("no region can be called %q: %v", c.Of, err)
 	}
 	if c.ID == 0 || c.ID > charter.MaxNodeID {
-		return usagef("a node's number is from 1 to %d", uint64(charter.MaxNodeID))
+		return failure.Usagef("a node's number is from 1 to %d", uint64(charter.MaxNodeID))
 	}
 	if err := c.Where.checkOwner(); err != nil {
 		return err
@@ -96,7 +97,7 @@ func (c initNodeCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(s.stderr, describeMark(h.Config))
+	fmt.Fprintln(s.Stderr, describeMark(h.Config))
 	return s.reportCard(h)
 }
 
@@ -107,18 +108,18 @@ func (c initNodeCommand) again(s *session, config home.Config) (*home.Home, erro
 		return nil, err
 	}
 	isSameNode := err == nil && h.Config.Region == config.Region && h.Config.Node == config.Node
-	hasJoined := isSameNode && exists(h.CharterFile())
+	hasJoined := isSameNode && office.Exists(h.CharterFile())
 	if hasJoined && h.Config.Public == config.Public && cmp.Or(config.Site, h.Config.Site) == h.Config.Site && cmp.Or(config.MarkDir, h.Config.MarkDir) == h.Config.MarkDir {
-		fmt.Fprintf(s.stderr, "%s has joined its network, and is left as it is.\n", h.Dir)
+		fmt.Fprintf(s.Stderr, "%s has joined its network, and is left as it is.\n", h.Dir)
 		return h, nil
 	}
 	if !isSameNode || hasJoined {
-		return nil, usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home).
-			hinting("this step can be repeated for the same region and number, and once the node has joined, only with nothing changed. A home that has not joined can be deleted")
+		return nil, failure.Usagef("%s already holds a node's secrets, which are never replaced", c.Where.Home).
+			Hinting("this step can be repeated for the same region and number, and once the node has joined, only with nothing changed. A home that has not joined can be deleted")
 	}
 	h.Config.Public, h.Config.MarkDir = config.Public, cmp.Or(config.MarkDir, h.Config.MarkDir)
 	h.Config.Site = cmp.Or(config.Site, h.Config.Site)
-	fmt.Fprintf(s.stderr, "%s was made before, and keeps its secrets. Its address is %s.\n", h.Dir, config.Public.API)
+	fmt.Fprintf(s.Stderr, "%s was made before, and keeps its secrets. Its address is %s.\n", h.Dir, config.Public.API)
 	return h, h.Save()
 }
 
@@ -142,7 +143,7 @@ func (c initAuthorityCommand) Run(s *session) error {
 		_, err = home.ParseDomain(longestPrefix + domain)
 	}
 	if err != nil {
-		return usagef("--domain: %v", err).hinting("give a name such as kestrel.internal, of up to %d characters", 253-len(longestPrefix))
+		return failure.Usagef("--domain: %v", err).Hinting("give a name such as kestrel.internal, of up to %d characters", 253-len(longestPrefix))
 	}
 	_, err = home.CreateAuthority(c.In, "Islandline at "+domain, domain)
 	if errors.Is(err, fs.ErrExist) {
@@ -164,9 +165,9 @@ func (c initAuthorityCommand) again(s *session, domain string) error {
 		return err
 	}
 	if held, _ := home.Hostname(authority.PEM, "REGION"); held != "REGION."+domain {
-		return usagef("%s already holds an authority, for %s, which is never replaced", c.In, held).hinting("name another directory")
+		return failure.Usagef("%s already holds an authority, for %s, which is never replaced", c.In, held).Hinting("name another directory")
 	}
-	fmt.Fprintf(s.stderr, "The authority in %s was made before, and is kept. For a new one, name another directory.\n", c.In)
+	fmt.Fprintf(s.Stderr, "The authority in %s was made before, and is kept. For a new one, name another directory.\n", c.In)
 	return nil
 }
 
@@ -209,8 +210,8 @@ func checkFiledUnderItsRegion(path string, card home.Card) error {
 		return err
 	}
 	if filed := home.RegionName(filepath.Dir(path)); filed != card.Region {
-		return failf("%s is filed under %s, but asks to be certified as a node of %q", path, filed, card.Region).
-			hinting("keep each card in the roll, in the directory of the region that sent it")
+		return failure.Newf("%s is filed under %s, but asks to be certified as a node of %q", path, filed, card.Region).
+			Hinting("keep each card in the roll, in the directory of the region that sent it")
 	}
 	return nil
 }
@@ -233,7 +234,7 @@ func (c initJoinCommand) Run(s *session) error {
 		return err
 	}
 	fingerprint := papers.Current.Fingerprint()
-	if err := checkFingerprint(c.Charter, papers, c.Fingerprint); err != nil {
+	if err := office.CheckFingerprint(c.Charter, papers, c.Fingerprint); err != nil {
 		return err
 	}
 	certificate, err := c.certificate(h, file)
@@ -241,17 +242,17 @@ func (c initJoinCommand) Run(s *session) error {
 		return err
 	}
 	if err := h.Join(papers, certificate); errors.Is(err, charter.ErrForked) {
-		return failf("%s is a rival to this node's charter, so nothing was installed: %v", c.Charter, err).
-			hinting("former trustees can sign one, so tell the present ones. Only if they say that this node's is the wrong branch, move %s aside", h.CharterFile())
+		return failure.Newf("%s is a rival to this node's charter, so nothing was installed: %v", c.Charter, err).
+			Hinting("former trustees can sign one, so tell the present ones. Only if they say that this node's is the wrong branch, move %s aside", h.CharterFile())
 	} else if err != nil {
 		return err
 	}
-	lineage, err := s.joinLineage(h, c.Lineage)
+	lineage, err := s.survey.JoinLineage(h, c.Lineage)
 	if err != nil {
 		return err
 	}
 	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint, "lineage": lineage},
-		"This is node %d of %s, in %q.\n%s\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, describeLineage(lineage), describeFingerprint(papers.Current))
+		"This is node %d of %s, in %q.\n%s\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, survey.DescribeLineage(lineage), signing.DescribeFingerprint(papers.Current))
 }
 
 // certificate keeps the one that a node has, which may be newer than its founding's.
@@ -263,7 +264,7 @@ func (c initJoinCommand) certificate(h *home.Home, file *founding.File) ([]byte,
 	case file != nil:
 		return h.OwnCertificate(file.Certificates)
 	}
-	return nil, usagef("this node has no certificate yet").hinting(`name the one that "islandline init certificate" made for it, after the charter`)
+	return nil, failure.Usagef("this node has no certificate yet").Hinting(`name the one that "islandline init certificate" made for it, after the charter`)
 }
 
 type initFoundCommand struct {
@@ -278,48 +279,23 @@ func (c initFoundCommand) Run(s *session) error {
 		return err
 	}
 	const rejoin = `start it with "islandline node": a node with no data catches up from the others. If it has no lineage, first repeat "islandline init join"`
-	if running, err := s.regionRuns(h); err != nil {
+	if running, err := s.survey.RegionRuns(h); err != nil {
 		return err
 	} else if running {
-		return failf("%s is already running, so it cannot be founded", h.Config.Region).hinting(rejoin)
+		return failure.Newf("%s is already running, so it cannot be founded", h.Config.Region).Hinting(rejoin)
 	}
-	if entry := s.charter.RegionNamed(h.Config.Region); s.charter.MayBeDisplaced(entry.ID) {
+	if entry := s.Charter.RegionNamed(h.Config.Region); s.Charter.MayBeDisplaced(entry.ID) {
 		if err := c.Held.checkMajority(s, entry); err != nil {
 			return err
 		}
 	}
 	switch err := h.Found(c.Without...); {
 	case errors.Is(err, home.ErrFounded), errors.Is(err, home.ErrSuccessor):
-		return failf("%v", err).hinting(rejoin)
+		return failure.Newf("%v", err).Hinting(rejoin)
 	case errors.Is(err, home.ErrRestoring):
-		return failf("%v", err).hinting(`repeat "islandline backup restore --whole-region", which takes --without too`)
+		return failure.Newf("%v", err).Hinting(`repeat "islandline backup restore --whole-region", which takes --without too`)
 	case err != nil:
 		return err
 	}
 	return s.report(fields{"founded": h.Config.Region}, `Founded. %s opens once all its founders run "islandline node".`, h.Config.Region)
-}
-
-// regionRuns reports whether any node of a home's region is answering members.
-func (s *session) regionRuns(h *home.Home) (bool, error) {
-	answers, err := s.askRegionOf(h)
-	return slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Leader != 0 }), err
-}
-
-func (s *session) askRegionOf(h *home.Home) ([]nodeAnswer, error) {
-	papers, err := h.Papers()
-	if err != nil {
-		return nil, err
-	}
-	s.papers, s.charter = papers, papers.Current
-	entry, err := h.Region(s.charter)
-	if err != nil {
-		return nil, err
-	}
-	region, err := s.connect(entry.ID)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
-	defer cancel()
-	return askNodes(ctx, region), nil
 }

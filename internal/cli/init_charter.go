@@ -8,6 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -35,10 +38,10 @@ func (c initCharterCommand) Run(s *session) error {
 
 func (c initCharterCommand) draft(s *session) (*charter.Charter, error) {
 	if c.MaxOutage < charter.LeastMaxOutage || c.MaxOutage.Seconds() > math.MaxUint32 {
-		return nil, usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
+		return nil, failure.Usagef("--max-outage must be at least %v, and less than 136 years", charter.LeastMaxOutage)
 	}
-	if isBlank(c.Name) || oneLine(c.Name) != c.Name {
-		return nil, usagef("--name is blank, or has a line break or another control character")
+	if isBlank(c.Name) || describe.OneLine(c.Name) != c.Name {
+		return nil, failure.Usagef("--name is blank, or has a line break or another control character")
 	}
 	authority, err := s.roll().Authority(c.Roll)
 	if err != nil {
@@ -67,7 +70,7 @@ func (c initCharterCommand) draft(s *session) (*charter.Charter, error) {
 	}
 	for _, region := range founding.Regions {
 		if err := home.CheckAddresses(&region, founding.Regions); err != nil {
-			return nil, failf("%v", err).hinting(readdress)
+			return nil, failure.Newf("%v", err).Hinting(readdress)
 		}
 	}
 	return founding, nil
@@ -80,20 +83,20 @@ func (c initCharterCommand) write(s *session, founding *charter.Charter) error {
 	document, _ := home.ReadDocument(c.Draft.Out)
 	earlier, err := charter.Read(document)
 	if err != nil {
-		return c.Draft.writeDocument(s, founding.Draft(), describeCharter(founding))
+		return c.Draft.writeDocument(s, founding.Draft(), signing.DescribeCharter(founding))
 	}
 	same := *founding
 	same.Network = earlier.Network
 	switch {
 	case bytes.Equal(same.Draft(), earlier.Draft()):
-		return c.Draft.reportKept(s, describeCharter(earlier))
+		return c.Draft.reportKept(s, signing.DescribeCharter(earlier))
 	case !bytes.Equal(document, earlier.Draft()):
-		return usagef("%s exists, and holds signatures", c.Draft.Out).hinting("name another file")
+		return failure.Usagef("%s exists, and holds signatures", c.Draft.Out).Hinting("name another file")
 	}
 	if err := durable.WriteFile(c.Draft.Out, founding.Draft(), 0o644); err != nil {
 		return err
 	}
-	return c.Draft.reportDraft(s, describeCharter(founding))
+	return c.Draft.reportDraft(s, signing.DescribeCharter(founding))
 }
 
 func (f draftFlags) reportKept(s *session, meaning string) error {
@@ -103,6 +106,6 @@ func (f draftFlags) reportKept(s *session, meaning string) error {
 
 func (s *session) roll() home.Roll {
 	return home.Roll{PassOver: func(path string) {
-		fmt.Fprintf(s.stderr, "islandline: %s is no key or card, and was passed over.\n", oneLine(path))
+		fmt.Fprintf(s.Stderr, "islandline: %s is no key or card, and was passed over.\n", describe.OneLine(path))
 	}}
 }

@@ -1,36 +1,23 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/remote"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/sys/durable"
-)
-
-const (
-	// followerDir is the --dir of the package's unit for the follower.
-	followerDir = "/var/lib/islandline-follower"
-	// followerKey is the name of its key there, and in the roll.
-	followerKey = "follower"
-	// siteFile, beside the follower's charter, names its building.
-	siteFile = "site"
 )
 
 type initFollowerCommand struct {
 	At siteFlag `embed:""`
-}
-
-type followerCard struct {
-	Key  charter.Key `json:"key"`
-	File string      `json:"file"`
 }
 
 // Run keeps a key that is there already. It has no passphrase, since the follower starts unattended.
@@ -39,52 +26,30 @@ func (c initFollowerCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	path := s.keyPath(followerKey)
+	path := s.keys.KeyPath(remote.FollowerKey)
 	if err := (home.KeyFile{Secret: charter.NewSecret()}).Create(path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	key, err := s.readKey(followerKey)
+	key, err := s.keys.ReadKey(remote.FollowerKey)
 	if err != nil {
 		return err
 	}
 	if site != "" {
-		if err := durable.WriteFile(s.path(siteFile), []byte(site+"\n"), 0o600); err != nil {
+		if err := durable.WriteFile(s.Path(remote.SiteFile), []byte(site+"\n"), 0o600); err != nil {
 			return err
 		}
 	}
-	card := followerCard{key.Public(), home.PublicKeyFile(path)}
+	card := remote.FollowerCard{Key: key.Public(), File: home.PublicKeyFile(path)}
 	return s.report(card, "The follower's key is %s.\nCopy %s, which is public, to its region's directory in the roll.", card.Key, card.File)
-}
-
-// fetchFollowersKey has the follower's machine make its secret, or keep the one that it has.
-func (s *session) fetchFollowersKey(machine founding.Machine, into string) error {
-	answer, err := s.askMachine(machine, adminProgram, "init", "follower", "--dir", followerDir, "--json")
-	if err != nil {
-		return err
-	}
-	var card followerCard
-	if json.Unmarshal(answer, &card) != nil || card.Key == (charter.Key{}) {
-		return failf("%s answered with no key: %.80q", machine, answer)
-	}
-	return durable.WriteFile(filepath.Join(into, followerKey+".pub"), fmt.Appendln(nil, card.Key), 0o644)
 }
 
 // checkFollowerIsFiled keeps a follower that the inventory has from being left out of the charter.
 func checkFollowerIsFiled(inventory founding.Inventory, region charter.Region) error {
 	if machine, listed := inventory.FollowerOf(region.Name); listed && region.Follower == (charter.Key{}) {
-		return failf("line %d of the inventory has %s, but the region's directory has no follower.pub", machine.Line, machine).
-			hinting(`"islandline init region" fetches it, and "islandline init follower" makes it at that machine's keyboard`)
+		return failure.Newf("line %d of the inventory has %s, but the region's directory has no follower.pub", machine.Line, machine).
+			Hinting(`"islandline init region" fetches it, and "islandline init follower" makes it at that machine's keyboard`)
 	}
 	return nil
-}
-
-// launchFollower can be repeated. The follower waits for its region.
-func (s *session) launchFollower(machine founding.Machine, file *founding.File) error {
-	_, err := s.onMachine(machine, file.Bytes(), adminProgram, "charter", "--from", "-", "--fingerprint", file.Charter.Fingerprint().String(), "--dir", followerDir)
-	if err == nil {
-		_, err = s.onMachine(machine, nil, "systemctl", "enable", "--quiet", "--now", "islandline-follower")
-	}
-	return err
 }
 
 // prepareFollowing finds what a new region's follower needs of the office: an operator's key, and the backup keys' public halves.
@@ -95,16 +60,16 @@ func (s *session) prepareFollowing(region *charter.Region) (begin func() error, 
 	}
 	grant, err := allowFollowerCommand{}.grant(s, region)
 	if err != nil {
-		return nil, failf("%s was not started, since its follower needs %s: %v", region.Name, backup.RecipientsFile, err).
-			hinting(`run "islandline backup key FILE", and repeat this command`)
+		return nil, failure.Newf("%s was not started, since its follower needs %s: %v", region.Name, backup.RecipientsFile, err).
+			Hinting(`run "islandline backup key FILE", and repeat this command`)
 	}
 	s.Region = region.Name
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return nil, err
 	}
 	return func() error {
-		if slices.ContainsFunc(askNodes(s.ctx, by.Client), func(node nodeAnswer) bool { return node.Backups != nil && node.Backups.GrantNumber > 0 }) {
+		if slices.ContainsFunc(survey.AskNodes(s.Ctx, by.Client), func(node survey.NodeAnswer) bool { return node.Backups != nil && node.Backups.GrantNumber > 0 }) {
 			return nil
 		}
 		return s.allowFollower(by, grant)

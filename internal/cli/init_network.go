@@ -12,6 +12,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
@@ -31,15 +33,15 @@ func (c initNetworkCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	if s.charter, err = c.Terms.draft(s); err != nil {
+	if s.Charter, err = c.Terms.draft(s); err != nil {
 		return err
 	}
-	if err := c.checkSameRegions(inventory, s.charter); err != nil {
+	if err := c.checkSameRegions(inventory, s.Charter); err != nil {
 		return err
 	}
-	s.draftedAt = client.Readiness{Time: charter.TimeOf(time.Now())} // No region runs yet, to tell its own.
-	file := &founding.File{Document: s.charter.Draft(), Charter: s.charter}
-	for _, region := range s.charter.Regions {
+	s.outbox.DraftAt(client.Readiness{Time: charter.TimeOf(time.Now())}) // No region runs yet, to tell its own.
+	file := &founding.File{Document: s.Charter.Draft(), Charter: s.Charter}
+	for _, region := range s.Charter.Regions {
 		if err := checkFollowerIsFiled(inventory, region); err != nil {
 			return err
 		}
@@ -63,7 +65,7 @@ func (c initNetworkCommand) openAuthority(s *session) (*home.Authority, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = durable.WriteFile(filepath.Join(c.Terms.Roll, home.AuthorityFile), authority.PEM, 0o644)
 	} else if err == nil && !bytes.Equal(filed, authority.PEM) {
-		err = usagef("%s has the certificate of another authority than that in %s", c.Terms.Roll, c.Authority)
+		err = failure.Usagef("%s has the certificate of another authority than that in %s", c.Terms.Roll, c.Authority)
 	}
 	return authority, err
 }
@@ -71,11 +73,11 @@ func (c initNetworkCommand) openAuthority(s *session) (*home.Authority, error) {
 func (c initNetworkCommand) checkSameRegions(inventory founding.Inventory, drafted *charter.Charter) error {
 	for _, region := range drafted.Regions {
 		if len(inventory.Of(region.Name)) == 0 {
-			return failf("%s has a region %s, and the inventory does not", c.Terms.Roll, region.Name)
+			return failure.Newf("%s has a region %s, and the inventory does not", c.Terms.Roll, region.Name)
 		}
 	}
 	if missing := slices.DeleteFunc(inventory.Regions(), func(name string) bool { return drafted.RegionNamed(name) != nil }); len(missing) > 0 {
-		return failf("%s has no directory yet for %v", c.Terms.Roll, missing).hinting(`each region's operator makes it with "islandline init region"`)
+		return failure.Newf("%s has no directory yet for %v", c.Terms.Roll, missing).Hinting(`each region's operator makes it with "islandline init region"`)
 	}
 	return nil
 }
@@ -100,9 +102,9 @@ func (c initNetworkCommand) addIssue(s *session, file *founding.File, region cha
 	if at < 0 {
 		return nil
 	}
-	amount, err := s.parseAmount(machines[at].Supply)
+	amount, err := s.ParseAmount(machines[at].Supply)
 	if err != nil {
-		return usagef("%s, line %d: %v", c.List.Inventory, machines[at].Line, err)
+		return failure.Usagef("%s, line %d: %v", c.List.Inventory, machines[at].Line, err)
 	} else if amount == 0 {
 		return nil
 	}
@@ -121,16 +123,16 @@ func (c initNetworkCommand) write(s *session, file *founding.File) error {
 	earlier, err := founding.Parse(text)
 	switch {
 	case err != nil:
-		return out.writeDocument(s, file.Bytes(), describeFounding(file))
+		return out.writeDocument(s, file.Bytes(), signing.DescribeFounding(file))
 	case saysTheSame(earlier, file):
-		return out.reportKept(s, describeFounding(earlier))
+		return out.reportKept(s, signing.DescribeFounding(earlier))
 	case !bytes.Equal(earlier.Document, earlier.Charter.Draft()):
-		return usagef("%s exists, and holds signatures", out.Out).hinting("name another file")
+		return failure.Usagef("%s exists, and holds signatures", out.Out).Hinting("name another file")
 	}
 	if err := durable.WriteFile(out.Out, file.Bytes(), 0o644); err != nil {
 		return err
 	}
-	return out.reportDraft(s, describeFounding(file))
+	return out.reportDraft(s, signing.DescribeFounding(file))
 }
 
 func saysTheSame(earlier, file *founding.File) bool {

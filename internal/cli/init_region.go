@@ -8,6 +8,10 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/remote"
+	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -39,7 +43,7 @@ func (c initRegionCommand) Run(s *session) error {
 			}
 		}
 		if hasFollower {
-			if err := s.fetchFollowersKey(follower, c.Folder); err != nil {
+			if err := s.remote.FetchFollowersKey(follower, c.Folder); err != nil {
 				return err
 			}
 		}
@@ -49,29 +53,29 @@ func (c initRegionCommand) Run(s *session) error {
 	}
 	region, err := c.Placement.roll(s, charter.NewestLevel).Members(c.Folder, charter.Region{})
 	if err != nil {
-		return failf("%v", err).hinting("the nodes' cards are kept. Mend that, and repeat this command")
+		return failure.Newf("%v", err).Hinting("the nodes' cards are kept. Mend that, and repeat this command")
 	}
 	if err := checkFollowerIsFiled(inventory, region); err != nil {
 		return err
 	}
 	if len(region.Registrars) < 2 {
-		fmt.Fprintln(s.stderr, "Warning: there is one registrar, and it takes two to recover a member's account.")
+		fmt.Fprintln(s.Stderr, "Warning: there is one registrar, and it takes two to recover a member's account.")
 	}
 	code := founding.CheckCode(region)
 	return s.report(fields{"region": region.Name, "check_code": code},
 		"%s has %s.\nSend %s, which is all public, to the secretary. Tell the trustees its check code by another route:\n  %s",
-		region.Name, describeOfficers(region), c.Folder, code)
+		region.Name, signing.DescribeOfficers(region), c.Folder, code)
 }
 
 // fetchCard has a machine make its secrets, or keep those that it has. Only the card leaves it.
 func (c initRegionCommand) fetchCard(s *session, machine founding.Machine) error {
-	output, err := s.askMachine(machine, adminProgram, "init", "node", machine.Region, fmt.Sprint(machine.Node), machine.Public.API, "--json")
+	output, err := s.remote.AskMachine(machine, remote.AdminProgram, "init", "node", machine.Region, fmt.Sprint(machine.Node), machine.Public.API, "--json")
 	if err != nil {
 		return err
 	}
 	var card home.Card
 	if err := json.Unmarshal(output, &card); err != nil {
-		return failf("%s answered with no card: %.80q", machine, output)
+		return failure.Newf("%s answered with no card: %.80q", machine, output)
 	}
 	if err := machine.CheckCard(card); err != nil {
 		return err
@@ -88,16 +92,12 @@ func cardsOf(dir string, machines []founding.Machine) ([]home.Card, error) {
 	if err != nil {
 		return nil, err
 	} else if len(cards) != len(machines) {
-		return nil, failf("%s holds %s, and the inventory has %d nodes there", dir, count(len(cards), "card"), len(machines))
+		return nil, failure.Newf("%s holds %s, and the inventory has %d nodes there", dir, describe.Count(len(cards), "card"), len(machines))
 	}
 	for i, machine := range machines {
 		if err := machine.CheckCard(cards[i]); err != nil {
-			return nil, failf("in %s: %v", dir, err).hinting(`correct the inventory, or have the region's operator repeat "islandline init region"`)
+			return nil, failure.Newf("in %s: %v", dir, err).Hinting(`correct the inventory, or have the region's operator repeat "islandline init region"`)
 		}
 	}
 	return cards, nil
-}
-
-func describeOfficers(region charter.Region) string {
-	return fmt.Sprintf("%s, %s and %s", count(len(region.Registrars), "registrar"), count(len(region.Treasurers), "treasurer"), count(len(region.Operators), "operator"))
 }

@@ -7,6 +7,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/founding"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/remote"
+	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
 type initStartCommand struct {
@@ -27,7 +30,7 @@ func (c initStartCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	entry, err := s.parseRegion(name)
+	entry, err := s.ParseRegion(name)
 	if err != nil {
 		return err
 	}
@@ -35,12 +38,12 @@ func (c initStartCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	region, err := s.connect(entry.ID)
+	region, err := s.Connect(entry.ID)
 	if err != nil {
 		return err
 	}
 	// A region gets its lineage once all five founders have met.
-	haveMet := func() bool { return len(byLineage(askNodes(s.ctx, region))) > 0 }
+	haveMet := func() bool { return len(survey.ByLineage(survey.AskNodes(s.Ctx, region))) > 0 }
 	if !c.Remote.ByHand && !haveMet() {
 		// Those that an earlier run started may meet at any moment, and then refuse to found it again.
 		if err := c.launch(s, inventory.Of(name), file); err != nil && !haveMet() {
@@ -48,22 +51,22 @@ func (c initStartCommand) Run(s *session) error {
 		}
 	}
 	if follower, listed := inventory.FollowerOf(name); listed && !c.Remote.ByHand {
-		if err := s.launchFollower(follower, file); err != nil {
+		if err := s.remote.LaunchFollower(follower, file); err != nil {
 			return err
 		}
 	}
-	if err := region.Ready(s.patience()); err != nil {
-		return failf("%s has not opened: %v", entry.Name, cause(err)).
-			hinting(`"islandline status" says what its nodes wait for, and "%s doctor" on each checks its ports. Then repeat this command`, adminProgram)
+	if err := region.Ready(s.Patience()); err != nil {
+		return failure.Newf("%s has not opened: %v", entry.Name, failure.Cause(err)).
+			Hinting(`"islandline status" says what its nodes wait for, and "%s doctor" on each checks its ports. Then repeat this command`, remote.AdminProgram)
 	}
 	if err := beginFollowing(); err != nil {
-		failed := failureOf(err)
+		failed := failure.Of(err)
 		failed.Message = fmt.Sprintf("%s runs, but as for its follower: %s", entry.Name, failed.Message)
 		return failed
 	}
 	if issue := file.IssueOf(entry.ID); issue != nil {
-		if _, err := s.deliver(region, issue, true); err != nil {
-			failed := failureOf(err)
+		if _, err := s.outbox.Deliver(region, issue, true); err != nil {
+			failed := failure.Of(err)
 			failed.Message = fmt.Sprintf("%s runs, but as for its first issue: %s", entry.Name, failed.Message)
 			return failed
 		}
@@ -72,7 +75,7 @@ func (c initStartCommand) Run(s *session) error {
 	names, wildcards := namesOf(entry)
 	return s.report(fields{"region": entry.Name, "issued": supply, "names": names, "wildcards": wildcards},
 		"%s runs, and its first issue is %s. Give the village's DNS these names, and then set up the nightly backup:\n  %s",
-		entry.Name, s.money(supply), strings.Join(append(names, wildcards...), "\n  "))
+		entry.Name, s.Money(supply), strings.Join(append(names, wildcards...), "\n  "))
 }
 
 func (c initStartCommand) takeCharter(s *session) (*founding.File, error) {
@@ -80,16 +83,16 @@ func (c initStartCommand) takeCharter(s *session) (*founding.File, error) {
 	if err != nil {
 		return nil, err
 	} else if file == nil {
-		return nil, usagef("%s is a plain charter", c.File).hinting(`"islandline init network" makes a founding file, and "islandline init join" takes either`)
+		return nil, failure.Usagef("%s is a plain charter", c.File).Hinting(`"islandline init network" makes a founding file, and "islandline init join" takes either`)
 	}
-	if err := s.takeFirstCharter(c.File, papers, c.Fingerprint); err != nil {
+	if err := s.TakeFirstCharter(c.File, papers, c.Fingerprint); err != nil {
 		return nil, err
 	}
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return nil, err
 	}
-	if !papers.SameFounding(s.papers) {
-		return nil, failf("%s holds another network's charter", s.path()).hinting("give this one a --dir of its own")
+	if !papers.SameFounding(s.Papers) {
+		return nil, failure.Newf("%s holds another network's charter", s.Path()).Hinting("give this one a --dir of its own")
 	}
 	return file, nil
 }
@@ -97,13 +100,13 @@ func (c initStartCommand) takeCharter(s *session) (*founding.File, error) {
 // launch starts no machine until all five have founded the region. Each step can be repeated until it opens.
 func (c initStartCommand) launch(s *session, machines []founding.Machine, file *founding.File) error {
 	for _, machine := range machines {
-		if _, err := s.onMachine(machine, file.Bytes(), adminProgram, "init", "join", "--fingerprint", c.Fingerprint.String(), "-"); err != nil {
+		if _, err := s.remote.OnMachine(machine, file.Bytes(), remote.AdminProgram, "init", "join", "--fingerprint", c.Fingerprint.String(), "-"); err != nil {
 			return err
 		}
 	}
-	for _, step := range [][]string{{adminProgram, "init", "found"}, {"systemctl", "enable", "--quiet", "--now", "islandline"}} {
+	for _, step := range [][]string{{remote.AdminProgram, "init", "found"}, {"systemctl", "enable", "--quiet", "--now", "islandline"}} {
 		for _, machine := range machines {
-			if _, err := s.onMachine(machine, nil, step...); err != nil {
+			if _, err := s.remote.OnMachine(machine, nil, step...); err != nil {
 				return err
 			}
 		}

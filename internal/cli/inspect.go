@@ -1,6 +1,11 @@
 package cli
 
-import "kestrelsound.coop/islandline/internal/courier/drive"
+import (
+	"kestrelsound.coop/islandline/internal/courier/drive"
+
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+)
 
 type inspectCommand struct {
 	Drive driveArgument `embed:""`
@@ -15,45 +20,45 @@ func (c inspectCommand) Run(s *session) error {
 	contents := opened.Inspect(progress)
 	finish()
 	if opened.Blank() {
-		return failf("%s", s.blank(opened, c.Drive))
+		return failure.Newf("%s", s.blank(opened, c.Drive))
 	}
-	s.charter = contents.Charter // The drive may know of regions that this office does not.
+	s.Charter = contents.Charter // The drive may know of regions that this office does not.
 
 	result := struct {
 		drive.Contents
 		OwnDisk bool `json:"own_disk"`
-	}{contents, s.onOwnDisk(c.Drive.Path)}
-	var p page
+	}{contents, s.OnOwnDisk(c.Drive.Path)}
+	var p describe.Page
 	if result.OwnDisk {
-		p.line("%s", notADrive(c.Drive.Path, "inspect"))
+		p.Line("%s", notADrive(c.Drive.Path, "inspect"))
 	}
-	p.line("The drive holds %s of %s's cargo.", size(contents.Bytes), s.charter.Name)
+	p.Line("The drive holds %s of %s's cargo.", describe.Size(contents.Bytes), s.Charter.Name)
 	if len(contents.Streams) > 0 {
-		p.line("\nFROM\tTO\tSTREAM\tRECORDS\tDELIVERED\tSIZE")
+		p.Line("\nFROM\tTO\tSTREAM\tRECORDS\tDELIVERED\tSIZE")
 	}
 	for _, of := range contents.Streams {
-		p.line("%s\t%s\t%s\t%d\t%d\t%s", s.regionName(of.Stream.Source), s.regionName(of.Stream.Destination),
-			of.Stream.Kind, of.Records, of.Arrived, size(of.Bytes))
+		p.Line("%s\t%s\t%s\t%d\t%d\t%s", s.RegionName(of.Stream.Source), s.RegionName(of.Stream.Destination),
+			of.Stream.Kind, of.Records, of.Arrived, describe.Size(of.Bytes))
 	}
 	if len(contents.Statements) > 0 {
-		p.line("\nSTATEMENT OF\tMADE")
+		p.Line("\nSTATEMENT OF\tMADE")
 	}
 	for _, made := range contents.Statements {
-		p.line("%s\t%s", s.regionName(made.Region), when(made.Time))
+		p.Line("%s\t%s", s.RegionName(made.Region), describe.When(made.Time))
 	}
-	p.line("\n%s.", count(contents.Amendments, "amendment"))
+	p.Line("\n%s.", describe.Count(contents.Amendments, "amendment"))
 	if contents.TooNew > 0 {
-		p.line("Written by a newer version of islandline, and not checked: %s.", count(contents.TooNew, "piece"))
+		p.Line("Written by a newer version of islandline, and not checked: %s.", describe.Count(contents.TooNew, "piece"))
 	}
 	if contents.TooOld > 0 {
-		p.line("In an older format, which this version does not read: %s.", count(contents.TooOld, "piece"))
+		p.Line("In an older format, which this version does not read: %s.", describe.Count(contents.TooOld, "piece"))
 	}
 	if contents.Damaged+contents.Forged+contents.TooNew+contents.TooOld == 0 {
 		return s.report(result, "%sNothing is damaged.", p.String())
 	}
-	p.line("Damaged: %s. Not signed by anyone in the charter: %s.", count(contents.Damaged, "piece"), count(contents.Forged, "piece"))
-	p.line("The rest can be unloaded as usual, and the next load supplies what was lost.")
-	p.line("Until then, payments whose cancel may have been among it stay on the drive.")
+	p.Line("Damaged: %s. Not signed by anyone in the charter: %s.", describe.Count(contents.Damaged, "piece"), describe.Count(contents.Forged, "piece"))
+	p.Line("The rest can be unloaded as usual, and the next load supplies what was lost.")
+	p.Line("Until then, payments whose cancel may have been among it stay on the drive.")
 	s.report(result, "%s", p.String())
 	return errFinding
 }

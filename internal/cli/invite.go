@@ -7,6 +7,11 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
+	"kestrelsound.coop/islandline/internal/office/tables"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,19 +22,19 @@ type inviteCommand struct {
 
 func (c inviteCommand) Run(s *session) error {
 	if isBlank(c.Name) {
-		return usagef("the name is blank, so nobody could tell whose invitation or account it is")
+		return failure.Usagef("the name is blank, so nobody could tell whose invitation or account it is")
 	}
-	by, err := s.officer(registrar)
-	if err := cmp.Or(err, checkText("name", c.Name)); err != nil {
+	by, err := s.keys.Officer(keyring.Registrar)
+	if err := cmp.Or(err, tables.CheckText("name", c.Name)); err != nil {
 		return err
 	}
 	secret := charter.NewSecret()
-	if _, err := s.send(by, orderFlags{}, order.Invite{Invitation: secret.Key(), Name: c.Name, Days: c.Days}); err != nil {
+	if _, err := s.outbox.Send(by, outbox.Flags{}, order.Invite{Invitation: secret.Key(), Name: c.Name, Days: c.Days}); err != nil {
 		return err
 	}
-	invitation, within := formatInvitation(by.region, secret), ""
+	invitation, within := formatInvitation(by.Region, secret), ""
 	if c.Days != 0 {
-		within = ", within " + count(uint64(c.Days), "day")
+		within = ", within " + describe.Count(uint64(c.Days), "day")
 	}
 	return s.report(fields{"invitation": invitation, "key": secret.Key()},
 		"Give this to %s alone. It works once%s:\n  islandline enrol %s\nShould it go astray:\n  islandline account withdraw %s",
@@ -39,13 +44,13 @@ func (c inviteCommand) Run(s *session) error {
 type invitationsCommand struct{}
 
 func (invitationsCommand) Run(s *session) error {
-	by, err := s.officer(registrar)
+	by, err := s.keys.Officer(keyring.Registrar)
 	if err != nil {
 		return err
 	}
 	all := []client.Invitation{}
 	for after := (charter.Key{}); ; after = all[len(all)-1].Key {
-		next, err := by.Invitations(s.patience(), after)
+		next, err := by.Invitations(s.Patience(), after)
 		if err != nil {
 			return err
 		}
@@ -55,10 +60,10 @@ func (invitationsCommand) Run(s *session) error {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b client.Invitation) int { return strings.Compare(a.Name, b.Name) })
-	var p page
-	p.line("name\tstate\topened\tregistrar\tkey")
+	var p describe.Page
+	p.Line("name\tstate\topened\tregistrar\tkey")
 	for _, invited := range all {
-		p.line("%s\t%s\t%s\t%.16s\t%s", oneLine(invited.Name), invited.State, invited.Opened, invited.By[0], invited.Key)
+		p.Line("%s\t%s\t%s\t%.16s\t%s", describe.OneLine(invited.Name), invited.State, invited.Opened, invited.By[0], invited.Key)
 	}
 	return s.report(all, "%s", &p)
 }
@@ -74,16 +79,16 @@ func (c withdrawCommand) Run(s *session) error {
 		if err != nil {
 			return err
 		}
-		if err := s.actIn(region.Name); err != nil {
+		if err := s.ActIn(region.Name); err != nil {
 			return err
 		}
 		withdraw.Invitation = secret.Key()
 	}
-	by, err := s.officer(registrar)
+	by, err := s.keys.Officer(keyring.Registrar)
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(by, orderFlags{}, withdraw, "The invitation is withdrawn.")
+	return s.sendAndReport(by, outbox.Flags{}, withdraw, "The invitation is withdrawn.")
 }
 
 // An invitation is written as its region's name, a dot, and its secret.
@@ -96,8 +101,8 @@ func (s *session) parseInvitation(invitation string) (*charter.Region, *charter.
 	name, text, _ := strings.Cut(strings.ToLower(strings.Join(strings.Fields(invitation), "")), ".")
 	secret := new(charter.Secret)
 	if err := secret.UnmarshalText([]byte(text)); err != nil {
-		return nil, nil, usagef("an invitation is a region's name, a dot, and 64 hexadecimal digits")
+		return nil, nil, failure.Usagef("an invitation is a region's name, a dot, and 64 hexadecimal digits")
 	}
-	region, err := s.parseRegion(name)
+	region, err := s.ParseRegion(name)
 	return region, secret, err
 }

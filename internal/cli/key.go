@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -15,6 +14,10 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
@@ -38,19 +41,19 @@ type newKeyCommand struct {
 }
 
 func (c newKeyCommand) Run(s *session) (err error) {
-	key, path := home.KeyFile{Secret: charter.NewSecret()}, s.keyPath(c.Name)
+	key, path := home.KeyFile{Secret: charter.NewSecret()}, s.keys.KeyPath(c.Name)
 	if isBlank(c.Name) || !strings.HasSuffix(path, ".key") {
-		return usagef("%q is neither a name, which has no dot or slash, nor a path that ends in .key", c.Name)
+		return failure.Usagef("%q is neither a name, which has no dot or slash, nor a path that ends in .key", c.Name)
 	}
 	taken := durable.Exists(path) || durable.Exists(home.PublicKeyFile(path))
-	inDemo := localnet.IsLaidOut(s.path()) && path != c.Name && s.PassphraseFile == ""
-	if (!c.NoPassphrase || s.given.has("passphrase-file")) && !inDemo && !taken {
-		if key, err = s.lock(key, s.PassphraseFile); err != nil {
+	inDemo := localnet.IsLaidOut(s.Path()) && path != c.Name && s.PassphraseFile == ""
+	if (!c.NoPassphrase || s.Given.Has("passphrase-file")) && !inDemo && !taken {
+		if key, err = s.keys.Lock(key, s.PassphraseFile); err != nil {
 			return err
 		}
 	}
 	if err := key.Create(path); errors.Is(err, fs.ErrExist) {
-		return usagef("%s or its public half exists, and a key is never replaced", path)
+		return failure.Usagef("%s or its public half exists, and a key is never replaced", path)
 	} else if err != nil {
 		return err
 	}
@@ -67,35 +70,19 @@ func checksumOf(key charter.Key) string {
 type listKeysCommand struct{}
 
 func (listKeysCommand) Run(s *session) error {
-	keys, err := s.candidates()
+	keys, err := s.keys.Candidates()
 	if err != nil {
 		return err
 	}
 	listed := []fields{}
-	var p page
-	p.line("name\tuse\tkey\tchecksum")
+	var p describe.Page
+	p.Line("name\tuse\tkey\tchecksum")
 	for _, key := range keys {
-		uses := s.usesOf(key)
-		listed = append(listed, fields{"name": key.name, "key": key.Public(), "checksum": checksumOf(key.Public()), "uses": uses})
-		p.line("%s\t%s\t%s\t%s", key.name, strings.Join(uses, ", "), key.Public(), checksumOf(key.Public()))
+		uses := s.keys.UsesOf(key)
+		listed = append(listed, fields{"name": key.Name, "key": key.Public(), "checksum": checksumOf(key.Public()), "uses": uses})
+		p.Line("%s\t%s\t%s\t%s", key.Name, strings.Join(uses, ", "), key.Public(), checksumOf(key.Public()))
 	}
 	return s.report(listed, "%s", &p)
-}
-
-func (s *session) usesOf(key heldKey) []string {
-	uses := strings.Fields(key.Account)
-	if s.readCharter() != nil {
-		return uses // Keys are made before there is a charter.
-	}
-	if slices.Contains(s.charter.Trustees.Keys, key.Public()) {
-		uses = append(uses, "trustee")
-	}
-	for _, role := range []role{registrar, treasurer, operator} {
-		for _, region := range s.regionsOf(key, role) {
-			uses = append(uses, role.name+" in "+region.Name)
-		}
-	}
-	return uses
 }
 
 type useKeyCommand struct {
@@ -103,38 +90,38 @@ type useKeyCommand struct {
 }
 
 func (c useKeyCommand) Run(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	key, err := s.chosenKey("meant", func(key heldKey) bool { return len(s.usesOf(key)) == 0 })
+	key, err := s.keys.ChosenKey("meant", func(key keyring.Key) bool { return len(s.keys.UsesOf(key)) == 0 })
 	if err != nil {
 		return err
 	}
 	s.Account = c.Address
-	member, err := s.namedAccount(key)
+	member, err := s.keys.NamedAccount(key)
 	if err != nil {
 		return err
 	}
-	account, err := member.Account(s.patience(), member.account)
+	account, err := member.Account(s.Patience(), member.AccountID)
 	if err != nil {
 		return err
 	}
 	key.Account = cmp.Or(account.Home, account.Address) // A purse is found from its home.
-	if err := key.Update(key.path); err != nil {
+	if err := key.Update(key.Path); err != nil {
 		return err
 	}
-	return s.report(fields{"name": key.name, "account": key.Account}, "The key %s now uses %s.", key.name, key.Account)
+	return s.report(fields{"name": key.Name, "account": key.Account}, "The key %s now uses %s.", key.Name, key.Account)
 }
 
 type showKeysCommand struct{}
 
-func (showKeysCommand) Run(s *session, member *actor) error {
-	account, err := member.Account(s.patience(), member.account)
+func (showKeysCommand) Run(s *session, member *keyring.Actor) error {
+	account, err := member.Account(s.Patience(), member.AccountID)
 	if err != nil {
 		return err
 	}
-	var p page
-	p.line("key\tmay\t")
+	var p describe.Page
+	p.Line("key\tmay\t")
 	for _, held := range account.Keys {
 		may, remark := "pay", ""
 		if held.ReadOnly {
@@ -142,25 +129,25 @@ func (showKeysCommand) Run(s *session, member *actor) error {
 		} else if held.Confined {
 			may = "pay within the limit"
 		}
-		if held.Key == member.key.Public() {
+		if held.Key == member.Key.Public() {
 			remark = "this one"
 		}
-		p.line("%s\t%s\t%s", held.Key, may, remark)
+		p.Line("%s\t%s\t%s", held.Key, may, remark)
 	}
 	return s.report(account.Keys, "%s", &p)
 }
 
 type keyChange struct {
-	Key   string     `arg:"" help:"A public key: hexadecimal, a .pub file, or a name."`
-	Order orderFlags `embed:""`
+	Key   string       `arg:"" help:"A public key: hexadecimal, a .pub file, or a name."`
+	Order outbox.Flags `embed:""`
 }
 
-func (c keyChange) resolve(s *session) (*actor, charter.Key, error) {
-	key, err := s.parsePublicKey(c.Key)
+func (c keyChange) resolve(s *session) (*keyring.Actor, charter.Key, error) {
+	key, err := s.keys.ParsePublicKey(c.Key)
 	if err != nil {
 		return nil, key, err
 	}
-	member, err := s.member()
+	member, err := s.keys.Member()
 	return member, key, err
 }
 
@@ -174,14 +161,14 @@ func (c addKeyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := s.send(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly})
+	receipt, err := s.outbox.Send(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly})
 	if err != nil {
 		return err
 	}
-	if err := s.rememberAccount(c.Change.Key, s.addressOf(member)); err != nil {
+	if err := s.keys.RememberAccount(c.Change.Key, s.keys.AddressOf(member)); err != nil {
 		return err
 	}
-	return s.reportApplied(receipt, c.Change.Order, nil, `Added. On that device, run "islandline key use %s".`, s.addressOf(member))
+	return s.reportApplied(receipt, c.Change.Order, nil, `Added. On that device, run "islandline key use %s".`, s.keys.AddressOf(member))
 }
 
 type revokeKeyCommand struct {
@@ -194,8 +181,8 @@ func (c revokeKeyCommand) Run(s *session) error {
 		return err
 	}
 	revoke := order.RevokeKey{Key: key}
-	if s.addressOf(member) != member.key.Account {
-		account, err := member.Account(s.patience(), member.account)
+	if s.keys.AddressOf(member) != member.Key.Account {
+		account, err := member.Account(s.Patience(), member.AccountID)
 		if err != nil {
 			return err
 		}
@@ -207,32 +194,32 @@ func (c revokeKeyCommand) Run(s *session) error {
 }
 
 // revoke gives the refusal of a key that is gone only once a restore would not bring it back.
-func (s *session) revoke(by *actor, flags orderFlags, revoke order.RevokeKey, done string, args ...any) error {
+func (s *session) revoke(by *keyring.Actor, flags outbox.Flags, revoke order.RevokeKey, done string, args ...any) error {
 	err := s.sendAndReport(by, flags, revoke, done, args...)
 	if isUnknownKey(err) {
-		return cmp.Or(s.confirmCopied(by, s.addressOf(by)+" has no such key. It may have been revoked before"), err)
+		return cmp.Or(s.outbox.ConfirmCopied(by, s.keys.AddressOf(by)+" has no such key. It may have been revoked before"), err)
 	}
 	return err
 }
 
 func isUnknownKey(err error) bool {
-	return err != nil && failureOf(err).Code == client.Code(ledger.UnknownKey.Code())
+	return err != nil && failure.Of(err).Code == client.Code(ledger.UnknownKey.Code())
 }
 
 const revoked = "Revoked. A travel purse hears of it by the next link or boat."
 
 // revokeAbroad revokes a key at a purse, which cannot wait for a boat, and then at its home, which never hears from a purse.
-func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revoke order.RevokeKey) error {
+func (s *session) revokeAbroad(purse *keyring.Actor, home string, flags outbox.Flags, revoke order.RevokeKey) error {
 	// The purse may have done so on an earlier try, and may hear from home in any case.
-	abroad := s.revoke(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.region.Name)
-	address, err := s.charter.ParseAddress(home)
+	abroad := s.revoke(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.Region.Name)
+	address, err := s.Charter.ParseAddress(home)
 	if err != nil {
 		return err
 	}
-	member, err := s.actor(purse.key, address)
+	member, err := s.keys.Actor(purse.Key, address)
 	if err == nil {
 		if flags.ID != nil {
-			flags.Generation = &member.region.Generation // That given was the purse's region's, and to revoke twice does no harm.
+			flags.Generation = &member.Region.Generation // That given was the purse's region's, and to revoke twice does no harm.
 		}
 		err = s.revoke(member, flags, revoke, revoked)
 	}
@@ -240,13 +227,13 @@ func (s *session) revokeAbroad(purse *actor, home string, flags orderFlags, revo
 		if abroad != nil {
 			s.fail(abroad)
 		}
-		f := failureOf(err)
-		deniesAnyChange := f.exit == exitBusy || f.exit == exitNotNow
-		if abroad == nil && deniesAnyChange || abroad != nil && failureOf(abroad).exit == exitUnknown {
-			f.Answer, f.exit = client.Unknown, exitUnknown // Home's answer is not true of the whole.
+		f := failure.Of(err)
+		deniesAnyChange := f.Exit == failure.Busy || f.Exit == failure.NotNow
+		if abroad == nil && deniesAnyChange || abroad != nil && failure.Of(abroad).Exit == failure.Unknown {
+			f.Answer, f.Exit = client.Unknown, failure.Unknown // Home's answer is not true of the whole.
 		}
 		f.Message = fmt.Sprintf("the key may still be able to spend %s, at home: %s", home, f.Message)
-		return f.hinting("revoke it there, without --region, once %s can be reached; or have a registrar there freeze the account", s.regionName(address.Region))
+		return f.Hinting("revoke it there, without --region, once %s can be reached; or have a registrar there freeze the account", s.RegionName(address.Region))
 	}
 	if isUnknownKey(abroad) {
 		return nil

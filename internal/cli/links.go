@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type linksCommand struct {
@@ -24,24 +25,24 @@ func (c pauseLinks) Run(s *session) error  { return s.setLinks(true, "Paused", c
 func (c resumeLinks) Run(s *session) error { return s.setLinks(false, "Resumed", c.Peers) }
 
 func (s *session) setLinks(paused bool, done string, names []string) error {
-	office, err := s.officer(operator)
+	officer, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
 	var peers []charter.RegionID
 	for _, name := range names {
-		peer, err := s.parseRegion(name)
+		peer, err := s.ParseRegion(name)
 		if err != nil {
 			return err
 		}
 		peers = append(peers, peer.ID)
 	}
-	if err := office.SetLinks(s.patience(), paused, peers...); err != nil {
+	if err := officer.SetLinks(s.Patience(), paused, peers...); err != nil {
 		return err
 	}
 	which := "every other region"
 	if len(names) > 0 {
 		which = strings.Join(names, ", ")
 	}
-	return s.report(fields{"paused": paused, "peers": names}, "%s %s's links to %s.", done, office.region.Name, which)
+	return s.report(fields{"paused": paused, "peers": names}, "%s %s's links to %s.", done, officer.Region.Name, which)
 }

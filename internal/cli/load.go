@@ -10,6 +10,9 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/courier/drive"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -23,7 +26,7 @@ type loadCommand struct {
 }
 
 func (c loadCommand) Run(s *session) error {
-	office, err := s.officer(operator)
+	officer, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
@@ -33,37 +36,37 @@ func (c loadCommand) Run(s *session) error {
 	}
 	var wanted cargo.Wanted
 	for _, name := range c.To {
-		region, err := s.parseRegion(name)
+		region, err := s.ParseRegion(name)
 		if err != nil {
 			return err
 		}
 		wanted.To = append(wanted.To, region.ID)
 	}
-	logbook := s.path("loaded-" + office.region.Name + ".json")
+	logbook := s.Path("loaded-" + officer.Region.Name + ".json")
 	before := readLogbook(logbook)
 	var leftOut drive.Logbook
 	if c.New {
 		leftOut = before
 	}
 	progress, finish := s.progressBar("Loading")
-	loaded, err := opened.LoadNew(s.ctx, office.region.ID, patientHarbour{office.Client, s.Timeout}, wanted, leftOut, progress)
+	loaded, err := opened.LoadNew(s.Ctx, officer.Region.ID, patientHarbour{officer.Client, s.Timeout}, wanted, leftOut, progress)
 	finish()
 	// What is on this computer's own disk, or on a failing drive, will not sail.
-	unmounted := s.onOwnDisk(c.Drive.Path)
+	unmounted := s.OnOwnDisk(c.Drive.Path)
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {
 		writeLogbook(logbook, loaded.Logbook(before))
 	}
 	if errors.Is(err, drive.ErrFull) && !s.JSON && len(loaded.Written) > 0 {
-		s.report(loaded, "%s", s.describeLoad(office.region.ID, loaded))
+		s.report(loaded, "%s", s.describeLoad(officer.Region.ID, loaded))
 	}
-	if err != nil && !errors.Is(err, drive.ErrFull) && !errors.Is(err, drive.ErrUnwritable) && s.awaitsFollower(office) {
+	if err != nil && !errors.Is(err, drive.ErrFull) && !errors.Is(err, drive.ErrUnwritable) && s.outbox.AwaitsFollower(officer) {
 		return interrupted("loading", err).
-			hinting(`no cargo leaves %s until its backup follower has it. Start the follower, and run this again: "islandline status" says more`, office.region.Name)
+			Hinting(`no cargo leaves %s until its backup follower has it. Start the follower, and run this again: "islandline status" says more`, officer.Region.Name)
 	}
 	if err != nil {
 		return loadFailure(err, c.Drive.Path, unmounted)
 	}
-	s.loadLetters(opened, office)
+	s.letters.LoadLetters(opened, officer)
 	farewell := "The drive can be ejected."
 	if unmounted {
 		farewell = notADrive(c.Drive.Path, "load")
@@ -72,20 +75,20 @@ func (c loadCommand) Run(s *session) error {
 		drive.Loaded
 		OwnDisk bool `json:"own_disk"`
 	}{loaded, unmounted}
-	return s.report(result, "%s%s", s.describeLoad(office.region.ID, loaded), farewell)
+	return s.report(result, "%s%s", s.describeLoad(officer.Region.ID, loaded), farewell)
 }
 
 func loadFailure(err error, path string, unmounted bool) error {
 	switch {
 	case errors.Is(err, drive.ErrFull) && unmounted:
-		return failf("there is no room for all the cargo. %s", notADrive(path, "load"))
+		return failure.Newf("there is no room for all the cargo. %s", notADrive(path, "load"))
 	case errors.Is(err, drive.ErrFull):
-		return failf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
-			hinting("load the rest on another drive with --new, or leave it for the next boat")
+		return failure.Newf("the drive is full, and not all the cargo is on it. What is there is sound, and can sail.").
+			Hinting("load the rest on another drive with --new, or leave it for the next boat")
 	case errors.Is(err, cargo.ErrOlderFormat):
-		return failf(olderDrive, path).hinting("nothing was loaded; use another drive, or move those files away")
+		return failure.Newf(olderDrive, path).Hinting("nothing was loaded; use another drive, or move those files away")
 	case errors.Is(err, drive.ErrUnwritable):
-		return interrupted("loading", err).hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
+		return interrupted("loading", err).Hinting("if it was pulled out, load it again. If it is locked or damaged, load another")
 	}
 	return interrupted("loading", err)
 }
@@ -105,7 +108,7 @@ func writeLogbook(path string, logbook drive.Logbook) {
 }
 
 func (s *session) describeLoad(here charter.RegionID, loaded drive.Loaded) string {
-	var p page
+	var p describe.Page
 	var relayed uint64
 	counts := make(map[charter.RegionID][2]uint64)
 	for _, span := range loaded.Written {
@@ -117,25 +120,25 @@ func (s *session) describeLoad(here charter.RegionID, loaded drive.Loaded) strin
 		}
 	}
 	if len(counts) == 0 {
-		p.line("There were no payments to add. Loaded %s.", count(loaded.Notices, "notice"))
+		p.Line("There were no payments to add. Loaded %s.", describe.Count(loaded.Notices, "notice"))
 	} else {
-		p.line("Loaded %s, with %s:", size(loaded.Bytes), count(loaded.Notices, "notice"))
+		p.Line("Loaded %s, with %s:", describe.Size(loaded.Bytes), describe.Count(loaded.Notices, "notice"))
 	}
 	for _, region := range slices.Sorted(maps.Keys(counts)) {
-		p.line("  for %s\t%s\t%s", s.regionName(region),
-			count(counts[region][certificate.Exports], "export"), count(counts[region][certificate.Controls], "control record"))
+		p.Line("  for %s\t%s\t%s", s.RegionName(region),
+			describe.Count(counts[region][certificate.Exports], "export"), describe.Count(counts[region][certificate.Controls], "control record"))
 	}
 	if relayed > 0 {
-		p.line("Among them, relayed for other regions: %s.", count(relayed, "record"))
+		p.Line("Among them, relayed for other regions: %s.", describe.Count(relayed, "record"))
 	}
 	if found := cargo.Records(loaded.Found); found > 0 {
-		p.line("Already on the drive, and intact: %s.", count(found, "record"))
+		p.Line("Already on the drive, and intact: %s.", describe.Count(found, "record"))
 	}
 	if loaded.LeftOut > 0 {
-		p.line("Not yet settled, but left out as being on an earlier drive: %s. A load without --new takes those too.", count(loaded.LeftOut, "record"))
+		p.Line("Not yet settled, but left out as being on an earlier drive: %s. A load without --new takes those too.", describe.Count(loaded.LeftOut, "record"))
 	}
 	if loaded.Cleared > 0 {
-		p.line("Cleared away %s, delivered or damaged.", count(loaded.Cleared, "file"))
+		p.Line("Cleared away %s, delivered or damaged.", describe.Count(loaded.Cleared, "file"))
 	}
 	return p.String()
 }

@@ -20,9 +20,9 @@ func (s *session) serviceLog(level slog.Level, asJSON bool) *slog.Logger {
 		return slog.New(slog.NewTextHandler(to, options))
 	}
 	signal.Ignore(syscall.SIGPIPE)
-	direct := logTo(s.stderr)
-	queue := logqueue.New(s.stderr, func(lines uint64) { direct.Warn("the log was not being read, so lines were dropped", "lines", lines) })
-	s.stderr = queue
-	s.cleanUp = append(s.cleanUp, queue.Flush)
+	direct := logTo(s.Stderr)
+	queue := logqueue.New(s.Stderr, func(lines uint64) { direct.Warn("the log was not being read, so lines were dropped", "lines", lines) })
+	s.Stderr = queue
+	s.AtClose(queue.Flush)
 	return logTo(queue)
 }

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"kestrelsound.coop/islandline/internal/office"
 )
 
 func TestANodeLogsThoughNobodyReadsAndOutlivesABrokenPipe(t *testing.T) {
 	unread, stderr := io.Pipe()
-	nodeCommand{}.logger(&session{stderr: stderr}).Info("a leader is elected")
+	nodeCommand{}.logger(newSession(&office.Office{Stderr: stderr}, nil)).Info("a leader is elected")
 	if line, err := bufio.NewReader(unread).ReadString('\n'); !strings.Contains(line, "elected") {
 		t.Errorf("a reader that came late got %q (%v)", line, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/server"
 	"kestrelsound.coop/islandline/internal/sys/device"
 )
@@ -23,12 +24,12 @@ func (f markFlags) choose(homeDir string) (string, error) {
 	}
 	dir := cmp.Or(f.MarkDir, usualMarkDir)
 	if err := server.CheckWitnessDir(dir, homeDir); err != nil {
-		return "", usagef("%v", err).hinting("mount a second device there first")
+		return "", failure.Usagef("%v", err).Hinting("mount a second device there first")
 	}
 	probe, err := os.CreateTemp(dir, "probe-")
 	if err != nil {
-		return "", usagef("the node could not keep its mark in %s: %v", dir, err).
-			hinting("give that directory to the node's user; if it is FAT, mount it with uid=islandline")
+		return "", failure.Usagef("the node could not keep its mark in %s: %v", dir, err).
+			Hinting("give that directory to the node's user; if it is FAT, mount it with uid=islandline")
 	}
 	probe.Close()
 	return dir, os.Remove(probe.Name())

@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/books"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/payroll"
-	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -30,8 +33,8 @@ type payrollRun struct {
 	payrollCommand
 	*payroll.Payroll
 	s     *session
-	payer *actor
-	books payersBooks
+	payer *keyring.Actor
+	books books.Books
 	// whole has the orders of the whole file. If there is just one, the payroll goes through the outbox, as any other order does.
 	whole []order.PayRun
 	paid  paidSoFar
@@ -72,79 +75,62 @@ func (c payrollCommand) Run(s *session) error {
 
 func (c payrollCommand) open(s *session) (*payrollRun, error) {
 	if err := payroll.CheckName(c.Name); err != nil {
-		return nil, usagef("%v. Nothing was paid.", err)
+		return nil, failure.Usagef("%v. Nothing was paid.", err)
 	}
-	payer, err := s.member()
+	payer, err := s.keys.Member()
 	if err != nil {
 		return nil, err
 	}
 	if err := c.Spend.check(s, payer); err != nil {
 		return nil, err
 	}
-	wages, err := s.readPayroll(c.File, c.Column, c.Name)
+	wages, err := s.tables.ReadPayroll(c.File, c.Column, c.Name)
 	if err != nil {
 		return nil, err
 	}
-	run := &payrollRun{payrollCommand: c, Payroll: wages, s: s, payer: payer, books: payersBooks{s, payer, payer.Client}}
-	if payer.account != charter.Treasury && (c.Yes || len(wages.Rows) > namesInAPreview) {
-		if run.books.asker, err = s.connect(payer.region.ID); err != nil {
+	run := &payrollRun{payrollCommand: c, Payroll: wages, s: s, payer: payer, books: books.NewBooks(s.Office, s.keys, s.outbox, payer)}
+	if payer.AccountID != charter.Treasury && (c.Yes || len(wages.Rows) > namesInAPreview) {
+		if run.books.Asker, err = s.Connect(payer.Region.ID); err != nil {
 			return nil, err
 		}
 	}
-	if run.whole = wages.Divide(payer.region.ID); len(run.whole) > 1 && c.Spend.Order != (orderFlags{}) {
-		return nil, usagef("%s takes several orders, so it has no one id or deadline. Nothing was paid.", c.File).hinting("--resume takes up a run that was cut short")
+	if run.whole = wages.Divide(payer.Region.ID); len(run.whole) > 1 && c.Spend.Order != (outbox.Flags{}) {
+		return nil, failure.Usagef("%s takes several orders, so it has no one id or deadline. Nothing was paid.", c.File).Hinting("--resume takes up a run that was cut short")
 	}
 	return run, nil
-}
-
-func (s *session) readPayroll(path, amountHeading, name string) (*payroll.Payroll, error) {
-	content, err := readTableFile(path)
-	if err != nil {
-		return nil, err
-	}
-	wages, err := payroll.Read(s.ctx, payroll.File{Content: content, AmountHeading: amountHeading}, name, s.charter, s.parseAddress)
-	if err != nil {
-		f := usagef("%s, %s Nothing was paid.", path, sentence(strings.ReplaceAll(err.Error(), "\n", "\n  ")))
-		if _, is := errors.AsType[sheet.UnnamedAmounts](err); is {
-			f.hinting("name the column of the sums to pay, in %s, with --amount-column HEADING; any that a payroll does not use are then passed over", s.charter.Currency.Code)
-		}
-		return nil, f
-	}
-	s.tellTitles(path, wages.Titles)
-	return wages, nil
 }
 
 func (r *payrollRun) plan() (payroll.Plan, error) {
 	s, payer, flags := r.s, r.payer, r.Spend.Order
 	var unsent *order.Signed
 	var twin error
-	box := s.readOutbox()
+	box := s.outbox.Read()
 	for _, part := range r.whole {
 		var err error
-		if unsent, err = flags.order(s, payer, part).With(); err != nil {
-			return payroll.Plan{}, usagef("%v", err)
+		if unsent, err = flags.Order(s.Charter.Network, payer, part).With(); err != nil {
+			return payroll.Plan{}, failure.Usagef("%v", err)
 		}
-		box, err := s.withInherited(box, payer, unsent)
+		box, err := s.outbox.WithInherited(box, payer, unsent)
 		if err != nil {
 			return payroll.Plan{}, err
 		}
-		if twin = box.checkNoTwin(unsent); twin != nil && box.under(unsent) == nil && !r.Preview {
+		if twin = box.CheckNoTwin(unsent); twin != nil && box.Under(unsent) == nil && !r.Preview {
 			return payroll.Plan{}, twin
 		}
 	}
-	from := payroll.Payer{Address: charter.Address{Region: payer.region.ID, Account: payer.account}, Proposes: r.Spend.Propose}
+	from := payroll.Payer{Address: charter.Address{Region: payer.Region.ID, Account: payer.AccountID}, Proposes: r.Spend.Propose}
 	if r.Similar != nil {
 		from.Similar = *r.Similar
 	}
 	var plan payroll.Plan
 	var err error
-	if from.Others, err = r.books.others(); err == nil {
-		plan, err = r.Plan(s.ctx, r.books, from)
+	if from.Others, err = r.books.Others(); err == nil {
+		plan, err = r.Plan(s.Ctx, r.books, from)
 	}
 	if _, is := errors.AsType[payroll.RunError](err); is {
-		return plan, usagef("%v. This command paid nothing.", err)
+		return plan, failure.Usagef("%v. This command paid nothing.", err)
 	} else if err != nil {
-		return plan, s.explainUnsent(err, unsent, twin != nil, flags.ID != nil)
+		return plan, s.outbox.ExplainUnsent(err, unsent, twin != nil, flags.ID != nil)
 	}
 	return plan, nil
 }
@@ -160,18 +146,18 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 		return r.alreadyPaid(done)
 	}
 	if plan.Obstacle != nil && (r.Spend.Order.ID == nil || plan.Obstacle.Code == client.CodeNeedsApproval || plan.Account.Home != "") { // An id may have its answer already, but must end no proposal, and spend no purse.
-		return r.nameUnpayable(&failure{
+		return r.nameUnpayable(&failure.Error{
 			Message: fmt.Sprintf("payment refused: %s. Nothing was paid.", plan.Obstacle.Detail),
-			Answer:  plan.Obstacle.Answer, Code: plan.Obstacle.Code, exit: exits[plan.Obstacle.Answer],
+			Answer:  plan.Obstacle.Answer, Code: plan.Obstacle.Code, Exit: failure.Exits[plan.Obstacle.Answer],
 		})
 	}
 	if plan.Doubt != "" && !r.Checked {
-		return usagef("%s This command paid nothing.", plan.Doubt).hinting("then, or if the payroll is new, add --checked-abroad")
+		return failure.Usagef("%s This command paid nothing.", plan.Doubt).Hinting("then, or if the payroll is new, add --checked-abroad")
 	}
 	if plan.NeedsApproval && !r.Spend.Propose {
-		f := failf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.money(plan.Total), s.money(plan.Account.Limit.Left))
-		f.Answer, f.Code, f.exit = client.Refused, client.CodeNeedsApproval, exitRefused
-		return f.hinting(proposeHint)
+		f := failure.Newf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.Money(plan.Total), s.Money(plan.Account.Limit.Left))
+		f.Answer, f.Code, f.Exit = client.Refused, client.CodeNeedsApproval, failure.Refused
+		return f.Hinting(proposeHint)
 	}
 	if len(plan.Parts) == 0 && r.paid.payments == 0 {
 		if err := r.preview(plan); err != nil {
@@ -184,14 +170,12 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 
 const newRunHint = "if they are due again in a new month or week, give --run its name"
 
-const resumeHint = "the payroll's command with --preview shows the state of each row, and with --resume pays the rest. Neither pays a row twice"
-
 func (r *payrollRun) alreadyPaid(done []payroll.Row) error {
 	hint := newRunHint
 	if len(done) < len(r.Rows) {
 		hint = "--resume pays only the other rows; or " + hint
 	}
-	return usagef("%sThis command paid nothing.", r.listDone(done)).hinting("%s", hint)
+	return failure.Usagef("%sThis command paid nothing.", r.listDone(done)).Hinting("%s", hint)
 }
 
 func (r *payrollRun) listDone(done []payroll.Row) string {
@@ -199,11 +183,11 @@ func (r *payrollRun) listDone(done []payroll.Row) string {
 	if slices.ContainsFunc(done, func(row payroll.Row) bool { return row.State == payroll.Waiting }) {
 		verb = "paid or proposed"
 	}
-	return fmt.Sprintf("this account has already %s %d of the %s in %s:\n%s", verb, len(done), count(len(r.Rows), "row"), r.File, r.list(done, mostRowsShown))
+	return fmt.Sprintf("this account has already %s %d of the %s in %s:\n%s", verb, len(done), describe.Count(len(r.Rows), "row"), r.File, r.list(done, mostRowsShown))
 }
 
 func (r *payrollRun) mayBePaid(similar, done []payroll.Row) error {
-	found := fmt.Sprintf("this account may already have paid %d of the %s in %s", len(similar), count(len(r.Rows), "row"), r.File)
+	found := fmt.Sprintf("this account may already have paid %d of the %s in %s", len(similar), describe.Count(len(r.Rows), "row"), r.File)
 	hint := similarHint + "; or " + newRunHint
 	if len(done) > 0 {
 		found = fmt.Sprintf("%sIt may have paid %d more", r.listDone(done), len(similar))
@@ -211,7 +195,7 @@ func (r *payrollRun) mayBePaid(similar, done []payroll.Row) error {
 	if len(done) > 0 && !r.Resume {
 		hint = "--resume passes over the paid rows; " + hint
 	}
-	return usagef("%s:\n%sThis command paid nothing.", found, r.list(similar, mostRowsShown)).hinting("%s", hint)
+	return failure.Usagef("%s:\n%sThis command paid nothing.", found, r.list(similar, mostRowsShown)).Hinting("%s", hint)
 }
 
 // confirm returns the plan as it stands after the answer, since another clerk may have paid while the question stood.
@@ -221,9 +205,9 @@ func (r *payrollRun) confirm(shown payroll.Plan) (payroll.Plan, error) {
 		verb = "Propose"
 	}
 	due := r.rowsThat(func(row payroll.Row) bool { return row.State.IsDue() })
-	question := fmt.Sprintf("%s%s%s %s from %s, of %s in all?", r.list(due, len(due)), r.summary(), verb, count(shown.Payments, "payment"), s.addressOf(r.payer), s.money(shown.Total))
+	question := fmt.Sprintf("%s%s%s %s from %s, of %s in all?", r.list(due, len(due)), r.summary(), verb, describe.Count(shown.Payments, "payment"), s.keys.AddressOf(r.payer), s.Money(shown.Total))
 	if !s.confirm(question) {
-		return shown, failf("the payroll was not confirmed. Nothing was paid.").hinting("a script can add --yes")
+		return shown, failure.Newf("the payroll was not confirmed. Nothing was paid.").Hinting("a script can add --yes")
 	}
 	return r.planAgain()
 }
@@ -238,9 +222,9 @@ func (r *payrollRun) planAgain() (payroll.Plan, error) {
 	for at, row := range r.Rows {
 		switch was := shown[at]; {
 		case row.Like != nil && (was.Like == nil || *row.Like != *was.Like):
-			return plan, failf("a payment similar to line %d has just been made. This command paid nothing.", row.Line).hinting("run it again")
+			return plan, failure.Newf("a payment similar to line %d has just been made. This command paid nothing.", row.Line).Hinting("run it again")
 		case row.State.IsDue() && !was.State.IsDue():
-			return plan, failf("line %d has just come back or been declined. This command paid nothing.", row.Line).hinting("run it again")
+			return plan, failure.Newf("line %d has just come back or been declined. This command paid nothing.", row.Line).Hinting("run it again")
 		}
 	}
 	return plan, r.check(plan)

@@ -8,6 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
@@ -29,7 +32,7 @@ func (paid *paidSoFar) add(part order.PayRun, here charter.RegionID) {
 }
 
 func (paid paidSoFar) text(s *session) string {
-	text := fmt.Sprintf("Paid %s in %s.", s.money(paid.total), count(paid.payments, "payment"))
+	text := fmt.Sprintf("Paid %s in %s.", s.Money(paid.total), describe.Count(paid.payments, "payment"))
 	if paid.abroad > 0 {
 		text += fmt.Sprintf("\nOther regions get %d of them by the next link or boat. --preview shows which have arrived, and any that come back.", paid.abroad)
 	}
@@ -46,12 +49,12 @@ func (r *payrollRun) reportFirstReceipt() error {
 	if left := r.rowsThat(func(row payroll.Row) bool {
 		return row.State == payroll.Waiting || !row.State.IsDone() && row.State != payroll.Skipped
 	}); len(left) > 0 {
-		return usagef("the order with that id was carried out, but these rows are not paid:\n%sThis command paid nothing.", r.list(left, mostRowsShown)).
-			hinting("to go on, leave out --id, and add --resume")
+		return failure.Usagef("the order with that id was carried out, but these rows are not paid:\n%sThis command paid nothing.", r.list(left, mostRowsShown)).
+			Hinting("to go on, leave out --id, and add --resume")
 	}
-	receipt, err := r.payer.Order(r.s.patience(), r.payer.account, *r.Spend.Order.ID)
+	receipt, err := r.payer.Order(r.s.Patience(), r.payer.AccountID, *r.Spend.Order.ID)
 	if err != nil {
-		return unknownf("the payroll has been paid, but its receipt could not be read: %s", cause(err))
+		return failure.Unknownf("the payroll has been paid, but its receipt could not be read: %s", failure.Cause(err))
 	}
 	receipt.Replayed = true
 	return r.s.reportApplied(receipt, r.Spend.Order, r.whole[0], "Paid the run %q.", r.Name)
@@ -62,7 +65,11 @@ func (r *payrollRun) propose(plan payroll.Plan) error {
 	for _, part := range plan.Parts {
 		bodies = append(bodies, part)
 	}
-	return r.s.propose(r.payer, filepath.Base(r.File)+" "+r.Name, bodies)
+	total, err := r.s.outbox.Propose(r.payer, filepath.Base(r.File)+" "+r.Name, bodies)
+	if err != nil {
+		return err
+	}
+	return r.s.reportProposed(len(bodies), total)
 }
 
 // mostPlans bounds how often a payroll gives way to others of the same account.
@@ -71,8 +78,8 @@ const mostPlans = 8
 // pay plans again if the account has paid another payroll's order first, which may have had the same rows.
 func (r *payrollRun) pay(plan payroll.Plan) error {
 	err := r.send(plan)
-	for plans := 1; err != nil && failureOf(err).Code == client.CodeAlreadyRun && r.Spend.Order.ID == nil && plans < mostPlans; plans++ {
-		r.s.forgetRefused()
+	for plans := 1; err != nil && failure.Of(err).Code == client.CodeAlreadyRun && r.Spend.Order.ID == nil && plans < mostPlans; plans++ {
+		r.s.outbox.ForgetRefused()
 		r.Resume = r.Resume || r.paid.payments > 0
 		if plan, err = r.planAgain(); err == nil {
 			err = r.send(plan)
@@ -81,14 +88,14 @@ func (r *payrollRun) pay(plan payroll.Plan) error {
 	if err == nil || err == exitStatus(0) || len(r.whole) == 1 {
 		return err
 	}
-	f := failureOf(err)
-	why := strings.NewReplacer("This command paid nothing.", "", "Nothing was paid.", "").Replace(cause(err))
+	f := failure.Of(err)
+	why := strings.NewReplacer("This command paid nothing.", "", "Nothing was paid.", "").Replace(failure.Cause(err))
 	f.Message = fmt.Sprintf("the payroll was cut short: %s This command is known to have made %s, of %s.",
-		sentence(strings.TrimSpace(why)), count(r.paid.payments, "payment"), r.s.money(r.paid.total))
+		failure.Sentence(strings.TrimSpace(why)), describe.Count(r.paid.payments, "payment"), r.s.Money(r.paid.total))
 	if r.paid.payments > 0 {
-		f.afterSomeSuccess()
+		f.AfterSomeSuccess()
 	}
-	return f.hinting(resumeHint)
+	return f.Hinting(outbox.ResumeHint)
 }
 
 func (r *payrollRun) send(plan payroll.Plan) error {
@@ -96,25 +103,25 @@ func (r *payrollRun) send(plan payroll.Plan) error {
 		return r.sendWhole(plan.Parts[0])
 	}
 	for _, part := range plan.Parts {
-		if err := r.s.sendPart(r.payer, part); err != nil {
+		if err := r.s.outbox.SendPart(r.payer, part); err != nil {
 			return err
 		}
-		r.paid.add(part, r.payer.region.ID)
+		r.paid.add(part, r.payer.Region.ID)
 	}
 	return r.s.report(fields{"payments": r.paid.payments, "total": r.paid.total, "exports": r.paid.abroad}, "%s", r.paid.text(r.s))
 }
 
 func (r *payrollRun) sendWhole(part order.PayRun) error {
 	var paid paidSoFar
-	paid.add(part, r.payer.region.ID)
+	paid.add(part, r.payer.Region.ID)
 	err := r.s.sendAndReport(r.payer, r.Spend.Order, part, "%s", paid.text(r.s))
 	if err == nil {
 		return nil
 	}
 	refusal := suggestProposing(err)
 	if refusal.Code == "payee_closed" || refusal.Code == client.CodeUnknownPayee {
-		if err := r.LookUp(r.s.ctx, r.books, r.payer.region.ID); err != nil {
-			refusal.hinting("not every row could be checked: %s", cause(err))
+		if err := r.LookUp(r.s.Ctx, r.books, r.payer.Region.ID); err != nil {
+			refusal.Hinting("not every row could be checked: %s", failure.Cause(err))
 		}
 	}
 	return r.nameUnpayable(refusal)

@@ -6,6 +6,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/sheet"
 )
@@ -23,50 +25,50 @@ const similarHint = "if the similar or refunded rows are owed, add --similar pay
 	"if only some were, delete those from the file"
 
 func (r *payrollRun) preview(plan payroll.Plan) error {
-	var p page
+	var p describe.Page
 	if slices.ContainsFunc(r.Rows, isHeld) {
-		p.line("Nothing is paid until you answer: %s.", similarHint)
+		p.Line("Nothing is paid until you answer: %s.", similarHint)
 	}
 	if plan.Doubt != "" {
-		p.line("%s", plan.Doubt)
+		p.Line("%s", plan.Doubt)
 	}
 	if r.cannotReadProposals() {
-		p.line("Only an officer may read proposals, so a row that shows as due may be waiting for approval.")
+		p.Line("Only an officer may read proposals, so a row that shows as due may be waiting for approval.")
 	}
 	room := r.roomAbroad()
 	for _, remark := range room {
-		p.line("%s", remark)
+		p.Line("%s", remark)
 	}
 	if plan.Obstacle != nil {
-		p.line("It cannot be paid: %s.", plan.Obstacle.Detail)
+		p.Line("It cannot be paid: %s.", plan.Obstacle.Detail)
 	} else if plan.NeedsApproval {
-		p.line("That takes a second officer: add --propose.")
+		p.Line("That takes a second officer: add --propose.")
 	}
 	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room, "proposals_unread": r.cannotReadProposals()},
-		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), count(plan.Payments, "row"), r.s.money(plan.Total), &p)
+		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), describe.Count(plan.Payments, "row"), r.s.Money(plan.Total), &p)
 }
 
 func (r *payrollRun) cannotReadProposals() bool {
-	region, key := r.payer.region, r.payer.key.Public()
-	return r.payer.account == charter.Treasury && !slices.Contains(region.Treasurers, key) && !slices.Contains(region.Registrars, key)
+	region, key := r.payer.Region, r.payer.Key.Public()
+	return r.payer.AccountID == charter.Treasury && !slices.Contains(region.Treasurers, key) && !slices.Contains(region.Registrars, key)
 }
 
 // roomAbroad does without the region's figures if it cannot have them, since they stop no payment.
 func (r *payrollRun) roomAbroad() []string {
 	var status client.Status
-	if r.payer.account == charter.Treasury {
-		status, _ = r.payer.Status(r.s.patience())
+	if r.payer.AccountID == charter.Treasury {
+		status, _ = r.payer.Status(r.s.Patience())
 	}
-	return r.RoomAbroad(r.payer.region.ID, status.Peers)
+	return r.RoomAbroad(r.payer.Region.ID, status.Peers)
 }
 
-func (r *payrollRun) list(rows []payroll.Row, most int) *page {
-	var p page
+func (r *payrollRun) list(rows []payroll.Row, most int) *describe.Page {
+	var p describe.Page
 	for _, row := range rows[:min(len(rows), most)] {
-		p.line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.charter.Currency.Number(row.Amount), oneLine(row.Memo), r.stateOf(row))
+		p.Line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.Charter.Currency.Number(row.Amount), describe.OneLine(row.Memo), r.stateOf(row))
 	}
 	if len(rows) > most {
-		p.line("  and %d more, up to line %d, which --preview shows", len(rows)-most, rows[len(rows)-1].Line)
+		p.Line("  and %d more, up to line %d, which --preview shows", len(rows)-most, rows[len(rows)-1].Line)
 	}
 	return &p
 }
@@ -74,9 +76,9 @@ func (r *payrollRun) list(rows []payroll.Row, most int) *page {
 // nameOn never lets the file's name for a payee pass for the account's.
 func nameOn(row payroll.Row) string {
 	if row.Listed == "" || sheet.PlainWords(row.Listed) == sheet.PlainWords(row.Name) {
-		return oneLine(row.Name)
+		return describe.OneLine(row.Name)
 	}
-	return fmt.Sprintf("%s (listed as %s)", oneLine(row.Name), oneLine(row.Listed))
+	return fmt.Sprintf("%s (listed as %s)", describe.OneLine(row.Name), describe.OneLine(row.Listed))
 }
 
 var stateWords = map[payroll.State]string{
@@ -99,7 +101,7 @@ func (r *payrollRun) stateOf(row payroll.Row) string {
 	}
 	switch like := row.Like; {
 	case like != nil:
-		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.s.money(like.Amount), oneLine(like.Memo), stateWords[like.State], when(like.Time))
+		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.s.Money(like.Amount), describe.OneLine(like.Memo), stateWords[like.State], describe.When(like.Time))
 		if like.To != "" {
 			words += ", to " + like.To
 		}
@@ -107,15 +109,15 @@ func (r *payrollRun) stateOf(row payroll.Row) string {
 			words += fmt.Sprintf(", in the run %q", like.Run)
 		}
 	case row.Refunded != 0:
-		words += fmt.Sprintf(", %s; %s was given back", when(row.Time), r.s.money(row.Refunded))
+		words += fmt.Sprintf(", %s; %s was given back", describe.When(row.Time), r.s.Money(row.Refunded))
 	case row.Time != 0:
-		words += ", " + when(row.Time)
+		words += ", " + describe.When(row.Time)
 	}
 	return words
 }
 
 // summary is empty if every row is due.
-func (r *payrollRun) summary() *page {
+func (r *payrollRun) summary() *describe.Page {
 	var states []string
 	rows, totals := map[string]int{}, map[string]charter.Amount{}
 	for _, row := range r.Rows {
@@ -125,10 +127,10 @@ func (r *payrollRun) summary() *page {
 		}
 		totals[state] += row.Amount
 	}
-	var p page
+	var p describe.Page
 	for _, state := range states {
 		if rows[stateWords[payroll.Due]] < len(r.Rows) {
-			p.line("%s:\t%s\t%s", state, count(rows[state], "row"), r.s.money(totals[state]))
+			p.Line("%s:\t%s\t%s", state, describe.Count(rows[state], "row"), r.s.Money(totals[state]))
 		}
 	}
 	return &p
@@ -137,18 +139,18 @@ func (r *payrollRun) summary() *page {
 // tellOfRun says whether the run is new, and how it stands to the caps abroad. It lists the rows that are left out.
 func (r *payrollRun) tellOfRun(plan payroll.Plan) {
 	if latest := plan.LatestRuns(); plan.IsNew && len(latest) > 0 {
-		fmt.Fprintf(r.s.stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
+		fmt.Fprintf(r.s.Stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
 	}
 	for _, remark := range r.roomAbroad() {
-		fmt.Fprintln(r.s.stderr, remark)
+		fmt.Fprintln(r.s.Stderr, remark)
 	}
 	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
-		fmt.Fprintf(r.s.stderr, "This command passes over %s of %s:\n%s", count(len(left), "row"), r.File, r.list(left, mostRowsShown))
+		fmt.Fprintf(r.s.Stderr, "This command passes over %s of %s:\n%s", describe.Count(len(left), "row"), r.File, r.list(left, mostRowsShown))
 	}
 }
 
 // nameUnpayable adds to a refusal the rows that caused it, which the ledger does not say.
-func (r *payrollRun) nameUnpayable(refusal *failure) error {
+func (r *payrollRun) nameUnpayable(refusal *failure.Error) error {
 	for _, row := range r.rowsThat(func(row payroll.Row) bool { return row.State.IsUnpayable() }) {
 		refusal.Message += fmt.Sprintf("\n  %s, line %d: %s %s", r.File, row.Line, row.Address, stateWords[row.State])
 	}

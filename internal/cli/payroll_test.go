@@ -15,13 +15,16 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
-	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, ctx: t.Context(), charter: chartertest.New("payroll", 1).Charter}
-	payee := s.charter.FormatAddress(charter.Address{Region: 1, Account: 2})
+	s := newSession(&office.Office{Options: office.Options{Dir: t.TempDir()}, Stderr: io.Discard, Ctx: t.Context(), Charter: chartertest.New("payroll", 1).Charter}, nil)
+	payee := s.Charter.FormatAddress(charter.Address{Region: 1, Account: 2})
 	const unreadable = -1
 	for text, want := range map[string]charter.Amount{
 		"@,1250.00\n":                    1250_00,
@@ -130,7 +133,7 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 		if err := os.WriteFile(path, []byte(strings.ReplaceAll(text, "@", payee)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		wages, err := s.readPayroll(path, "", "")
+		wages, err := s.tables.ReadPayroll(path, "", "")
 		var total charter.Amount = unreadable
 		if err == nil {
 			total = wages.Total
@@ -143,22 +146,22 @@ func TestAPayrollIsReadOnlyIfItCanMeanOneThing(t *testing.T) {
 
 func TestASavedRowAbroadStopsALongerPayroll(t *testing.T) {
 	network := chartertest.New("payroll", 2).Charter
-	s := &session{options: options{Dir: t.TempDir()}, stderr: io.Discard, ctx: t.Context(), charter: network}
+	s := newSession(&office.Office{Options: office.Options{Dir: t.TempDir()}, Stderr: io.Discard, Ctx: t.Context(), Charter: network}, nil)
 	local, abroad := charter.Address{Region: 1, Account: 2}, charter.Address{Region: 2, Account: 2}
 	first, err := order.Order{Network: network.Network, Region: 1, ID: order.NewID(), Body: order.Pay{To: abroad, Amount: 1_00, Memo: "wages"}}.Sign(charter.NewSecret())
 	if err != nil {
 		t.Fatal(err)
 	}
-	saved, err := s.save(first)
+	saved, err := s.outbox.Save(first)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer saved.discard()
+	defer saved.Discard()
 	wages, err := payroll.Read(t.Context(), payroll.File{Content: []byte(network.FormatAddress(abroad) + ",1,Wages\n" + network.FormatAddress(local) + ",2")}, "", network, network.ParseAddress)
 	if err != nil {
 		t.Fatal(err)
 	}
-	run := &payrollRun{Payroll: wages, whole: wages.Divide(1), s: s, payer: &actor{region: network.Region(1)}}
+	run := &payrollRun{Payroll: wages, whole: wages.Divide(1), s: s, payer: &keyring.Actor{Region: network.Region(1)}}
 	if _, err := run.plan(); !strings.Contains(fmt.Sprint(err), "some of these rows") {
 		t.Errorf("planning gives %v", err)
 	}
@@ -186,8 +189,8 @@ func TestAPayrollThatIsPartlyDoneNeverSaysThatNothingHappened(t *testing.T) {
 	run := &payrollRun{s: s, payer: by, whole: plan.Parts}
 	for _, carryOut := range []func(payroll.Plan) error{run.pay, run.propose} {
 		taken.Store(nil)
-		if f := failureOf(carryOut(plan)); f.exit != exitUnknown || f.Answer != client.Unknown || f.Code != client.CodeUnknownPayee {
-			t.Errorf("it exits %d, with the answer %q: %v", f.exit, f.Answer, f)
+		if f := failure.Of(carryOut(plan)); f.Exit != failure.Unknown || f.Answer != client.Unknown || f.Code != client.CodeUnknownPayee {
+			t.Errorf("it exits %d, with the answer %q: %v", f.Exit, f.Answer, f)
 		}
 	}
 }

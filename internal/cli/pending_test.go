@@ -8,12 +8,13 @@ import (
 
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
 )
 
 // listPending lists three pages of two exports, and fails at the last with that error, if there is one.
 func listPending(t *testing.T, asJSON bool, atLast error) (printed string, err error) {
 	var out strings.Builder
-	s := &session{charter: chartertest.New("pending", 2).Charter, stdout: &out}
+	s := newSession(&office.Office{Charter: chartertest.New("pending", 2).Charter}, &out)
 	s.JSON = asJSON
 	err = s.reportPending(func(after *client.ExportID) (client.ExportPage, error) {
 		first := client.ExportID{Source: 1, Destination: 2}

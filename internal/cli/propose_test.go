@@ -11,6 +11,8 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -30,13 +32,13 @@ func TestProposalsAreReadWhateverThisMachinesCharterSays(t *testing.T) {
 
 	old.TreasuryLimit = 0
 	s, by := treasurerAt(t, old, node, treasurer)
-	if waiting, err := s.waitingOrders(by); len(waiting) != 1 {
+	if waiting, err := s.outbox.WaitingOrders(by); len(waiting) != 1 {
 		t.Errorf("%d orders wait: %v", len(waiting), err)
 	}
 }
 
 // treasurerAt has a stand-in for her region's nodes.
-func treasurerAt(t *testing.T, network *charter.Charter, node *httptest.Server, treasurer *charter.Secret) (*session, *actor) {
+func treasurerAt(t *testing.T, network *charter.Charter, node *httptest.Server, treasurer *charter.Secret) (*session, *keyring.Actor) {
 	network.Region(1).Hostname = ""
 	network.Authority = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: node.Certificate().Raw}))
 	region, err := client.New(client.Config{Charter: network, Region: 1, Nodes: []string{node.URL}})
@@ -44,7 +46,7 @@ func treasurerAt(t *testing.T, network *charter.Charter, node *httptest.Server, 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { region.Close() })
-	by := &actor{Client: region.As(treasurer), region: network.Region(1), account: charter.Treasury}
-	by.key.Secret = treasurer
-	return &session{options: options{Timeout: 2 * time.Minute}, ctx: t.Context(), charter: network}, by
+	by := &keyring.Actor{Client: region.As(treasurer), Region: network.Region(1), AccountID: charter.Treasury}
+	by.Key.Secret = treasurer
+	return newSession(&office.Office{Options: office.Options{Timeout: 2 * time.Minute}, Ctx: t.Context(), Charter: network}, nil), by
 }

@@ -5,6 +5,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type recopyCommand struct {
@@ -14,11 +16,11 @@ type recopyCommand struct {
 }
 
 func (c recopyCommand) Run(s *session) error {
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
-	alone, err := s.reachAlone(by, c.Node)
+	alone, err := s.survey.ReachAlone(by, c.Node)
 	if err != nil {
 		return err
 	}
@@ -29,20 +31,11 @@ func (c recopyCommand) Run(s *session) error {
 	}
 	question := fmt.Sprintf("Where the ledgers differ, what node %d has told members is overruled.\nIs the ledger of %s the right one?", c.Node, donors)
 	if !c.Yes && !s.confirm(question) {
-		return failf("nothing was changed").hinting(`"Ledgers that differ" in docs/recover.md says how to tell which is right`)
+		return failure.Newf("nothing was changed").Hinting(`"Ledgers that differ" in docs/recover.md says how to tell which is right`)
 	}
-	if err := alone.As(by.key.Secret).Recopy(s.patience(), client.Recopying{Node: c.Node, From: c.From}); err != nil {
+	if err := alone.As(by.Key.Secret).Recopy(s.Patience(), client.Recopying{Node: c.Node, From: c.From}); err != nil {
 		return err
 	}
 	return s.report(fields{"recopying": c.Node},
-		"Node %d of %s keeps its ledger as evidence, and copies that of %s.\nIt answers once three nodes agree; \"islandline status\" shows how far it is.", c.Node, by.region.Name, donors)
-}
-
-// reachAlone returns a client of one node, which must be closed. The node may be one that is being replaced, and still votes.
-func (s *session) reachAlone(by *actor, id charter.NodeID) (*client.Client, error) {
-	node := s.charter.LastEntry(by.region.ID, id)
-	if node == nil {
-		return nil, usagef("%s has no node %d", by.region.Name, id)
-	}
-	return client.New(client.Config{Charter: s.charter, Region: by.region.ID, Nodes: []string{node.API}})
+		"Node %d of %s keeps its ledger as evidence, and copies that of %s.\nIt answers once three nodes agree; \"islandline status\" shows how far it is.", c.Node, by.Region.Name, donors)
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 // recoverRegionCommand keeps no state of its own. Each run looks at the folder and the nodes,
@@ -68,9 +70,9 @@ func (c recoverRegionCommand) Run(s *session) error {
 	case c.Rehearse:
 		return c.rehearse(s)
 	case c.Folder == "":
-		return usagef("name a folder for the recovery's papers, after the backup").hinting("to try a backup while the region lives, add --rehearse")
-	case !exists(c.Backup):
-		return usagef("there is no backup at %s", c.Backup)
+		return failure.Usagef("name a folder for the recovery's papers, after the backup").Hinting("to try a backup while the region lives, add --rehearse")
+	case !office.Exists(c.Backup):
+		return failure.Usagef("there is no backup at %s", c.Backup)
 	case c.Home != "":
 		err = c.onMachine(s)
 	default:
@@ -78,7 +80,7 @@ func (c recoverRegionCommand) Run(s *session) error {
 	}
 	if needed, waits := errors.AsType[need](err); waits {
 		s.reportNeed(needed)
-		return exitStatus(exitNotNow)
+		return exitStatus(failure.NotNow)
 	}
 	return err
 }

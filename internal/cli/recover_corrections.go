@@ -10,6 +10,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
@@ -23,20 +26,20 @@ func (r *recoverer) finish() error {
 		return err
 	}
 	if !r.isFollowed() {
-		fmt.Fprintln(r.stderr, `No follower has a copy of the new lineage. Start the follower. If it is refused, run "islandline backup allow" again.`)
+		fmt.Fprintln(r.Stderr, `No follower has a copy of the new lineage. Start the follower. If it is refused, run "islandline backup allow" again.`)
 	}
 	lacking, uncorrected := r.checkHistory(), r.correct(true)
 	if lacking != nil && uncorrected != nil {
-		fmt.Fprintln(r.stderr, "Also,", lacking)
+		fmt.Fprintln(r.Stderr, "Also,", lacking)
 	}
 	if err := cmp.Or(uncorrected, lacking); err != nil {
 		return err
 	}
-	var p page
-	p.line("%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.", r.by.region.Name)
-	p.line("If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.")
-	if len(r.charter.Regions) > 1 {
-		p.line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE": see "The recovery loop" in docs/recover.md.`)
+	var p describe.Page
+	p.Line("%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.", r.by.Region.Name)
+	p.Line("If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.")
+	if len(r.Charter.Regions) > 1 {
+		p.Line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE": see "The recovery loop" in docs/recover.md.`)
 	}
 	return r.report(fields{"stage": "done"}, "%s", &p)
 }
@@ -45,38 +48,38 @@ func (r *recoverer) finish() error {
 func (r *recoverer) offerCorrections() {
 	err := r.correct(false)
 	if needed, waits := errors.AsType[need](err); waits && needed.stage == "trustees" {
-		fmt.Fprintf(r.stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
+		fmt.Fprintf(r.Stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
 	} else if err != nil && !waits {
-		fmt.Fprintf(r.stderr, "The corrections cannot be worked out yet: %v\n", err)
-		if hint := failureOf(err).Hint; hint != "" {
-			fmt.Fprintln(r.stderr, "hint:", hint)
+		fmt.Fprintf(r.Stderr, "The corrections cannot be worked out yet: %v\n", err)
+		if hint := failure.Of(err).Hint; hint != "" {
+			fmt.Fprintln(r.Stderr, "hint:", hint)
 		}
 	}
 }
 
 // correct submits the drafts that have been signed, and then works out another round.
 func (r *recoverer) correct(reopened bool) error {
-	if len(r.charter.Regions) == 1 {
+	if len(r.Charter.Regions) == 1 {
 		return nil
 	}
-	if err := r.checkCorrectable(r.by.region); err != nil {
+	if err := r.checkCorrectable(r.by.Region); err != nil {
 		return err
 	}
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
 	round := correctionsCommand{
-		In: r.by.region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason,
-		fenced: !reopened, drafting: r.noteRulings, booked: r.folder.bookedRulings(), ending: r.checkCollected,
+		In: r.by.Region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason,
+		fenced: !reopened, drafting: r.noteRulings, booked: r.folder.BookedRulings(), ending: r.checkCollected,
 	}
 	for number := 1; round.Out == ""; number++ {
-		if name := fmt.Sprint("corrections-", number); r.folder.glob(name+".*") == nil {
-			round.Out = r.folder.path("%s", name)
+		if name := fmt.Sprint("corrections-", number); r.folder.Glob(name+".*") == nil {
+			round.Out = r.folder.Path("%s", name)
 		}
 	}
 	var given []charter.RegionID
-	for _, peer := range r.peersOf(r.by.region.ID) {
-		if path := r.folder.path("%s.confirmation", r.regionName(peer)); exists(path) {
+	for _, peer := range r.PeersOf(r.by.Region.ID) {
+		if path := r.folder.Path("%s.confirmation", r.RegionName(peer)); office.Exists(path) {
 			given, round.Files = append(given, peer), append(round.Files, path)
 		}
 	}
@@ -92,16 +95,16 @@ func (r *recoverer) correct(reopened bool) error {
 // checkCollected needs every visitor's debt to be paid, since only her home's books show whether it can collect one.
 // A closed purse's is only named, since it can be neither forgiven nor repaid by a load.
 func (r *recoverer) checkCollected(round *recovery.Draft) error {
-	var p page
+	var p describe.Page
 	waits := false
 	for _, debt := range round.Uncollected {
 		if debt.Closed {
-			fmt.Fprintf(r.stderr, "%s is closed, and still owes %s. Have the operator of %s run \"islandline corrections %[3]s -o FILE\". This region bears what that does not collect.\n",
-				r.charter.FormatAddress(debt.Purse), r.money(debt.Amount), r.regionName(debt.Home))
+			fmt.Fprintf(r.Stderr, "%s is closed, and still owes %s. Have the operator of %s run \"islandline corrections %[3]s -o FILE\". This region bears what that does not collect.\n",
+				r.Charter.FormatAddress(debt.Purse), r.Money(debt.Amount), r.RegionName(debt.Home))
 			continue
 		}
 		waits = true
-		p.line(`  %s owes %s: have the operator of %s run "islandline corrections %[3]s -o FILE".`, r.charter.FormatAddress(debt.Purse), r.money(debt.Amount), r.regionName(debt.Home))
+		p.Line(`  %s owes %s: have the operator of %s run "islandline corrections %[3]s -o FILE".`, r.Charter.FormatAddress(debt.Purse), r.Money(debt.Amount), r.RegionName(debt.Home))
 	}
 	if !waits {
 		return nil
@@ -114,7 +117,7 @@ func (r *recoverer) checkCollected(round *recovery.Draft) error {
 func (r *recoverer) submitCorrections() error {
 	for _, path := range r.correctionsInTurn() {
 		if r.isVoid(path) {
-			fmt.Fprintf(r.stderr, "%s was drafted before the region's last restart, and can no longer be booked. It is set aside.\n", path)
+			fmt.Fprintf(r.Stderr, "%s was drafted before the region's last restart, and can no longer be booked. It is set aside.\n", path)
 			if err := durable.Rename(durable.Local, path, path+".void"); err != nil {
 				return err
 			}
@@ -122,7 +125,7 @@ func (r *recoverer) submitCorrections() error {
 		}
 		signed, err := r.readSignedBundle(path, r.checkDraftedRulings)
 		if err == nil {
-			err = r.submitDraft(path, signed.order)
+			err = r.submitDraft(path, signed.Order)
 		}
 		if err == nil {
 			err = r.report(fields{"stage": "corrected", "file": path}, "The corrections in %s are booked.", path)
@@ -140,14 +143,14 @@ func (r *recoverer) submitCorrections() error {
 // isVoid reports whether a draft is of an earlier generation. If it was booked in time, the next round finds that in the books.
 func (r *recoverer) isVoid(path string) bool {
 	text, _ := home.ReadDocument(path)
-	draft, err := decodeOrder(text)
-	return err == nil && draft.Generation < r.by.region.Generation
+	draft, err := office.DecodeOrder(text)
+	return err == nil && draft.Generation < r.by.Region.Generation
 }
 
 var unanswered = regexp.MustCompile(`^corrections-\d+(\.\d+)?$`)
 
 func (r *recoverer) correctionsInTurn() []string {
-	paths := slices.DeleteFunc(r.folder.glob("corrections-*"), func(path string) bool { return !unanswered.MatchString(filepath.Base(path)) })
+	paths := slices.DeleteFunc(r.folder.Glob("corrections-*"), func(path string) bool { return !unanswered.MatchString(filepath.Base(path)) })
 	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
 	return paths
 }

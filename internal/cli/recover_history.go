@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
@@ -19,7 +20,7 @@ func (r *recoverer) hasHistoryToSend() bool {
 		return best.LackedCount() > 0
 	}
 	return slices.ContainsFunc(r.history.Volumes, func(label volume.Label) bool {
-		return r.canSend(label.Number) && lacksVolume(best.Status, label.Number)
+		return r.canSend(label.Number) && recover.LacksVolume(best.Status, label.Number)
 	})
 }
 
@@ -33,14 +34,14 @@ const historyTurn = 2 * time.Second
 // sendHistory only mentions a volume that fails, since no other step needs it. checkHistory has the last word.
 func (r *recoverer) sendHistory() (err error) {
 	if r.history == nil {
-		fmt.Fprintln(r.stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
+		fmt.Fprintln(r.Stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
 		if r.history, err = r.flags.Key.newest(r.session, r.flags.Backup); err != nil {
 			return err
 		}
 	}
 	var tried []uint64
 	until := time.Now().Add(historyTurn)
-	_, _, err = r.refill(r.by, r.history, func(number uint64) bool {
+	_, _, err = r.refiller.Refill(r.by, r.history, func(number uint64) bool {
 		wanted := time.Now().Before(until) && r.canSend(number)
 		if wanted {
 			tried = append(tried, number)
@@ -51,7 +52,7 @@ func (r *recoverer) sendHistory() (err error) {
 		return err
 	}
 	r.triedVolumes = append(r.triedVolumes, tried...)
-	fmt.Fprintf(r.stderr, "Not all of the history could be sent: %v\n", err)
+	fmt.Fprintf(r.Stderr, "Not all of the history could be sent: %v\n", err)
 	return nil
 }
 

@@ -14,19 +14,24 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/recover"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // onMachine takes one node from a home with no data to a restored one that can be started.
 func (c recoverRegionCommand) onMachine(s *session) error {
 	if len(c.Cap) > 0 || !reflect.ValueOf(c.Rulings).IsZero() {
-		return usagef("a machine can do nothing with --cap, --waive and the like").hinting("give them in the office, with no --home or ISLANDLINE_HOME")
+		return failure.Usagef("a machine can do nothing with --cap, --waive and the like").Hinting("give them in the office, with no --home or ISLANDLINE_HOME")
 	}
 	if err := s.checkSiblings(c.Backup, nil); err != nil {
 		return err
 	}
-	folder := recoveryFolder(c.Folder)
-	papers, err := home.ReadPapers(folder.path("charter"))
+	folder := recover.Folder(c.Folder)
+	papers, err := home.ReadPapers(folder.Path("charter"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return needf("office", "run this in the office first, with an operator's key and no ISLANDLINE_HOME. That puts the charter in %s.", c.Folder)
 	} else if err != nil {
@@ -48,52 +53,52 @@ func (c recoverRegionCommand) onMachine(s *session) error {
 
 // join gives a home the folder's charter. A new one first needs the trustees and the secretary.
 func (c recoverRegionCommand) join(h *home.Home, papers *home.Papers) error {
-	folder, id := recoveryFolder(c.Folder), h.Config.Node
+	folder, id := recover.Folder(c.Folder), h.Config.Node
 	region := papers.Current.RegionNamed(h.Config.Region)
 	if region == nil {
-		return failf("the charter in %s has no region %s", c.Folder, h.Config.Region)
+		return failure.Newf("the charter in %s has no region %s", c.Folder, h.Config.Region)
 	}
-	if papers.Current.LastEntry(region.ID, id) == nil && !exists(h.CharterFile()) {
+	if papers.Current.LastEntry(region.ID, id) == nil && !office.Exists(h.CharterFile()) {
 		return c.offerCard(h, region)
 	}
 	if region.Node(c.Replaces) != nil {
-		return usagef("the charter already names node %d, and not in the place of node %d", id, c.Replaces).hinting("--replaces goes with a new home, until the trustees have signed for it")
+		return failure.Usagef("the charter already names node %d, and not in the place of node %d", id, c.Replaces).Hinting("--replaces goes with a new home, until the trustees have signed for it")
 	}
 	path := h.CertificateFile()
-	if !exists(path) {
-		path = folder.path("%s/%d.crt", region.Name, id)
+	if !office.Exists(path) {
+		path = folder.Path("%s/%d.crt", region.Name, id)
 	}
 	certificate, err := durable.ReadFile(path)
 	if err != nil {
-		return failf("this node has no certificate: %v", err).hinting(`the secretary makes one with "islandline init certificate"`)
+		return failure.Newf("this node has no certificate: %v", err).Hinting(`the secretary makes one with "islandline init certificate"`)
 	}
 	if err := h.Join(papers, certificate); err != nil {
-		return failf("this home cannot be used: %v", err).
-			hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, id)
+		return failure.Newf("this home cannot be used: %v", err).
+			Hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, id)
 	}
 	// Founders must hold the same amendments, and no home gives one up. So the newest goes round.
 	held, err := h.Papers()
 	if err != nil || held.Current.Number <= papers.Current.Number {
 		return err
 	}
-	return held.Write(folder.path("charter"))
+	return held.Write(folder.Path("charter"))
 }
 
 func (c recoverRegionCommand) offerCard(h *home.Home, region *charter.Region) error {
-	folder, id := recoveryFolder(c.Folder), h.Config.Node
-	if c.Replaces != 0 || folder.notes()[id].Replaces == 0 {
+	folder, id := recover.Folder(c.Folder), h.Config.Node
+	if c.Replaces != 0 || folder.Notes()[id].Replaces == 0 {
 		if region.Node(c.Replaces) == nil {
-			return usagef("the charter does not name node %d of %s", id, region.Name).hinting("say which of its nodes this one takes the place of, with --replaces")
+			return failure.Usagef("the charter does not name node %d of %s", id, region.Name).Hinting("say which of its nodes this one takes the place of, with --replaces")
 		}
 		card, err := durable.ReadFile(h.CardFile())
 		if err == nil {
-			err = durable.MakeDir(durable.Local, folder.path("%s", region.Name), 0o755)
+			err = durable.MakeDir(durable.Local, folder.Path("%s", region.Name), 0o755)
 		}
 		if err == nil {
-			err = durable.WriteFile(folder.path("%s/%d.card", region.Name, id), card, 0o644)
+			err = durable.WriteFile(folder.Path("%s/%d.card", region.Name, id), card, 0o644)
 		}
 		if err == nil {
-			err = folder.writeNote(machineNote{Node: id, Replaces: c.Replaces})
+			err = folder.WriteNote(recover.MachineNote{Node: id, Replaces: c.Replaces})
 		}
 		if err != nil {
 			return err
@@ -103,7 +108,7 @@ func (c recoverRegionCommand) offerCard(h *home.Home, region *charter.Region) er
 }
 
 func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
-	_, config, err := nodeConfig(h, nil)
+	_, config, err := survey.NodeConfig(h, nil)
 	if err != nil {
 		return err
 	}
@@ -112,30 +117,30 @@ func (c recoverRegionCommand) restoreMachine(s *session, h *home.Home) error {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}
 	pin, _ := config.Pin() // A restore writes it anew.
-	folder := recoveryFolder(c.Folder)
-	note := folder.notes()[config.ID]
-	ours := config.Dir().HoldsLedger() && note.restored() && note.Founding.Share == pin.Founding.Share
-	if ours && !note.isOf(end, c.Without) {
-		fmt.Fprintf(s.stderr, "This node was restored with another backup or --without, to entry %d of lineage %v.\n", note.From.Index, note.From.ClusterID)
+	folder := recover.Folder(c.Folder)
+	note := folder.Notes()[config.ID]
+	ours := config.Dir().HoldsLedger() && note.Restored() && note.Founding.Share == pin.Founding.Share
+	if ours && !note.IsOf(end, c.Without) {
+		fmt.Fprintf(s.Stderr, "This node was restored with another backup or --without, to entry %d of lineage %v.\n", note.From.Index, note.From.ClusterID)
 	} else if ours && !pin.Unsettled() {
 		return s.reportHasRun(h, note, pin.ClusterID)
 	} else if ours && c.checkAgreed(h, note) == nil {
 		return s.reportRestored(note)
 	}
-	if running, err := s.regionRuns(h); err != nil {
+	if running, err := s.survey.RegionRuns(h); err != nil {
 		return err
 	} else if running {
-		return failf("%s is running, so nothing was restored", h.Config.Region).
-			hinting(`if those are its old machines, switch them off. To restore it afresh, stop every node. If it has been restored without this node, run "islandline init rejoin LINEAGE" here, and start it`)
+		return failure.Newf("%s is running, so nothing was restored", h.Config.Region).
+			Hinting(`if those are its old machines, switch them off. To restore it afresh, stop every node. If it has been restored without this node, run "islandline init rejoin LINEAGE" here, and start it`)
 	}
 	if err := c.makeRoom(s, config, pin.Founding.Restored && pin.Unsettled()); err != nil {
 		return err
 	}
-	note = machineNote{Node: config.ID, Backup: end}
+	note = recover.MachineNote{Node: config.ID, Backup: end}
 	if err := c.restoreInto(s, config, &note); err != nil {
 		return err
 	}
-	if err := errors.Join(folder.writeNote(note), c.checkAgreed(h, note)); err != nil {
+	if err := errors.Join(folder.WriteNote(note), c.checkAgreed(h, note)); err != nil {
 		return err
 	}
 	return s.reportRestored(note)
@@ -154,12 +159,12 @@ func (c recoverRegionCommand) makeRoom(s *session, config node.Config, unmet boo
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(s.stderr, "What this node held is now in %s.\n", aside)
+	fmt.Fprintf(s.Stderr, "What this node held is now in %s.\n", aside)
 	return nil
 }
 
 // restoreInto leaves a directory's history for the office to send, since members need none of it to pay.
-func (c recoverRegionCommand) restoreInto(s *session, config node.Config, note *machineNote) error {
+func (c recoverRegionCommand) restoreInto(s *session, config node.Config, note *recover.MachineNote) error {
 	base, err := c.Key.openBase(s, c.Backup, !c.historyComesLater())
 	if err != nil {
 		return err
@@ -184,18 +189,18 @@ func (c recoverRegionCommand) historyComesLater() bool {
 }
 
 // checkAgreed finds out now what the nodes would only wait for later.
-func (c recoverRegionCommand) checkAgreed(h *home.Home, own machineNote) error {
+func (c recoverRegionCommand) checkAgreed(h *home.Home, own recover.MachineNote) error {
 	papers, err := h.Papers()
 	if err != nil {
 		return err
 	}
 	region := papers.Current.RegionNamed(h.Config.Region)
-	if !own.founds(region) {
+	if !own.Founds(region) {
 		return errors.New("the charter now names other nodes")
 	}
 	var others []charter.NodeID
-	for id, note := range recoveryFolder(c.Folder).notes() {
-		if note.founds(region) && !own.leavesOut(id) && note.Founding.Origin != own.Founding.Origin {
+	for id, note := range recover.Folder(c.Folder).Notes() {
+		if note.Founds(region) && !own.LeavesOut(id) && note.Founding.Origin != own.Founding.Origin {
 			others = append(others, id)
 		}
 	}
@@ -207,8 +212,8 @@ func (c recoverRegionCommand) checkAgreed(h *home.Home, own machineNote) error {
 }
 
 // reportHasRun is for a node that has met the others since it was restored. Unless they still run, the region may have been lost again.
-func (s *session) reportHasRun(h *home.Home, note machineNote, lineage consensus.ClusterID) error {
-	if running, err := s.regionRuns(h); err != nil {
+func (s *session) reportHasRun(h *home.Home, note recover.MachineNote, lineage consensus.ClusterID) error {
+	if running, err := s.survey.RegionRuns(h); err != nil {
 		return err
 	} else if !running {
 		return needf("machines", "node %d has run since it was restored from this backup, in lineage %v, and may hold newer payments. Nothing was changed.\n"+
@@ -218,9 +223,9 @@ func (s *session) reportHasRun(h *home.Home, note machineNote, lineage consensus
 		"Node %d is restored, and has since joined lineage %v, which is running. Nothing was changed.\nNEXT: see that it runs, and then run this in the office.", note.Node, lineage)
 }
 
-func (s *session) reportRestored(note machineNote) error {
+func (s *session) reportRestored(note recover.MachineNote) error {
 	return s.report(fields{"stage": "restored", "node": note.Node, "backup": note.From},
 		"Node %d is restored to %s, from lineage %v. If there is a later backup, start no node, and use that.\n"+
 			"NEXT: start it, with \"systemctl enable --now islandline\". Do the same on the other machines, and then run this in the office.",
-		note.Node, when(charter.Time(note.From.Time)), note.From.ClusterID)
+		note.Node, describe.When(charter.Time(note.From.Time)), note.From.ClusterID)
 }

@@ -8,13 +8,16 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
 // rehearse restores one node in a scratch directory, exactly as a machine would, and then audits all of the backup.
 // It needs no secret but the backup's key, and opens no connection.
 func (c recoverRegionCommand) rehearse(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
 	region, err := c.regionOfBackup(s)
@@ -29,11 +32,11 @@ func (c recoverRegionCommand) rehearse(s *session) error {
 		return err
 	}
 	config := node.Config{
-		Charter: s.papers.Founding, Amendments: s.papers.Amendments, Region: region.ID, ID: region.Nodes[0].ID,
+		Charter: s.Papers.Founding, Amendments: s.Papers.Amendments, Region: region.ID, ID: region.Nodes[0].ID,
 		HomeDir: scratch, DataDir: filepath.Join(scratch, "data"),
 	}
 	c.FollowerLost = true // A nightly backup is rehearsed for that day.
-	var note machineNote
+	var note recover.MachineNote
 	began := time.Now()
 	err = c.restoreInto(s, config, &note)
 	took := time.Since(began)
@@ -45,7 +48,7 @@ func (c recoverRegionCommand) rehearse(s *session) error {
 	}
 	return s.report(fields{"stage": "rehearsed", "region": region.Name, "backup": note.From, "restore_seconds": took.Seconds()},
 		"A node of %s was restored from it in %v on this machine. A recovery would forget all that came after %s. The living region was not touched.",
-		region.Name, took.Round(100*time.Millisecond), when(charter.Time(note.From.Time)))
+		region.Name, took.Round(100*time.Millisecond), describe.When(charter.Time(note.From.Time)))
 }
 
 func (c recoverRegionCommand) regionOfBackup(s *session) (*charter.Region, error) {
@@ -58,10 +61,10 @@ func (c recoverRegionCommand) regionOfBackup(s *session) (*charter.Region, error
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.Backup, err)
 	}
-	if region := s.charter.Region(info.Region); region != nil && info.Network == s.charter.Network {
+	if region := s.Charter.Region(info.Region); region != nil && info.Network == s.Charter.Network {
 		return region, nil
 	}
-	return nil, failf("%s is a backup of a network or region that your charter does not name", c.Backup)
+	return nil, failure.Newf("%s is a backup of a network or region that your charter does not name", c.Backup)
 }
 
 // checkHome only reads. A recovery needs the copies of the homes as much as the backup.
@@ -75,8 +78,8 @@ func (c recoverRegionCommand) checkHome(s *session, region *charter.Region) erro
 	}
 	named := region.Node(h.Config.Node)
 	if h.Config.Region != region.Name || named == nil || h.Keys.TLSSecret(named.TLSKey) == nil || h.Keys.CheckpointSecret(named.CheckpointKey) == nil {
-		return failf("%s lacks the keys that your charter names for a node of %s", c.Home, region.Name).hinting("back up that node's home again")
+		return failure.Newf("%s lacks the keys that your charter names for a node of %s", c.Home, region.Name).Hinting("back up that node's home again")
 	}
-	fmt.Fprintf(s.stderr, "%s holds the present keys of node %d.\n", c.Home, named.ID)
+	fmt.Fprintf(s.Stderr, "%s holds the present keys of node %d.\n", c.Home, named.ID)
 	return nil
 }

@@ -12,6 +12,11 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/recover"
+	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
@@ -20,27 +25,29 @@ const recoveryReason = "recovery from a backup"
 
 // liftFence returns nil if it has taken a step.
 func (r *recoverer) liftFence(fence client.Fence) error {
-	if fence.Generation > r.by.region.Generation {
+	if fence.Generation > r.by.Region.Generation {
 		return r.learnAmendments()
 	}
-	if r.flags.Old.Unaccounted && statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
+	if r.flags.Old.Unaccounted && describe.StatedDestroyed(r.Charter, r.by.Region.ID, fence.Number) {
 		return errStatedDestroyed()
 	}
-	bundleFor := func(generation uint32) string { return r.folder.path("reopen-%d-g%d", fence.Number, generation) }
-	generation := r.by.region.Generation
-	if fence.Generation == 0 && !r.restartedFor(fence) || fence.WaitSeconds > 0 && r.flags.Old.Destroyed && fence.Generation == generation || exists(bundleFor(generation+1)) {
+	bundleFor := func(generation uint32) string { return r.folder.Path("reopen-%d-g%d", fence.Number, generation) }
+	generation := r.by.Region.Generation
+	if fence.Generation == 0 && !r.restartedFor(fence) || fence.WaitSeconds > 0 && r.flags.Old.Destroyed && fence.Generation == generation || office.Exists(bundleFor(generation+1)) {
 		generation++
 	}
 	path := bundleFor(generation)
-	if !exists(path) {
+	if !office.Exists(path) {
 		return r.draftReopening(fence, generation, path)
 	}
-	signed, err := r.readSignedBundle(path, func(draft bundle) error { return cmp.Or(r.checkDraftedCaps(draft), r.checkDraftedOldMachines(draft)) })
+	signed, err := r.readSignedBundle(path, func(draft signing.Bundle) error {
+		return cmp.Or(r.checkDraftedCaps(draft), r.checkDraftedOldMachines(draft))
+	})
 	if err != nil {
 		return err
 	}
 	if fence.Generation < generation {
-		return r.restart(signed.amendments)
+		return r.restart(signed.Amendments)
 	}
 	if fence.WaitSeconds > 0 {
 		return needf("waiting", "%s\nThe old machines could still start and spend, so the region must run for about %v more. Then run this with --reopen.\n"+
@@ -49,10 +56,10 @@ func (r *recoverer) liftFence(fence client.Fence) error {
 	if !r.flags.Reopen {
 		return need{stage: "registrars", next: askRegistrars + "\nThen run this with --reopen.", lacksFlag: true}
 	}
-	if err := r.submitDraft(path, signed.order); err != nil {
+	if err := r.submitDraft(path, signed.Order); err != nil {
 		return err
 	}
-	return r.announce("reopened", "The fence is lifted, and members of %s can pay. Payments to and from each other region wait for its corrections.", r.by.region.Name)
+	return r.announce("reopened", "The fence is lifted, and members of %s can pay. Payments to and from each other region wait for its corrections.", r.by.Region.Name)
 }
 
 const askRegistrars = `have each registrar run "islandline resend", and ask members to open their wallets. The backup may have forgotten a revocation, freeze or recovery, and until that is given again a stolen key works.`
@@ -63,7 +70,7 @@ func roundUp(seconds int64) time.Duration {
 
 // restartedFor reports whether the office's charter has an amendment for a fence, though the region may not.
 func (r *recoverer) restartedFor(fence client.Fence) bool {
-	for restore := range r.charter.Restores(r.by.region.ID) {
+	for restore := range r.Charter.Restores(r.by.Region.ID) {
 		return restore.Fence == fence.Number
 	}
 	return false
@@ -75,47 +82,47 @@ func (r *recoverer) restart(amendments [][]byte) error {
 	if err := r.adopt(amendments...); err != nil {
 		return err
 	}
-	held, err := r.by.HeldCharter(r.patience())
+	held, err := r.by.HeldCharter(r.Patience())
 	if err != nil {
 		return err
 	}
-	for _, amendment := range r.papers.Amendments[min(held.Amendments, max(r.charter.Number, 1)-1):] {
-		if err := r.by.PostNotice(r.patience(), amendment); err != nil {
+	for _, amendment := range r.Papers.Amendments[min(held.Amendments, max(r.Charter.Number, 1)-1):] {
+		if err := r.by.PostNotice(r.Patience(), amendment); err != nil {
 			return err
 		}
 	}
-	if err := r.requestConfirmations(r.by.region.ID, true); err != nil {
+	if err := r.letters.RequestConfirmations(r.by.Region.ID, true); err != nil {
 		return err
 	}
-	return r.announce("restarted", "%s has the trustees' amendment, and its couriers will carry it on.", r.by.region.Name)
+	return r.announce("restarted", "%s has the trustees' amendment, and its couriers will carry it on.", r.by.Region.Name)
 }
 
 // draftReopening puts in one file all that the trustees must sign before members can pay.
 func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path string) error {
 	// A statement that came later would restart the region again, and void what had been drafted meanwhile.
-	if r.flags.Old == (oldMachinesFlags{}) && !statedDestroyed(r.charter, r.by.region.ID, fence.Number) {
-		return need{stage: "old_machines", next: askForOldMachines(r.charter, r.by.region.ID), lacksFlag: true}
+	if r.flags.Old == (oldMachinesFlags{}) && !describe.StatedDestroyed(r.Charter, r.by.Region.ID, fence.Number) {
+		return need{stage: "old_machines", next: signing.AskForOldMachines(r.Charter, r.by.Region.ID), lacksFlag: true}
 	}
 	var bundle []byte
-	amended := r.charter
-	if generation > r.by.region.Generation {
-		if err := r.learnAmendments(); err != nil || r.by.region.Generation >= generation {
+	amended := r.Charter
+	if generation > r.by.Region.Generation {
+		if err := r.learnAmendments(); err != nil || r.by.Region.Generation >= generation {
 			return err
 		}
-		entry := *r.by.region
+		entry := *r.by.Region
 		entry.Generation = generation
-		restart := r.charter.Next(charter.Amendment{Reason: recoveryReason, Region: &entry, Fence: fence.Number, Destroyed: r.flags.Old.Destroyed})
-		next, err := r.charter.Preview(restart)
+		restart := r.Charter.Next(charter.Amendment{Reason: recoveryReason, Region: &entry, Fence: fence.Number, Destroyed: r.flags.Old.Destroyed})
+		next, err := r.Charter.Preview(restart)
 		if err != nil {
 			return err
 		}
 		amended, bundle = next, restart.Draft()
 	}
 	lift := order.Reconcile{Fence: fence.Number, Reason: recoveryReason}
-	if err := cmp.Or(r.flags.Old.state(amended, r.by.region.ID, &lift), r.stateCaps(&lift, r.by.region, r.flags.Cap)); err != nil {
+	if err := cmp.Or(r.flags.Old.state(amended, r.by.Region.ID, &lift), r.stateCaps(&lift, r.by.Region, r.flags.Cap)); err != nil {
 		return err
 	}
-	unsigned, err := r.draftOrder(r.by.region.ID, lift)
+	unsigned, err := r.draftOrder(r.by.Region.ID, lift)
 	if err != nil {
 		return err
 	}
@@ -124,31 +131,31 @@ func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path s
 	if unsigned, err = later.With(); err != nil {
 		return err
 	}
-	return createDraft(path, append(bundle, encodeOrder(unsigned)...))
+	return createDraft(path, append(bundle, office.EncodeOrder(unsigned)...))
 }
 
 // readSignedBundle needs the trustees unless a quorum has signed the file. It refuses one that does not fit this run's inputs.
-func (r *recoverer) readSignedBundle(path string, fits func(bundle) error) (bundle, error) {
+func (r *recoverer) readSignedBundle(path string, fits func(signing.Bundle) error) (signing.Bundle, error) {
 	document, err := home.ReadDocument(path)
 	if err != nil {
-		return bundle{}, err
+		return signing.Bundle{}, err
 	}
-	read, err := parseBundle(document)
+	read, err := signing.ParseBundle(document)
 	if err == nil {
 		if err := fits(read); err != nil {
-			return read, failf("%s must not be signed or used: %v", path, err).hinting("delete it and every copy of it, and run this again")
+			return read, failure.Newf("%s must not be signed or used: %v", path, err).Hinting("delete it and every copy of it, and run this again")
 		}
 	}
-	signed := err == nil && (read.order == nil || len(read.order.Signers) >= r.charter.Trustees.Quorum)
-	amended, caveat := r.charter, ""
-	for _, document := range read.amendments {
+	signed := err == nil && (read.Order == nil || len(read.Order.Signers) >= r.Charter.Trustees.Quorum)
+	amended, caveat := r.Charter, ""
+	for _, document := range read.Amendments {
 		next, refused := amended.Amend(document)
 		amendment, _ := charter.ReadAmendment(document)
 		switch {
 		case refused == nil:
 			amended = next
 		case errors.Is(refused, charter.ErrAlreadyAmended):
-		case amendment.Number <= r.charter.Number:
+		case amendment.Number <= r.Charter.Number:
 			err = errors.New("another amendment has taken its number")
 		default:
 			signed = false
@@ -158,10 +165,10 @@ func (r *recoverer) readSignedBundle(path string, fits func(bundle) error) (bund
 		}
 	}
 	if err != nil {
-		return read, failf("%s is of no use: %v", path, err).hinting("put back a sound copy, or delete it and run this again")
+		return read, failure.Newf("%s is of no use: %v", path, err).Hinting("put back a sound copy, or delete it and run this again")
 	} else if !signed {
 		return read, needf("trustees", "have %d trustees each run these, and bring the file back:\n  islandline charter --from %s\n  islandline sign %s%s",
-			r.charter.Trustees.Quorum, r.folder.path("charter"), path, caveat)
+			r.Charter.Trustees.Quorum, r.folder.Path("charter"), path, caveat)
 	}
 	return read, nil
 }
@@ -169,42 +176,42 @@ func (r *recoverer) readSignedBundle(path string, fits func(bundle) error) (bund
 // submitDraft renames a file whose order can never be carried out, so that the next run drafts another.
 func (r *recoverer) submitDraft(path string, signed *order.Signed) error {
 	if signed == nil {
-		return failf("%s has lost its order", path).hinting("put back a sound copy, or delete it and run this again")
+		return failure.Newf("%s has lost its order", path).Hinting("put back a sound copy, or delete it and run this again")
 	}
-	_, err := r.deliver(r.by.Client, signed, true)
+	_, err := r.outbox.Deliver(r.by.Client, signed, true)
 	if err == nil {
 		return nil
 	}
-	if failed := failureOf(err); failed.Answer == client.Refused || failed.Code == client.CodeBeforeRestore {
+	if failed := failure.Of(err); failed.Answer == client.Refused || failed.Code == client.CodeBeforeRestore {
 		failed.Message = fmt.Sprintf("%s: %s", path, failed.Message)
-		return errors.Join(failed.hinting("run this again, and it is drafted afresh"), durable.Rename(durable.Local, path, path+".refused"))
+		return errors.Join(failed.Hinting("run this again, and it is drafted afresh"), durable.Rename(durable.Local, path, path+".refused"))
 	}
 	return err
 }
 
 // nameNewNodes has the trustees put each new home in the place of a lost one. Those
 // nodes cannot meet until then, so this takes a signing of its own.
-func (r *recoverer) nameNewNodes(notes machineNotes) error {
+func (r *recoverer) nameNewNodes(notes recover.MachineNotes) error {
 	var numbers, uncertified []string
 	var drafts []byte
-	amended := r.charter
+	amended := r.Charter
 	for _, id := range slices.Sorted(maps.Keys(notes)) {
 		if notes[id].Replaces == 0 {
 			continue
 		}
-		stem := r.folder.path("%s/%d", r.by.region.Name, id)
-		if !exists(stem + ".crt") {
+		stem := r.folder.Path("%s/%d", r.by.Region.Name, id)
+		if !office.Exists(stem + ".crt") {
 			uncertified = append(uncertified, stem+".card")
 		}
-		if r.charter.LastEntry(r.by.region.ID, id) != nil {
+		if r.Charter.LastEntry(r.by.Region.ID, id) != nil {
 			continue
 		}
-		amendment, err := replacement(amended, r.by.region.ID, notes[id].Replaces, stem+".card")
+		amendment, err := replacement(amended, r.by.Region.ID, notes[id].Replaces, stem+".card")
 		if err == nil {
 			amended, err = amended.Preview(amendment)
 		}
 		if err != nil {
-			return failf("node %d cannot take the place of node %d: %v", id, notes[id].Replaces, err).hinting("run this again on its machine, with the right --replaces")
+			return failure.Newf("node %d cannot take the place of node %d: %v", id, notes[id].Replaces, err).Hinting("run this again on its machine, with the right --replaces")
 		}
 		numbers, drafts = append(numbers, fmt.Sprint(id)), append(drafts, amendment.Draft()...)
 	}
@@ -215,8 +222,8 @@ func (r *recoverer) nameNewNodes(notes machineNotes) error {
 	if len(numbers) == 0 {
 		return secretary
 	}
-	path := r.folder.path("new-nodes-%s", strings.Join(numbers, "-"))
-	if !exists(path) {
+	path := r.folder.Path("new-nodes-%s", strings.Join(numbers, "-"))
+	if !office.Exists(path) {
 		if err := createDraft(path, drafts); err != nil {
 			return err
 		}
@@ -227,7 +234,7 @@ func (r *recoverer) nameNewNodes(notes machineNotes) error {
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(r.adopt(signed.amendments...), secretary)
+	return cmp.Or(r.adopt(signed.Amendments...), secretary)
 }
 
 func replacement(held *charter.Charter, region charter.RegionID, leaver charter.NodeID, cardPath string) (charter.Amendment, error) {

@@ -6,6 +6,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -24,39 +27,39 @@ type receivedFlag struct {
 
 // check lets an id pass alone only if it has been decided, or is saved here with its line's time.
 // Any other may be a retry from another machine, of a refund that never arrived.
-func (f receivedFlag) check(s *session, by *actor, id *order.ID, payment client.Line) error {
+func (f receivedFlag) check(s *session, by *keyring.Actor, id *order.ID, payment client.Line) error {
 	if f.Received == payment.Time || f.Received == 0 && id == nil {
 		return nil
 	}
 	if id != nil {
-		if s.readOutbox().under(&order.Signed{Order: order.Order{Region: by.region.ID, Account: by.account, ID: *id}}) != nil {
+		if s.outbox.Read().Under(&order.Signed{Order: order.Order{Region: by.Region.ID, Account: by.AccountID, ID: *id}}) != nil {
 			return nil
 		}
-		if isRetry, err := s.isDecided(by, *id); isRetry || err != nil {
+		if isRetry, err := s.outbox.IsDecided(by, *id); isRetry || err != nil {
 			return err
 		}
 	}
-	found := fmt.Sprintf("line %s is %s from %s, at %s", payment.Cursor(), s.money(payment.Amount), s.otherParty(payment), when(payment.Time))
+	found := fmt.Sprintf("line %s is %s from %s, at %s", payment.Cursor(), s.Money(payment.Amount), s.describe.OtherParty(payment), describe.When(payment.Time))
 	if f.Received != 0 {
-		return usagef("%s, which is not the time that --received gives. Nothing was sent.", found).
-			hinting(`a rollback or a new purse has numbered the lines afresh. Pay the money back with "islandline pay"`)
+		return failure.Usagef("%s, which is not the time that --received gives. Nothing was sent.", found).
+			Hinting(`a rollback or a new purse has numbered the lines afresh. Pay the money back with "islandline pay"`)
 	}
-	return usagef("no refund is known under that id, and a line's number can pass to another payment. Now %s. Nothing was sent.", found).
-		hinting("if that is the payment, add --received %d", payment.Time)
+	return failure.Usagef("no refund is known under that id, and a line's number can pass to another payment. Now %s. Nothing was sent.", found).
+		Hinting("if that is the payment, add --received %d", payment.Time)
 }
 
-func (c refundCommand) Run(s *session, member *actor) error {
+func (c refundCommand) Run(s *session, member *keyring.Actor) error {
 	payee, err := s.firstGiver(member, c.Spend.Order.ID)
 	if err != nil {
 		return err
 	}
 	query := client.HistoryQuery{Before: c.Line.Seq + 1, History: c.Line.History, NewestFirst: true, Limit: 1}
-	found, err := member.History(s.patience(), payee.account, query)
+	found, err := member.History(s.Patience(), payee.AccountID, query)
 	if err != nil {
 		return err
 	}
 	if len(found.Lines) == 0 || found.Lines[0].Seq != c.Line.Seq || found.Lines[0].Amount <= 0 {
-		return usagef("line %s of the history is not a payment received", c.Line).hinting(`"islandline history" numbers the lines`)
+		return failure.Usagef("line %s of the history is not a payment received", c.Line).Hinting(`"islandline history" numbers the lines`)
 	}
 	payment := found.Lines[0]
 	if err := c.Named.check(s, member, c.Spend.Order.ID, payment); err != nil {
@@ -64,7 +67,7 @@ func (c refundCommand) Run(s *session, member *actor) error {
 	}
 	refund := order.Refund{Posting: c.Line.Seq, Amount: payment.Amount, Memo: c.Memo}
 	if c.Amount != "" {
-		if refund.Amount, err = s.parseAmount(c.Amount); err != nil {
+		if refund.Amount, err = s.ParseAmount(c.Amount); err != nil {
 			return err
 		}
 	}
@@ -74,12 +77,12 @@ func (c refundCommand) Run(s *session, member *actor) error {
 	if refund.Level() < charter.Level3 { // A new purse would refund its own line of that number.
 		member = payee
 	}
-	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.money(refund.Amount), s.otherParty(payment))
+	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.Money(refund.Amount), s.describe.OtherParty(payment))
 }
 
 // dateForRefund returns a payment's time if the region is of a level to check it, and otherwise zero.
-func (s *session) dateForRefund(payee *actor, payment *client.Line) (charter.Time, error) {
-	status, err := payee.Status(s.patience())
+func (s *session) dateForRefund(payee *keyring.Actor, payment *client.Line) (charter.Time, error) {
+	status, err := payee.Status(s.Patience())
 	if err != nil || status.Level < charter.Level3 {
 		return 0, err
 	}
@@ -88,35 +91,35 @@ func (s *session) dateForRefund(payee *actor, payment *client.Line) (charter.Tim
 
 // firstGiver returns the actor for the account that has paid under an id, in whose history a retry's line is numbered.
 // That is the given one, unless it is a purse and one that it has replaced did so.
-func (s *session) firstGiver(by *actor, id *order.ID) (*actor, error) {
+func (s *session) firstGiver(by *keyring.Actor, id *order.ID) (*keyring.Actor, error) {
 	if id == nil {
 		return by, nil
 	}
-	if account, err := by.Account(s.patience(), by.account); err != nil || account.Home == "" {
+	if account, err := by.Account(s.Patience(), by.AccountID); err != nil || account.Home == "" {
 		return by, err
 	}
-	decided, err := by.Order(s.patience(), by.account, *id)
+	decided, err := by.Order(s.Patience(), by.AccountID, *id)
 	if client.CodeOf(err) == client.CodeNotFound || decided.Refusal != "" {
 		return by, nil
 	} else if err != nil {
 		return nil, err
 	}
-	replaced, _, err := s.replacedPurses(by)
+	replaced, _, err := s.keys.ReplacedPurses(by)
 	if err != nil {
 		return nil, err
 	}
-	for _, purse := range append([]charter.AccountID{by.account}, replaced...) {
+	for _, purse := range append([]charter.AccountID{by.AccountID}, replaced...) {
 		query := client.HistoryQuery{From: decided.Time, Until: decided.Time + 1, Limit: client.MaxPage}
-		page, err := by.History(s.patience(), purse, query)
+		page, err := by.History(s.Patience(), purse, query)
 		if err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(page.Lines, func(line client.Line) bool { return line.Order == *id && line.Amount <= 0 }) {
 			giver := *by
-			giver.account = purse
+			giver.AccountID = purse
 			return &giver, nil
 		}
 	}
-	return nil, unknownf("an order was applied under that id at %s, and no history that this key may read shows whom it paid. Nothing new was sent.", when(decided.Time)).
-		hinting("if the purse has been replaced, ask with a key that the old one had")
+	return nil, failure.Unknownf("an order was applied under that id at %s, and no history that this key may read shows whom it paid. Nothing new was sent.", describe.When(decided.Time)).
+		Hinting("if the purse has been replaced, ask with a key that the old one had")
 }

@@ -6,6 +6,8 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
 type initRejoinCommand struct {
@@ -18,7 +20,7 @@ func (c initRejoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	answers, err := s.askRegionOf(h)
+	answers, err := s.survey.AskRegionOf(h)
 	if err != nil {
 		return err
 	}
@@ -32,18 +34,18 @@ func (c initRejoinCommand) Run(s *session) error {
 	}
 	for _, answer := range answers {
 		if answer.Ready && answer.Lineage != lineage.String() {
-			return failf("%s is running as lineage %s, so nothing was changed", h.Config.Region, answer.Lineage).
-				hinting("give that lineage, or first stop the nodes that have it: " + whichLineage)
+			return failure.Newf("%s is running as lineage %s, so nothing was changed", h.Config.Region, answer.Lineage).
+				Hinting("give that lineage, or first stop the nodes that have it: " + survey.WhichLineage)
 		}
 	}
 	// A region that is down may be waiting for this very disk, and an empty node is no help to it.
-	running := slices.ContainsFunc(answers, func(node nodeAnswer) bool { return node.Ready })
+	running := slices.ContainsFunc(answers, func(node survey.NodeAnswer) bool { return node.Ready })
 	aside, err := node.Rejoin(config, lineage, running)
 	if node.Foreign(err) {
-		return failf("%v. %s is not answering and may need this disk, so nothing was changed", err, h.Config.Region).
-			hinting("check the lineage, and that each disk is in its own machine. Otherwise run this again once the region is up")
+		return failure.Newf("%v. %s is not answering and may need this disk, so nothing was changed", err, h.Config.Region).
+			Hinting("check the lineage, and that each disk is in its own machine. Otherwise run this again once the region is up")
 	} else if err != nil {
-		return failf("nothing was changed: %v", err)
+		return failure.Newf("nothing was changed: %v", err)
 	}
 	return s.report(fields{"lineage": lineage, "set_aside": aside},
 		"This node's lineage is %v. Set aside: %s.\nStart it, and it catches up from the others before it votes or answers.",
@@ -55,6 +57,6 @@ func explainForeign(err error) error {
 	if !node.Foreign(err) {
 		return err
 	}
-	return failf("%v. It was left as it is", err).
-		hinting(`put this node's own disk back, or run "islandline init rejoin LINEAGE" with the lineage that "islandline status" shows`)
+	return failure.Newf("%v. It was left as it is", err).
+		Hinting(`put this node's own disk back, or run "islandline init rejoin LINEAGE" with the lineage that "islandline status" shows`)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -25,39 +26,32 @@ func (f replacesFlag) fillDraft(s *session, region charter.RegionID, body order.
 	}
 	filled, err := s.askReplacing(region, body)
 	if err != nil {
-		fmt.Fprintf(s.stderr, "islandline: %s did not say which order this replaces, so the draft is good only if it is the first of its kind.\n"+
-			"hint: otherwise draft it with --replaces and the digest of the last. Asking about an account takes a registrar's key\n", s.regionName(region))
+		fmt.Fprintf(s.Stderr, "islandline: %s did not say which order this replaces, so the draft is good only if it is the first of its kind.\n"+
+			"hint: otherwise draft it with --replaces and the digest of the last. Asking about an account takes a registrar's key\n", s.RegionName(region))
 		return body
 	}
 	return filled
 }
 
 func (s *session) askReplacing(region charter.RegionID, body order.Body) (order.Body, error) {
-	connected, err := s.connect(region)
+	connected, err := s.Connect(region)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := s.candidates()
+	keys, err := s.keys.Candidates()
 	if err != nil {
 		return nil, err
 	}
 	for _, key := range keys {
-		if slices.Contains(s.charter.Region(region).Registrars, key.Public()) {
-			if key, err = s.unlock(key); err != nil {
+		if slices.Contains(s.Charter.Region(region).Registrars, key.Public()) {
+			if key, err = s.keys.Unlock(key); err != nil {
 				return nil, err
 			}
 			connected = connected.As(key.Secret)
 			break
 		}
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, draftPatience)
+	ctx, cancel := context.WithTimeout(s.Ctx, office.DraftPatience)
 	defer cancel()
 	return connected.Replacing(ctx, body)
-}
-
-func describeReplaces(last order.ID) string {
-	if last == (order.ID{}) {
-		return "\nIt is refused unless it is the first such order."
-	}
-	return fmt.Sprintf("\nIt replaces the order with digest %s, and is refused unless that is the last such order.", last)
 }

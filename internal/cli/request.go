@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
 )
@@ -20,26 +21,26 @@ type requestCommand struct {
 }
 
 func (c requestCommand) Run(s *session) error {
-	member, err := s.member()
+	member, err := s.keys.Member()
 	if err != nil {
 		return err
 	}
-	asked := sale.Sale{To: charter.Address{Region: member.region.ID, Account: member.account}, Reference: sale.NewReference()}
+	asked := sale.Sale{To: charter.Address{Region: member.Region.ID, Account: member.AccountID}, Reference: sale.NewReference()}
 	if c.Sale != nil {
 		asked.Reference = *c.Sale
 	}
-	if asked.Amount, err = s.parseAmount(c.Amount); err != nil {
+	if asked.Amount, err = s.ParseAmount(c.Amount); err != nil {
 		return err
 	} else if asked.Amount <= 0 {
-		return usagef("a sale is for more than zero")
+		return failure.Usagef("a sale is for more than zero")
 	}
 	item := strings.TrimSpace(c.For)
 	if len(asked.Memo(item)) > order.MaxMemoBytes || !utf8.ValidString(item) || strings.ContainsFunc(item, unicode.IsControl) {
-		return usagef("--for is one line of at most %d bytes", order.MaxMemoBytes-len(" "+asked.Memo("")))
+		return failure.Usagef("--for is one line of at most %d bytes", order.MaxMemoBytes-len(" "+asked.Memo("")))
 	}
-	_, port, _ := net.SplitHostPort(member.region.Nodes[0].API)
-	link := asked.Link(s.charter, cmp.Or(c.Wallet, "https://"+net.JoinHostPort(member.region.Hostname, port)+"/wallet"), item)
-	code := asked.Code(s.charter)
+	_, port, _ := net.SplitHostPort(member.Region.Nodes[0].API)
+	link := asked.Link(s.Charter, cmp.Or(c.Wallet, "https://"+net.JoinHostPort(member.Region.Hostname, port)+"/wallet"), item)
+	code := asked.Code(s.Charter)
 	return s.report(fields{"sale": asked.Reference.String(), "amount": asked.Amount, "link": link, "code": code},
-		"Sale %s asks for %s. The buyer opens\n\n  %s\n\nor types the amount and %s", asked.Reference, s.money(asked.Amount), link, code)
+		"Sale %s asks for %s. The buyer opens\n\n  %s\n\nor types the amount and %s", asked.Reference, s.Money(asked.Amount), link, code)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
@@ -43,7 +44,7 @@ func (f rulingFlags) read() (*rulings, error) {
 		}
 		for _, name := range names {
 			if other, twice := named[name]; twice && other != answer {
-				return nil, usagef("%q is given to both --%s and --%s", name, min(answer, other), max(answer, other))
+				return nil, failure.Usagef("%q is given to both --%s and --%s", name, min(answer, other), max(answer, other))
 			}
 			named[name] = answer
 		}
@@ -82,7 +83,7 @@ func expandNames(given []string) (names []string, err error) {
 		}
 		listed, err := home.ReadDocument(path)
 		if err != nil {
-			return nil, usagef("%v", err)
+			return nil, failure.Usagef("%v", err)
 		}
 		names = append(names, strings.Fields(strings.ToLower(string(listed)))...)
 	}
@@ -110,6 +111,6 @@ func (r *rulings) checkUsed() error {
 		return nil
 	}
 	name := slices.Min(slices.Collect(maps.Keys(r.unused)))
-	return usagef("this round has nothing named %q to %s, so nothing was drafted", name, r.unused[name]).
-		hinting("a name ends once it is booked, and changes with its amount: run this without that name to see what is left")
+	return failure.Usagef("this round has nothing named %q to %s, so nothing was drafted", name, r.unused[name]).
+		Hinting("a name ends once it is booked, and changes with its amount: run this without that name to see what is left")
 }

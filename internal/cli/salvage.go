@@ -9,6 +9,8 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -56,11 +58,11 @@ func (c salvageBackupCommand) Run(s *session) error {
 		return err
 	})
 	if node.Foreign(err) {
-		return failf("no backup was made: %v", err).
-			hinting(`if the disk is this node's own, stop the region and run "islandline init rejoin LINEAGE" with the disk's lineage`)
+		return failure.Newf("no backup was made: %v", err).
+			Hinting(`if the disk is this node's own, stop the region and run "islandline init rejoin LINEAGE" with the disk's lineage`)
 	} else if errors.Is(err, store.ErrCorrupt) || errors.Is(err, node.ErrNoLedger) {
-		return failf("no backup was made: %v", err).
-			hinting(`a log may still hold the newest payments: on a copy of this disk, run "islandline backup restore BACKUP --with-log" with the nightly backup, and salvage that`)
+		return failure.Newf("no backup was made: %v", err).
+			Hinting(`a log may still hold the newest payments: on a copy of this disk, run "islandline backup restore BACKUP --with-log" with the nightly backup, and salvage that`)
 	} else if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
@@ -68,24 +70,24 @@ func (c salvageBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	var p page
-	p.line("%s", made.describe(c.File, h.Config.Region))
+	var p describe.Page
+	p.Line("%s", made.describe(c.File, h.Config.Region))
 	if replayed.Unconfirmed > 0 {
 		fate := "it holds them"
 		if c.CommittedOnly {
 			fate = "they are left out"
 		}
-		p.line("Entries at the end of the log that the node did not know to be committed: %d; %s.", replayed.Unconfirmed, fate)
+		p.Line("Entries at the end of the log that the node did not know to be committed: %d; %s.", replayed.Unconfirmed, fate)
 	}
 	if c.StoreOnly {
-		p.line("It lacks the payments that are in the log alone, so it is only for \"backup restore --with-log\".")
+		p.Line("It lacks the payments that are in the log alone, so it is only for \"backup restore --with-log\".")
 	}
 	if replayed.Incomplete {
-		p.line("WARNING: the node's log is damaged, missing, cut short or was still catching up, so the newest payments may be missing.")
+		p.Line("WARNING: the node's log is damaged, missing, cut short or was still catching up, so the newest payments may be missing.")
 	} else if replayed.Unproved {
-		p.line("WARNING: no mark proves that the log reaches the node's last write. If it has lost its end, so has this file: salvage the other disks too.")
+		p.Line("WARNING: no mark proves that the log reaches the node's last write. If it has lost its end, so has this file: salvage the other disks too.")
 	}
-	p.line("Of several backups of one lineage, restore the one with the highest term, and then the highest entry.")
+	p.Line("Of several backups of one lineage, restore the one with the highest term, and then the highest entry.")
 	result := made.fields(c.File, h.Config.Region)
 	result["unconfirmed"] = replayed.Unconfirmed
 	result["incomplete"] = replayed.Incomplete

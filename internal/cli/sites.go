@@ -8,6 +8,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
 type siteFlag struct {
@@ -17,7 +20,7 @@ type siteFlag struct {
 func (f siteFlag) parse() (string, error) {
 	site, err := home.ParseSite(f.Site)
 	if err != nil {
-		return "", usagef("--site: %v", err)
+		return "", failure.Usagef("--site: %v", err)
 	}
 	return site, nil
 }
@@ -37,7 +40,7 @@ func (f placementFlags) roll(s *session, level charter.Level) home.Roll {
 		hasFollower := region.Follower != charter.Key{}
 		if level < charter.GateFollowerCard {
 			if hasFollower {
-				fmt.Fprintf(s.stderr, "%s: the follower's key is left out, since the charter can name one only from level %d.\n", region.Name, charter.GateFollowerCard)
+				fmt.Fprintf(s.Stderr, "%s: the follower's key is left out, since the charter can name one only from level %d.\n", region.Name, charter.GateFollowerCard)
 			}
 			region.Follower, hasFollower = charter.Key{}, true
 		}
@@ -45,7 +48,7 @@ func (f placementFlags) roll(s *session, level charter.Level) home.Roll {
 			return err
 		}
 		for _, warning := range placement(sites).warnings("") {
-			fmt.Fprintf(s.stderr, "%s: %s\n", region.Name, warning)
+			fmt.Fprintf(s.Stderr, "%s: %s\n", region.Name, warning)
 		}
 		return nil
 	}
@@ -54,12 +57,12 @@ func (f placementFlags) roll(s *session, level charter.Level) home.Roll {
 
 func (f placementFlags) check(region string, sites placement, hasFollower bool, addFollower string) error {
 	if site := sites.majority(); site != "" && !f.AllowSiteMajority {
-		return usagef("%q holds nodes %v of %s, so losing that building would stop the region", site, sites[site], region).
-			hinting("place the nodes two, two and one, or else say --allow-site-majority")
+		return failure.Usagef("%q holds nodes %v of %s, so losing that building would stop the region", site, sites[site], region).
+			Hinting("place the nodes two, two and one, or else say --allow-site-majority")
 	}
 	if !hasFollower && !f.NoFollower {
-		return usagef("%s has no backup follower, so a fire would undo payments and revocations that it had confirmed", region).
-			hinting("give it a sixth machine and %s, or else say --no-follower", addFollower)
+		return failure.Usagef("%s has no backup follower, so a fire would undo payments and revocations that it had confirmed", region).
+			Hinting("give it a sixth machine and %s, or else say --no-follower", addFollower)
 	}
 	return nil
 }
@@ -92,7 +95,7 @@ func (p placement) warnings(followersSite string) (warnings []string) {
 }
 
 // describeSites goes by the nodes that answer in full. One of an older release names no site, and cannot be given one.
-func describeSites(p *page, nodes []nodeAnswer) {
+func describeSites(p *describe.Page, nodes []survey.NodeAnswer) {
 	placed, followersSite := placement{}, ""
 	for _, node := range nodes {
 		if node.Full && node.MaxLevel >= charter.Level2 {
@@ -104,13 +107,13 @@ func describeSites(p *page, nodes []nodeAnswer) {
 	}
 	for _, site := range slices.Sorted(maps.Keys(placed)) {
 		if site != "" {
-			p.line("  At %q: nodes %v.", site, placed[site])
+			p.Line("  At %q: nodes %v.", site, placed[site])
 		}
 	}
 	if followersSite != "" {
-		p.line("  At %q: the backup follower.", followersSite)
+		p.Line("  At %q: the backup follower.", followersSite)
 	}
 	for _, warning := range placed.warnings(followersSite) {
-		p.line("  %s", warning)
+		p.Line("  %s", warning)
 	}
 }

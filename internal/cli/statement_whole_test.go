@@ -13,6 +13,9 @@ import (
 
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/statement"
 )
 
 // statementFrom writes the statement of a region that gives one page, and declines to give the next.
@@ -38,10 +41,11 @@ func statementFrom(t *testing.T, format string, page client.HistoryPage) (text, 
 	}
 	defer region.Close()
 	var out, hints strings.Builder
-	s := &session{options: options{Timeout: time.Hour, JSON: format == "json"}, ctx: t.Context(), stdout: &out, stderr: &hints, charter: held}
-	member := &actor{Client: region, region: held.Region(1), account: 1}
+	s := newSession(&office.Office{Options: office.Options{Timeout: time.Hour}, Ctx: t.Context(), Stderr: &hints, Charter: held}, &out)
+	s.JSON = format == "json"
+	member := &keyring.Actor{Client: region, Region: held.Region(1), AccountID: 1}
 	err = statementCommand{Format: format}.write(s, member)
-	return out.String(), s.addressOf(member), err
+	return out.String(), s.keys.AddressOf(member), err
 }
 
 var pastedLine = client.Line{Seq: 1, Kind: client.KindReceived, Amount: 5, Balance: 5, Memo: "\u2068pasted\u2069"}
@@ -63,8 +67,8 @@ func TestAStatementNamesALineBeforeItTidiesTheMemo(t *testing.T) {
 }
 
 func TestAPageOfAStatementIsAsLongAsTheLineAllows(t *testing.T) {
-	for took, want := range map[time.Duration]int{0: client.MaxPage, 2 * time.Second: 500, 20 * time.Second: 50, time.Hour: leastPage} {
-		if got := nextPage(100, took, 40*time.Second); got != want {
+	for took, want := range map[time.Duration]int{0: client.MaxPage, 2 * time.Second: 500, 20 * time.Second: 50, time.Hour: statement.LeastPage} {
+		if got := statement.NextPage(100, took, 40*time.Second); got != want {
 			t.Errorf("after 100 lines in %v it asks for %d, want %d", took, got, want)
 		}
 	}

@@ -7,12 +7,14 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
 func describeCopying(progress client.Progress) string {
 	words := "is copying the ledger"
 	if progress.TotalBytes > 0 {
-		words += fmt.Sprintf(": %s of about %s", size(progress.Bytes), size(progress.TotalBytes))
+		words += fmt.Sprintf(": %s of about %s", describe.Size(progress.Bytes), describe.Size(progress.TotalBytes))
 	}
 	if progress.Trouble != "" {
 		words += " (" + progress.Trouble + ")"
@@ -21,7 +23,7 @@ func describeCopying(progress client.Progress) string {
 }
 
 // describeCopies says how many of the nodes that answered have each closed volume.
-func describeCopies(p *page, volumes uint64, nodes []nodeAnswer) {
+func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer) {
 	var runs []string
 	for first := uint64(1); first <= volumes; {
 		copies, last := copiesOf(first, nodes), first
@@ -39,7 +41,7 @@ func describeCopies(p *page, volumes uint64, nodes []nodeAnswer) {
 		first = last + 1
 	}
 	if len(runs) > 0 {
-		p.line("  Sound copies of history: %s.", strings.Join(runs, ", "))
+		p.Line("  Sound copies of history: %s.", strings.Join(runs, ", "))
 	}
 }
 
@@ -47,7 +49,7 @@ func amongVolumes(runs []client.Volumes, volume uint64) bool {
 	return slices.ContainsFunc(runs, func(run client.Volumes) bool { return run.First <= volume && volume <= run.Last })
 }
 
-func copiesOf(volume uint64, nodes []nodeAnswer) (copies int) {
+func copiesOf(volume uint64, nodes []survey.NodeAnswer) (copies int) {
 	for _, node := range nodes {
 		if volume <= node.Volumes && !amongVolumes(node.LackedVolumes, volume) {
 			copies++

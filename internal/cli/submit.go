@@ -9,6 +9,11 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/signing"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,16 +22,16 @@ type submitCommand struct {
 }
 
 func (c submitCommand) Run(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
 	document, err := readSigned(c.File)
 	switch {
 	case err != nil:
 		return err
-	case isBundle(document):
-		return usagef("%s holds several drafts of a recovery", c.File).hinting(`put it back in its folder, and "islandline recover" submits each in its turn`)
-	case isOrder(document):
+	case signing.IsBundle(document):
+		return failure.Usagef("%s holds several drafts of a recovery", c.File).Hinting(`put it back in its folder, and "islandline recover" submits each in its turn`)
+	case office.IsOrder(document):
 		return s.submitOrder(document)
 	case charter.IsAmendment(document):
 		return s.submitAmendment(document)
@@ -35,32 +40,32 @@ func (c submitCommand) Run(s *session) error {
 }
 
 func (s *session) submitOrder(document []byte) error {
-	signed, err := decodeOrder(document)
+	signed, err := office.DecodeOrder(document)
 	if err != nil {
 		return err
 	} else if len(signed.Signers) == 0 {
-		return usagef("nobody has signed that order").hinting(`each signer runs "islandline sign"`)
+		return failure.Usagef("nobody has signed that order").Hinting(`each signer runs "islandline sign"`)
 	}
-	region, err := s.connect(signed.Region)
+	region, err := s.Connect(signed.Region)
 	if err != nil {
 		return err
 	}
-	receipt, err := s.deliver(region, signed, true) // Anyone who has the file may have submitted it.
+	receipt, err := s.outbox.Deliver(region, signed, true) // Anyone who has the file may have submitted it.
 	if needs := s.quorumFor(signed.Body); err != nil && len(signed.Signers) < needs {
-		return failureOf(err).hinting(`it has %s and needs %d; each signer runs "islandline sign"`, count(uint64(len(signed.Signers)), "signature"), needs)
+		return failure.Of(err).Hinting(`it has %s and needs %d; each signer runs "islandline sign"`, describe.Count(uint64(len(signed.Signers)), "signature"), needs)
 	} else if err != nil {
 		return err
 	}
 	if receipt.Replayed {
-		return s.report(receipt, "%s\nThis was done at %s, and has not been done again.", s.describe(signed.Order), when(receipt.Time))
+		return s.report(receipt, "%s\nThis was done at %s, and has not been done again.", s.describe.Order(signed.Order), describe.When(receipt.Time))
 	}
-	return s.report(receipt, "%s\nDone.", s.describe(signed.Order))
+	return s.report(receipt, "%s\nDone.", s.describe.Order(signed.Order))
 }
 
 func (s *session) quorumFor(body order.Body) int {
 	switch {
 	case body.Kind() >= order.KindIssue:
-		return s.charter.Trustees.Quorum
+		return s.Charter.Trustees.Quorum
 	case order.NeedsSeveralRegistrars(body):
 		return order.RecoveryQuorum
 	}
@@ -73,43 +78,43 @@ func (s *session) submitAmendment(document []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.charter.Amend(document); err != nil && !errors.Is(err, charter.ErrAlreadyAmended) {
+	if _, err := s.Charter.Amend(document); err != nil && !errors.Is(err, charter.ErrAlreadyAmended) {
 		return fmt.Errorf("the amendment has no force: %w", err)
 	}
-	first, err := s.nearestRegion()
+	first, err := s.keys.NearestRegion()
 	if err != nil {
 		return err
 	}
-	if s.Region == "" && amendment.Region != nil && s.charter.Region(amendment.Region.ID) != nil {
-		first = s.charter.Region(amendment.Region.ID)
+	if s.Region == "" && amendment.Region != nil && s.Charter.Region(amendment.Region.ID) != nil {
+		first = s.Charter.Region(amendment.Region.ID)
 	}
-	region, err := s.connect(first.ID)
+	region, err := s.Connect(first.ID)
 	if err != nil {
 		return err
 	}
-	if err := region.PostNotice(s.patience(), document); err != nil {
-		return anotherWillDo(first, err)
+	if err := region.PostNotice(s.Patience(), document); err != nil {
+		return survey.AnotherWillDo(first, err)
 	}
-	if err := s.keepAmendments(document); err != nil {
+	if err := s.KeepAmendments(document); err != nil {
 		return err
 	}
 	if amendment.Region != nil && amendment.Region.ID != first.ID {
 		s.passOnStatement(amendment.Region.ID, region)
 	}
 	return s.report(fields{"amendment": amendment.Number, "region": first.Name},
-		"%s has applied amendment %d, and its couriers will carry it on. %s now includes it.", first.Name, amendment.Number, s.path("charter"))
+		"%s has applied amendment %d, and its couriers will carry it on. %s now includes it.", first.Name, amendment.Number, s.Path("charter"))
 }
 
 // passOnStatement does what a link or a drive would: it brings an amended region's newest statement
 // along with the amendment, since cargo under retired keys waits for it. If that region
 // is out of reach, or we hold no officer's key, its couriers bring one later.
 func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
-	officer := s.anyOfficer()
-	from, err := s.connect(amended)
+	officer := s.keys.AnyOfficer()
+	from, err := s.Connect(amended)
 	if err != nil || officer == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	ctx, cancel := context.WithTimeout(s.Ctx, 3*time.Second)
 	defer cancel()
 	notices, _ := from.As(officer).Notices(ctx)
 	for _, notice := range notices {
@@ -123,17 +128,17 @@ func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
 func (s *session) submitSlice(document []byte) error {
 	header, err := certificate.Peek(document)
 	if errors.Is(err, certificate.ErrOlderFormat) || errors.Is(err, certificate.ErrNewerFormat) {
-		return failf("%v", err)
+		return failure.Newf("%v", err)
 	}
 	if err != nil {
-		return usagef("that is not an order, an amendment, a certificate or a refusal: %v", err)
+		return failure.Usagef("that is not an order, an amendment, a certificate or a refusal: %v", err)
 	}
 	destination := header.Checkpoint.Stream.Destination
-	region, err := s.connect(destination)
+	region, err := s.Connect(destination)
 	if err != nil {
 		return err
 	}
-	delivery, err := region.HandIn(s.patience(), document)
+	delivery, err := region.HandIn(s.Patience(), document)
 	if err != nil {
 		return err
 	}
@@ -158,5 +163,5 @@ func (s *session) reportHandedIn(destination charter.RegionID, delivery client.D
 		client.Delivery
 		Repeated bool `json:"repeated,omitempty"`
 	}{delivery, delivery.Repeated}
-	return s.report(result, "%s %s.", s.regionName(destination), verdict)
+	return s.report(result, "%s %s.", s.RegionName(destination), verdict)
 }

@@ -6,17 +6,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sys/durable"
-	"kestrelsound.coop/islandline/order"
 )
-
-// checkText says why an order could not hold a memo or a name.
-func checkText(what, text string) error {
-	if err := order.CheckText(what, text); err != nil {
-		return usagef("%v", err)
-	}
-	return nil
-}
 
 // isBlank reports whether a text shows nothing.
 func isBlank(text string) bool {
@@ -30,14 +23,14 @@ func readSigned(path string) ([]byte, error) {
 		return nil, err
 	}
 	if len(content) == 0 {
-		return nil, usagef("%s is empty", path)
+		return nil, failure.Usagef("%s is empty", path)
 	}
 	document, err := home.DecodeDocument(content)
 	switch {
-	case err == nil && (isOrder(document) || charter.IsDocument(document) || charter.IsRelease(document)):
+	case err == nil && (office.IsOrder(document) || charter.IsDocument(document) || charter.IsRelease(document)):
 		return document, nil
-	case err != nil && (isOrder(content) || charter.IsDocument(content)):
-		return nil, usagef("%s: %v", path, err)
+	case err != nil && (office.IsOrder(content) || charter.IsDocument(content)):
+		return nil, failure.Usagef("%s: %v", path, err)
 	}
 	return content, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/internal/cli/demo"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 // The tour is a script of real commands. Each is shown and then run, and must
@@ -48,15 +49,15 @@ func (s *session) tour(running *demo.Demo) error {
 		fmt.Fprintf(s.stdout, "$ islandline %s\n", fill(step.command))
 		wanted := 0
 		if step.expect == wasReturned {
-			wanted = exitRefused
+			wanted = failure.Refused
 		}
 		var said strings.Builder
 		args := append(strings.Fields(fill(step.command)), "--dir", running.Network.Dir, "--timeout", "2m")
-		if status := run(s.ctx, args, io.MultiWriter(s.stdout, &said), s.stderr); status != wanted {
-			return failf("the tour stopped: that command exited with status %d", status)
+		if status := run(s.Ctx, args, io.MultiWriter(s.stdout, &said), s.Stderr); status != wanted {
+			return failure.Newf("the tour stopped: that command exited with status %d", status)
 		}
 		if !strings.Contains(said.String(), fill(step.expect)) {
-			return failf("the tour stopped: that command should have said %q", fill(step.expect))
+			return failure.Newf("the tour stopped: that command should have said %q", fill(step.expect))
 		}
 		if match := newExport.FindStringSubmatch(said.String()); match != nil {
 			exports = append(exports, fmt.Sprint("$", len(exports)/2+1), match[1])

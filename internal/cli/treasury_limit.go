@@ -1,9 +1,8 @@
 package cli
 
 import (
-	"fmt"
-
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
 // treasuryLimitFlag belongs to the commands that found a network, or switch it to level 2.
@@ -25,13 +24,9 @@ func (f treasuryLimitFlag) resolve(currency charter.Currency, inflowCap charter.
 func parseTreasuryLimit(currency charter.Currency, text string) (charter.Amount, error) {
 	limit, err := currency.Parse(text)
 	if err != nil {
-		return 0, usagef("--treasury-limit: %v", err)
+		return 0, failure.Usagef("--treasury-limit: %v", err)
 	} else if limit == 0 {
-		return 0, usagef("--treasury-limit must be more than 0").hinting("with %s, all spending takes two officers in effect", currency.Number(1))
+		return 0, failure.Usagef("--treasury-limit must be more than 0").Hinting("with %s, all spending takes two officers in effect", currency.Number(1))
 	}
 	return limit, nil
-}
-
-func describeTreasuryLimit(currency charter.Currency, limit charter.Amount) string {
-	return fmt.Sprintf("One officer alone may spend %s a day from a treasury. More takes a second treasurer or a registrar.", currency.Format(limit))
 }

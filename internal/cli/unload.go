@@ -1,6 +1,12 @@
 package cli
 
-import "kestrelsound.coop/islandline/cargo"
+import (
+	"kestrelsound.coop/islandline/cargo"
+
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+)
 
 type unloadCommand struct {
 	Drive driveArgument `embed:""`
@@ -11,7 +17,7 @@ func (unloadCommand) Help() string {
 }
 
 func (c unloadCommand) Run(s *session) error {
-	office, err := s.officer(operator)
+	officer, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
@@ -20,27 +26,27 @@ func (c unloadCommand) Run(s *session) error {
 		return err
 	}
 	if opened.Blank() {
-		return failf("%s", s.blank(opened, c.Drive))
+		return failure.Newf("%s", s.blank(opened, c.Drive))
 	}
 	progress, finish := s.progressBar("Unloading")
-	delivery, err := opened.Unload(s.ctx, office.region.ID, patientHarbour{office, s.Timeout}, progress)
+	delivery, err := opened.Unload(s.Ctx, officer.Region.ID, patientHarbour{officer, s.Timeout}, progress)
 	finish()
 	if err != nil {
 		return interrupted("unloading", err)
 	}
-	s.unloadLetters(opened, office)
+	s.letters.UnloadLetters(opened, officer)
 	result := struct {
 		cargo.Delivery
 		OwnDisk bool `json:"own_disk"`
-	}{delivery, s.onOwnDisk(c.Drive.Path)}
+	}{delivery, s.OnOwnDisk(c.Drive.Path)}
 	var warning string
 	if result.OwnDisk {
 		warning = notADrive(c.Drive.Path, "unload") + "\n"
 	}
 	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
-		return s.report(result, "%sThe drive holds no cargo for %s.", warning, office.region.Name)
+		return s.report(result, "%sThe drive holds no cargo for %s.", warning, officer.Region.Name)
 	}
-	s.report(result, "%sUnloaded %s at %s: %s", warning, size(delivery.Bytes), office.region.Name, describeDelivery(delivery))
+	s.report(result, "%sUnloaded %s at %s: %s", warning, describe.Size(delivery.Bytes), officer.Region.Name, describeDelivery(delivery))
 	if delivery.Skipped() > 0 {
 		return errFinding
 	}
@@ -48,20 +54,20 @@ func (c unloadCommand) Run(s *session) error {
 }
 
 func describeDelivery(d cargo.Delivery) string {
-	var p page
-	p.line("%d credited, %d refused, %d already here.", d.Credited, d.Refused, d.Duplicates)
+	var p describe.Page
+	p.Line("%d credited, %d refused, %d already here.", d.Credited, d.Refused, d.Duplicates)
 	if d.Duplicates > 0 {
-		p.line("If a node failed meanwhile, this unload may have brought some of those itself, in an attempt that got no answer.")
+		p.Line("If a node failed meanwhile, this unload may have brought some of those itself, in an attempt that got no answer.")
 	}
-	p.line("With them came %s and %s.", count(d.Controls, "control record"), count(d.Notices, "notice"))
+	p.Line("With them came %s and %s.", describe.Count(d.Controls, "control record"), describe.Count(d.Notices, "notice"))
 	if d.Relayed > 0 {
-		p.line("To be passed on to other regions: %s.", count(d.Relayed, "parcel"))
+		p.Line("To be passed on to other regions: %s.", describe.Count(d.Relayed, "parcel"))
 	}
 	if d.Waiting > 0 {
-		p.line("Waiting until the trustees raise the cap on inflow: %s.", count(d.Waiting, "export"))
+		p.Line("Waiting until the trustees raise the cap on inflow: %s.", describe.Count(d.Waiting, "export"))
 	}
 	if d.Skipped() > 0 {
-		p.line("Skipped %s. No money is lost: each region sends its cargo until it has arrived.", count(d.Skipped(), "piece"))
+		p.Line("Skipped %s. No money is lost: each region sends its cargo until it has arrived.", describe.Count(d.Skipped(), "piece"))
 	}
 	for _, skipped := range []struct {
 		pieces uint64
@@ -79,7 +85,7 @@ func describeDelivery(d cargo.Delivery) string {
 		{d.TooOld, "in an older format, which this version does not read; left on the drive"},
 	} {
 		if skipped.pieces > 0 {
-			p.line("  %d\t%s", skipped.pieces, skipped.why)
+			p.Line("  %d\t%s", skipped.pieces, skipped.why)
 		}
 	}
 	return p.String()

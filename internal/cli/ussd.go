@@ -18,6 +18,9 @@ import (
 	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type ussdCommand struct {
@@ -30,26 +33,26 @@ type ussdCommand struct {
 }
 
 func (u *ussdCommand) gateway(s *session) (*ussd.Gateway, error) {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return nil, err
 	}
 	regions := map[charter.RegionID]*client.Client{}
-	for _, region := range s.charter.Regions {
-		connected, err := s.connect(region.ID)
+	for _, region := range s.Charter.Regions {
+		connected, err := s.Connect(region.ID)
 		if err != nil {
 			return nil, err
 		}
 		regions[region.ID] = connected
 	}
 	gateway := &ussd.Gateway{
-		Dir: s.path("ussd"), Charter: s.charter, Log: s.serviceLog(slog.LevelInfo, false),
+		Dir: s.Path("ussd"), Charter: s.Charter, Log: s.serviceLog(slog.LevelInfo, false),
 		Connect: func(region charter.RegionID, secret *charter.Secret) ussd.Ledger { return regions[region].As(secret) },
 	}
 	var err error
 	if gateway.Master, err = u.masterKey(s, gateway); err != nil {
 		return nil, err
 	}
-	return gateway, gateway.SealAll(s.patience())
+	return gateway, gateway.SealAll(s.Patience())
 }
 
 // masterKey opens the key under which the phones' files are encrypted, or makes the first as "key new" would.
@@ -58,18 +61,18 @@ func (u *ussdCommand) masterKey(s *session, gateway *ussd.Gateway) (*charter.Sec
 		return nil, err
 	}
 	file, err := home.ReadOrCreateKeyFile(gateway.MasterFile(), func(fresh home.KeyFile) (home.KeyFile, error) {
-		if s.PassphraseFile == "" && (u.NoPassphrase || localnet.IsLaidOut(s.path())) {
+		if s.PassphraseFile == "" && (u.NoPassphrase || localnet.IsLaidOut(s.Path())) {
 			return fresh, nil
 		}
-		fmt.Fprintln(s.stderr, "The gateway has no master key yet. It makes one, with which to encrypt the phones' keys.")
-		return s.lock(fresh, s.PassphraseFile)
+		fmt.Fprintln(s.Stderr, "The gateway has no master key yet. It makes one, with which to encrypt the phones' keys.")
+		return s.keys.Lock(fresh, s.PassphraseFile)
 	})
 	if err != nil {
 		return nil, err
 	} else if s.PassphraseFile != "" && file.Locked == nil {
-		return nil, usagef("%s has no passphrase", gateway.MasterFile()).hinting(`lock it first with "islandline key passphrase"`)
+		return nil, failure.Usagef("%s has no passphrase", gateway.MasterFile()).Hinting(`lock it first with "islandline key passphrase"`)
 	}
-	key, err := s.unlock(heldKey{file, gateway.MasterFile(), gateway.MasterFile()})
+	key, err := s.keys.Unlock(keyring.Key{KeyFile: file, Name: gateway.MasterFile(), Path: gateway.MasterFile()})
 	return key.Secret, err
 }
 
@@ -94,7 +97,7 @@ func (c serveUSSDCommand) Run(s *session, u *ussdCommand) error {
 		return err
 	}
 	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10}
-	ctx, stop := context.WithCancel(s.ctx)
+	ctx, stop := context.WithCancel(s.Ctx)
 	var confining sync.WaitGroup
 	defer confining.Wait()
 	defer stop()
@@ -105,18 +108,18 @@ func (c serveUSSDCommand) Run(s *session, u *ussdCommand) error {
 	select {
 	case err := <-failed:
 		return err
-	case <-s.ctx.Done():
-		return server.Shutdown(context.WithoutCancel(s.ctx))
+	case <-s.Ctx.Done():
+		return server.Shutdown(context.WithoutCancel(s.Ctx))
 	}
 }
 
 func (c serveUSSDCommand) listen(gateway *ussd.Gateway) (_ net.Listener, origin string, err error) {
 	address, err := net.ResolveTCPAddr("tcp", c.Listen)
 	if err != nil {
-		return nil, "", usagef("--listen: %v", err)
+		return nil, "", failure.Usagef("--listen: %v", err)
 	}
 	if c.TLSCert == "" && !address.IP.IsLoopback() {
-		return nil, "", usagef("callbacks carry PINs, so %s needs TLS", c.Listen).hinting("give --tls-cert and --tls-key, or listen on 127.0.0.1 behind a proxy")
+		return nil, "", failure.Usagef("callbacks carry PINs, so %s needs TLS", c.Listen).Hinting("give --tls-cert and --tls-key, or listen on 127.0.0.1 behind a proxy")
 	}
 	var secure *tls.Config
 	if c.TLSCert != "" {
@@ -143,7 +146,7 @@ func (c phoneKeyCommand) Run(s *session, u *ussdCommand) error {
 	if err != nil {
 		return err
 	}
-	key, err := gateway.Key(s.patience(), c.Phone)
+	key, err := gateway.Key(s.Patience(), c.Phone)
 	if err != nil {
 		return err
 	}
@@ -161,24 +164,24 @@ func (c linkPhoneCommand) Run(s *session, u *ussdCommand) error {
 	if err != nil {
 		return err
 	}
-	address, err := s.parseAddress(c.Address)
+	address, err := s.keys.ParseAddress(c.Address)
 	if err != nil {
 		return err
 	}
-	name, code, err := gateway.Link(s.patience(), c.Phone, address)
+	name, code, err := gateway.Link(s.Patience(), c.Phone, address)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return usagef("the gateway has no key for %s", c.Phone).hinting(`make one with "islandline ussd key"`)
+		return failure.Usagef("the gateway has no key for %s", c.Phone).Hinting(`make one with "islandline ussd key"`)
 	case errors.Is(err, ussd.ErrNotGranted):
-		return failf("%v", err).hinting(`the member adds it with "islandline key add", or two registrars with "islandline account recover"`)
+		return failure.Newf("%v", err).Hinting(`the member adds it with "islandline key add", or two registrars with "islandline account recover"`)
 	case errors.Is(err, ussd.ErrNoLimit):
-		return failf("%v", err).hinting(`a registrar sets one with "islandline account limit"`)
+		return failure.Newf("%v", err).Hinting(`a registrar sets one with "islandline account limit"`)
 	case err != nil:
 		return err
 	}
-	written := s.charter.FormatAddress(address)
+	written := s.Charter.FormatAddress(address)
 	return s.report(fields{"address": written, "name": name, "code": code},
-		"%s now uses the account of %s. Give the member the starting code %s, with which to choose a PIN.", c.Phone, cmp.Or(oneLine(name), written), code)
+		"%s now uses the account of %s. Give the member the starting code %s, with which to choose a PIN.", c.Phone, cmp.Or(describe.OneLine(name), written), code)
 }
 
 type removePhoneCommand struct {
@@ -190,7 +193,7 @@ func (c removePhoneCommand) Run(s *session, u *ussdCommand) error {
 	if err != nil {
 		return err
 	}
-	key, err := gateway.Remove(s.patience(), c.Phone)
+	key, err := gateway.Remove(s.Patience(), c.Phone)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,9 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
 const genuine = "Genuine: three nodes of %s signed it."
@@ -16,7 +19,7 @@ type verifyCommand struct {
 }
 
 func (c verifyCommand) Run(s *session) error {
-	if err := s.readCharter(); err != nil {
+	if err := s.ReadCharter(); err != nil {
 		return err
 	}
 	var documents [][]byte
@@ -51,18 +54,18 @@ func (c verifyCommand) Run(s *session) error {
 // compare looks for a fork in two documents that have been verified.
 func (s *session) compare(first, second []byte) error {
 	if a, b := statementIn(first), statementIn(second); a != nil && b != nil && a.ForksFrom(b) {
-		region := s.regionName(a.Region)
+		region := s.RegionName(a.Region)
 		s.report(fields{"fork": true, "source": region},
 			"FORK: %s has signed two statements, %d and %d, that cannot be of one history.", region, a.Number, b.Number)
 		return errFinding
 	}
-	stream, size, err := certificate.Fork{Held: first, Offered: second}.Verify(s.charter)
+	stream, size, err := certificate.Fork{Held: first, Offered: second}.Verify(s.Charter)
 	if err != nil {
 		return nil // They agree, or cannot be compared.
 	}
-	source, destination := s.regionName(stream.Source), s.regionName(stream.Destination)
+	source, destination := s.RegionName(stream.Source), s.RegionName(stream.Destination)
 	s.report(fields{"fork": true, "source": source, "destination": destination, "size": size},
-		"FORK: %s has signed two different histories of its first %s to %s.", source, count(size, "record"), destination)
+		"FORK: %s has signed two different histories of its first %s to %s.", source, describe.Count(size, "record"), destination)
 	return errFinding
 }
 
@@ -77,7 +80,7 @@ func statementIn(document []byte) *certificate.Statement {
 
 func (s *session) verify(document []byte) error {
 	switch {
-	case isOrder(document):
+	case office.IsOrder(document):
 		return s.verifyOrder(document)
 	case charter.IsAmendment(document):
 		return s.verifyAmendment(document)
@@ -89,30 +92,30 @@ func (s *session) verify(document []byte) error {
 }
 
 func (s *session) verifyStatement(document []byte) error {
-	_, err := certificate.OpenNotice(s.charter, document)
+	_, err := certificate.OpenNotice(s.Charter, document)
 	if certificate.IsLine(document) {
-		_, err = certificate.OpenLine(s.charter, document)
+		_, err = certificate.OpenLine(s.Charter, document)
 	}
 	if err != nil {
 		return err
 	}
 	statement := statementIn(document)
 	return s.report(fields{"notice": string(statement.Text())}, genuine+"\nStatement %d, of %s: its accounts held %s.",
-		s.regionName(statement.Region), statement.Number, when(statement.Made), s.money(statement.Balances))
+		s.RegionName(statement.Region), statement.Number, describe.When(statement.Made), s.Money(statement.Balances))
 }
 
 func (s *session) verifyOrder(document []byte) error {
-	signed, err := decodeOrder(document)
+	signed, err := office.DecodeOrder(document)
 	if err != nil {
 		return err
 	}
-	if err := signed.CheckFor(s.charter.Network, signed.Region); err != nil {
+	if err := signed.CheckFor(s.Charter.Network, signed.Region); err != nil {
 		return err
 	}
 	if err := signed.Verify(); err != nil {
 		return err
 	}
-	meaning := s.describe(signed.Order)
+	meaning := s.describe.Order(signed.Order)
 	return s.report(fields{"meaning": meaning, "signers": signed.Keys()}, "%s\nIt is signed by %v.", meaning, signed.Keys())
 }
 
@@ -122,60 +125,60 @@ func (s *session) verifyAmendment(document []byte) error {
 	if err != nil {
 		return err
 	}
-	before := s.charter.At(amendment.Number - 1)
+	before := s.Charter.At(amendment.Number - 1)
 	verdict := "A quorum of trustees has signed it."
-	if _, err := s.charter.Amend(document); errors.Is(err, charter.ErrForked) {
+	if _, err := s.Charter.Amend(document); errors.Is(err, charter.ErrForked) {
 		verdict += fmt.Sprintf(" But %v.", err)
 	} else if _, err := before.Amend(document); err != nil {
 		return err
-	} else if amendment.Number < s.charter.Mended && s.charter.At(amendment.Number).MadeBy().Hash() != amendment.Hash() {
+	} else if amendment.Number < s.Charter.Mended && s.Charter.At(amendment.Number).MadeBy().Hash() != amendment.Hash() {
 		verdict += fmt.Sprintf(" But a different amendment %d is in force here, and that fork has been mended.", amendment.Number)
 	}
-	return s.report(amendment, "%s\n%s", describeAmendment(before, amendment), verdict)
+	return s.report(amendment, "%s\n%s", signing.DescribeAmendment(before, amendment), verdict)
 }
 
 func (s *session) verifySlice(document []byte) error {
-	slice, err := certificate.Verify(s.charter, document)
+	slice, err := certificate.Verify(s.Charter, document)
 	if err != nil {
 		return err
 	}
 	stream := slice.Stream()
-	var p page
-	p.line(genuine, s.regionName(stream.Source))
+	var p describe.Page
+	p.Line(genuine, s.RegionName(stream.Source))
 	records := s.describeExports(&p, slice)
 	for _, control := range slice.Controls() {
 		if outcome, ok := control.(certificate.Outcome); ok {
 			records = append(records, describeOutcome(&p, stream, outcome)...)
 		}
 	}
-	return s.report(fields{"source": s.regionName(stream.Source), "destination": s.regionName(stream.Destination), "records": records}, "%s", &p)
+	return s.report(fields{"source": s.RegionName(stream.Source), "destination": s.RegionName(stream.Destination), "records": records}, "%s", &p)
 }
 
-func (s *session) describeExports(p *page, slice *certificate.Slice) (records []fields) {
+func (s *session) describeExports(p *describe.Page, slice *certificate.Slice) (records []fields) {
 	stream := slice.Stream()
 	for i, export := range slice.Exports() {
 		id := client.ExportID{Source: stream.Source, Destination: stream.Destination, Index: slice.Records().First + uint64(i)}
-		payer := s.charter.FormatAddress(charter.Address{Region: stream.Source, Account: export.Payer})
-		payee := s.charter.FormatAddress(charter.Address{Region: stream.Destination, Account: export.Payee})
+		payer := s.Charter.FormatAddress(charter.Address{Region: stream.Source, Account: export.Payer})
+		payee := s.Charter.FormatAddress(charter.Address{Region: stream.Destination, Account: export.Payee})
 		if export.Purpose == certificate.Purse || export.Purpose == certificate.Grant && export.Payer != charter.Treasury {
-			payee = "its purse in " + s.regionName(stream.Destination)
+			payee = "its purse in " + s.RegionName(stream.Destination)
 		}
-		p.line("Export %s: %s sent %s to %s at %s.", id, payer, s.money(export.Amount), payee, when(export.Made))
+		p.Line("Export %s: %s sent %s to %s at %s.", id, payer, s.Money(export.Amount), payee, describe.When(export.Made))
 		if export.Memo != "" {
-			p.line("Its memo is %q.", export.Memo)
+			p.Line("Its memo is %q.", export.Memo)
 		}
 		if export.DeliverBy != 0 {
-			p.line("It must be delivered by %s.", when(export.DeliverBy))
+			p.Line("It must be delivered by %s.", describe.When(export.DeliverBy))
 		}
 		records = append(records, fields{"export": id, "payer": payer, "payee": payee, "amount": export.Amount, "memo": export.Memo})
 	}
 	if len(records) > 0 {
-		p.line("This proves that the money left. Only %s can say that it arrived, since it may have been cancelled.", s.regionName(stream.Destination))
+		p.Line("This proves that the money left. Only %s can say that it arrived, since it may have been cancelled.", s.RegionName(stream.Destination))
 	}
 	return records
 }
 
-func describeOutcome(p *page, control certificate.Stream, outcome certificate.Outcome) (records []fields) {
+func describeOutcome(p *describe.Page, control certificate.Stream, outcome certificate.Outcome) (records []fields) {
 	for _, run := range outcome.Runs {
 		first := client.ExportID{Source: control.Destination, Destination: control.Source, Index: run.First}
 		which, verdict := "Export "+first.String(), "imported"
@@ -185,7 +188,7 @@ func describeOutcome(p *page, control certificate.Stream, outcome certificate.Ou
 		if run.Verdict.Refused() {
 			verdict = "refused, " + run.Verdict.String()
 		}
-		p.line("%s: %s.", which, verdict)
+		p.Line("%s: %s.", which, verdict)
 		records = append(records, fields{"export": first, "count": run.Count, "verdict": run.Verdict.String()})
 	}
 	return records

@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/office"
 )
 
 func TestVerifyTellsARivalFromATrueAmendmentEvenAfterAMend(t *testing.T) {
@@ -23,7 +24,7 @@ func TestVerifyTellsARivalFromATrueAmendmentEvenAfterAMend(t *testing.T) {
 	}
 	for document, isRival := range map[string]bool{string(genuine): false, string(rival): true} {
 		var shown strings.Builder
-		s := &session{charter: held, stdout: &shown}
+		s := newSession(&office.Office{Charter: held}, &shown)
 		if err := s.verify([]byte(document)); err != nil || strings.Contains(shown.String(), "But ") != isRival {
 			t.Errorf("of a rival: %t. Verifying gives %v, and says:\n%s", isRival, err, &shown)
 		}

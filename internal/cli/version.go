@@ -10,6 +10,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
@@ -23,10 +25,10 @@ func (versionFlag) BeforeReset(parser *kong.Kong) error {
 }
 
 // describeVersions adds one line to a region's status.
-func describeVersions(p *page, best client.Status, nodes []nodeAnswer) {
+func describeVersions(p *describe.Page, best client.Status, nodes []survey.NodeAnswer) {
 	runners := map[string][]charter.NodeID{}
 	for _, node := range nodes {
-		if name := describeVersion(node.Version); node.Error == "" {
+		if name := survey.DescribeVersion(node.Version); node.Error == "" {
 			runners[name] = append(runners[name], node.Node)
 		}
 	}
@@ -36,5 +38,5 @@ func describeVersions(p *page, best client.Status, nodes []nodeAnswer) {
 			names[i] = fmt.Sprintf("%s on nodes %v", name, runners[name])
 		}
 	}
-	p.line("  It is at level %d, and its program is %s.", max(best.Level, charter.Level1), strings.Join(names, " and "))
+	p.Line("  It is at level %d, and its program is %s.", max(best.Level, charter.Level1), strings.Join(names, " and "))
 }

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/charter"
+
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type vouchCommand struct {
@@ -15,20 +18,20 @@ type vouchCommand struct {
 }
 
 func (c vouchCommand) Run(s *session) error {
-	by, err := s.officer(operator)
+	by, err := s.keys.Officer(keyring.Operator)
 	if err != nil {
 		return err
 	}
-	alone, err := s.reachAlone(by, c.Node)
+	alone, err := s.survey.ReachAlone(by, c.Node)
 	if err != nil {
 		return err
 	}
 	defer alone.Close()
 	if !c.Yes && !s.confirm("If its disk was restored, copied or rolled back, or a spare has stood in for it, this can lose payments that were acknowledged.\nIs it the very disk that the node last wrote?") {
-		return failf("nothing was vouched for").hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
+		return failure.Newf("nothing was vouched for").Hinting(`start the other nodes if you can: five need nobody's word, and four only "islandline excuse"`)
 	}
-	if err := alone.As(by.key.Secret).VouchWith(s.patience(), client.Vouching{Node: c.Node, MarkErased: c.MarkErased}); err != nil {
+	if err := alone.As(by.Key.Secret).VouchWith(s.Patience(), client.Vouching{Node: c.Node, MarkErased: c.MarkErased}); err != nil {
 		return err
 	}
-	return s.report(fields{"vouched": c.Node}, "Node %d of %s now trusts its disk.", c.Node, by.region.Name)
+	return s.report(fields{"vouched": c.Node}, "Node %d of %s now trusts its disk.", c.Node, by.Region.Name)
 }

@@ -14,6 +14,8 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/connect/webhook"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -23,7 +25,7 @@ type webhooksCommand struct {
 }
 
 func (c webhooksCommand) Run(s *session) error {
-	member, err := s.member()
+	member, err := s.keys.Member()
 	if member == nil {
 		return err
 	}
@@ -42,11 +44,11 @@ func (c webhooksCommand) Run(s *session) error {
 	if err := c.useState(&forwarder, dir); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.stderr, "The shop checks each webhook with the secret in %s\n", filepath.Join(dir, secretFile))
+	fmt.Fprintf(s.Stderr, "The shop checks each webhook with the secret in %s\n", filepath.Join(dir, secretFile))
 	for {
 		var accounts []webhook.Account
 		for _, written := range forwardedWith(present) {
-			address, err := s.charter.ParseAddress(written)
+			address, err := s.Charter.ParseAddress(written)
 			if err != nil {
 				return err
 			}
@@ -54,14 +56,14 @@ func (c webhooksCommand) Run(s *session) error {
 		}
 		last := len(accounts) - 1
 		forwarder.Replaced, forwarder.Account, forwarder.Address = accounts[:last], accounts[last].ID, accounts[last].Address
-		ended := forwarder.Run(s.ctx)
+		ended := forwarder.Run(s.Ctx)
 		if !client.Declined(ended) {
 			return ended
 		}
 		// A purse that is replaced or forgotten ends its feed as if the key were revoked.
 		now, err := s.awaitForwarded(member, present.Home, forwarder.Log)
 		if now == nil {
-			return cmp.Or(forwarder.TakeBackForgotten(s.ctx), err)
+			return cmp.Or(forwarder.TakeBackForgotten(s.Ctx), err)
 		}
 		if slices.Equal(forwardedWith(now), forwardedWith(present)) {
 			return ended
@@ -77,29 +79,29 @@ func (c webhooksCommand) useState(forwarder *webhook.Forwarder, dir string) (err
 }
 
 // takeBackWithoutAccount is for a key that can read no account in the region, since a restore may have forgotten its only one.
-func (c webhooksCommand) takeBackWithoutAccount(s *session, member *actor, forwarder *webhook.Forwarder) error {
+func (c webhooksCommand) takeBackWithoutAccount(s *session, member *keyring.Actor, forwarder *webhook.Forwarder) error {
 	var addresses []string
-	if member.account != charter.Treasury { // which is also the number of a purse that was not found
-		addresses = append(addresses, s.addressOf(member))
+	if member.AccountID != charter.Treasury { // which is also the number of a purse that was not found
+		addresses = append(addresses, s.keys.AddressOf(member))
 	}
-	dir := cmp.Or(c.State, s.earlierStateDir(addresses, noteOfPurses(member.key.Account, member)))
-	if dir == "" || !exists(filepath.Join(dir, secretFile)) {
+	dir := cmp.Or(c.State, s.earlierStateDir(addresses, noteOfPurses(member.Key.Account, member)))
+	if dir == "" || !office.Exists(filepath.Join(dir, secretFile)) {
 		return nil
 	}
 	if err := c.useState(forwarder, dir); err != nil {
 		return err
 	}
-	return forwarder.TakeBackForgotten(s.ctx)
+	return forwarder.TakeBackForgotten(s.Ctx)
 }
 
 // isForgottenBy needs no right to read the account. It says no of an address that is not the region's.
-func (s *session) isForgottenBy(member *actor) func(context.Context, string) (bool, error) {
+func (s *session) isForgottenBy(member *keyring.Actor) func(context.Context, string) (bool, error) {
 	return func(_ context.Context, written string) (bool, error) {
-		address, err := s.charter.ParseAddress(written)
-		if err != nil || address.Region != member.region.ID {
+		address, err := s.Charter.ParseAddress(written)
+		if err != nil || address.Region != member.Region.ID {
 			return false, nil
 		}
-		if _, err = member.Payee(s.patience(), address.Account); client.CodeOf(err) == client.CodeNotFound {
+		if _, err = member.Payee(s.Patience(), address.Account); client.CodeOf(err) == client.CodeNotFound {
 			return true, nil
 		}
 		return false, err
@@ -107,9 +109,9 @@ func (s *session) isForgottenBy(member *actor) func(context.Context, string) (bo
 }
 
 // makeStateDir notes whose purses a directory is for, since after a restore no purse may lead to it.
-func (c webhooksCommand) makeStateDir(s *session, member *actor, account *client.Account) (string, error) {
+func (c webhooksCommand) makeStateDir(s *session, member *keyring.Actor, account *client.Account) (string, error) {
 	note := noteOfPurses(account.Home, member)
-	dir := cmp.Or(c.State, s.earlierStateDir(forwardedWith(account), note), s.path("webhooks", account.Address))
+	dir := cmp.Or(c.State, s.earlierStateDir(forwardedWith(account), note), s.Path("webhooks", account.Address))
 	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil || account.Home == "" {
 		return dir, err
 	}
@@ -118,28 +120,28 @@ func (c webhooksCommand) makeStateDir(s *session, member *actor, account *client
 
 const purseNote, secretFile = "purse", "secret"
 
-func noteOfPurses(home string, member *actor) string {
-	return fmt.Sprintf("purse of %s in %s", home, member.region.Name)
+func noteOfPurses(home string, member *keyring.Actor) string {
+	return fmt.Sprintf("purse of %s in %s", home, member.Region.Name)
 }
 
 // earlierStateDir keeps to the directory of a purse that has been replaced or forgotten, since the shop has its secret.
 func (s *session) earlierStateDir(addresses []string, note string) string {
 	for _, address := range slices.Backward(addresses) {
-		if dir := s.path("webhooks", address); exists(dir) {
+		if dir := s.Path("webhooks", address); office.Exists(dir) {
 			return dir
 		}
 	}
-	dirs, _ := os.ReadDir(s.path("webhooks")) // There may be none yet.
+	dirs, _ := os.ReadDir(s.Path("webhooks")) // There may be none yet.
 	for _, dir := range dirs {
-		if noted, _ := durable.ReadFile(s.path("webhooks", dir.Name(), purseNote)); string(noted) == note {
-			return s.path("webhooks", dir.Name())
+		if noted, _ := durable.ReadFile(s.Path("webhooks", dir.Name(), purseNote)); string(noted) == note {
+			return s.Path("webhooks", dir.Name())
 		}
 	}
 	return ""
 }
 
 // awaitForwarded is forwarded, however long the region is away. It returns nothing if the command is stopped.
-func (s *session) awaitForwarded(member *actor, home string, log *slog.Logger) (*client.Account, error) {
+func (s *session) awaitForwarded(member *keyring.Actor, home string, log *slog.Logger) (*client.Account, error) {
 	for {
 		account, err := s.forwarded(*member, home)
 		if err == nil {
@@ -148,7 +150,7 @@ func (s *session) awaitForwarded(member *actor, home string, log *slog.Logger) (
 			return nil, err
 		}
 		select {
-		case <-s.ctx.Done():
+		case <-s.Ctx.Done():
 			return nil, nil
 		case <-time.After(time.Second):
 			log.Warn(webhook.RegionSilent, "error", err)
@@ -157,11 +159,11 @@ func (s *session) awaitForwarded(member *actor, home string, log *slog.Logger) (
 }
 
 // forwarded returns the account whose feed a shop is told of. For a travel purse that is the present one, and home is whose it is, if that is known.
-func (s *session) forwarded(member actor, home string) (client.Account, error) {
-	account, err := member.Account(s.patience(), member.account)
-	isReplaced := err == nil && account.Home != "" && !slices.ContainsFunc(account.Keys, func(held client.AccountKey) bool { return held.Key == member.key.Public() })
+func (s *session) forwarded(member keyring.Actor, home string) (client.Account, error) {
+	account, err := member.Account(s.Patience(), member.AccountID)
+	isReplaced := err == nil && account.Home != "" && !slices.ContainsFunc(account.Keys, func(held client.AccountKey) bool { return held.Key == member.Key.Public() })
 	if isReplaced || client.Declined(err) && home != "" {
-		return s.presentPurse(member, cmp.Or(account.Home, home))
+		return s.keys.PresentPurse(member, cmp.Or(account.Home, home))
 	}
 	return account, err
 }
@@ -169,17 +171,4 @@ func (s *session) forwarded(member actor, home string) (client.Account, error) {
 // forwardedWith returns the addresses of the purses that an account has replaced, and then its own.
 func forwardedWith(account *client.Account) []string {
 	return append(slices.Clip(account.Replaced), account.Address)
-}
-
-func (s *session) presentPurse(traveller actor, home string) (client.Account, error) {
-	traveller.key.Account = home
-	addresses, err := traveller.FindAccounts(s.patience())
-	if err != nil {
-		return client.Account{}, err
-	}
-	present, err := s.findPurse(&traveller, addresses)
-	if err != nil {
-		return client.Account{}, err
-	}
-	return present.Account(s.patience(), present.account)
 }

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `cli.TestANoteThatNamesNoBackupIsKnownByWhereItsRestoreEnded`
+- Test: `recover.TestANoteThatNamesNoBackupIsKnownByWhereItsRestoreEnded`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `cli.TestATransferEndsOnceItsNodeFallsSilentAndNoSooner`, `cli.silent_backup.txtar`
+- Test: `transfer.TestATransferEndsOnceItsNodeFallsSilentAndNoSooner`, `cli.silent_backup.txtar`
 
 ## How it showed
 

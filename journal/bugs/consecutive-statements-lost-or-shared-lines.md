@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.TestADayBeginsAtItsFirstSecondInAnyZone`, `cli.TestOnePeriodEndsWhereTheNextBegins`, `cli.periods.txtar`
+- Test: `office.TestADayBeginsAtItsFirstSecondInAnyZone`, `office.TestOnePeriodEndsWhereTheNextBegins`, `cli.periods.txtar`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.twins.txtar`, `cli.TestOfManyCommandsThatGiveOneOrderAtOnceOneSavesIt`, `cli.killed.txtar`
+- Test: `cli.twins.txtar`, `outbox.TestOfManyCommandsThatGiveOneOrderAtOnceOneSavesIt`, `cli.killed.txtar`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `cli.TestOrdersAreResentInTheTurnOfTheirSavingButOfOneSettingTheNewestFirst`, `later_orders.txtar`
+- Test: `outbox.TestOrdersAreResentInTheTurnOfTheirSavingButOfOneSettingTheNewestFirst`, `later_orders.txtar`
 
 ## How it showed
 

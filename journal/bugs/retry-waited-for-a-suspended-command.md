@@ -2,7 +2,7 @@
 
 - Kind: crash or hang
 - State: fixed
-- Test: `cli.twins.txtar`, `cli.TestACommandThatWaitsForAnOrdersLockEndsOnASignal`
+- Test: `cli.twins.txtar`, `outbox.TestACommandThatWaitsForAnOrdersLockEndsOnASignal`
 
 ## How it showed
 

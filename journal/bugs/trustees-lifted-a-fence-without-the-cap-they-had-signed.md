@@ -2,7 +2,7 @@
 
 - Kind: security
 - State: fixed
-- Test: `cli.disaster.txtar`, `cli.TestSigningToLiftACapDoesNotExcuseItsLossInARestore`
+- Test: `cli.disaster.txtar`, `signing.TestSigningToLiftACapDoesNotExcuseItsLossInARestore`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.TestNoPowerCutBringsBackAnOrderThatWasNotPaid`
+- Test: `outbox.TestNoPowerCutBringsBackAnOrderThatWasNotPaid`
 
 ## How it showed
 

@@ -13,22 +13,22 @@ import (
 
 // mayKnowOldLevels has the code that meets data or nodes from below the floor, though it applies no entry there.
 var mayKnowOldLevels = map[string]string{
-	"charter/level.go":                     "checks every amendment since the founding",
-	"charter/joiners.go":                   "likewise",
-	"certificate/":                         "decodes old cargo",
-	"order/":                               "decodes old orders",
-	"cargo/seal.go":                        "seals for any charter",
-	"client/typescript/":                   "calls nodes that the bundled release runs",
-	"internal/cli/refund.go":               "likewise",
-	"internal/cli/sites.go":                "likewise",
-	"internal/cli/describe_corrections.go": "tells a trustee what she signs",
-	"internal/audit/":                      "reads the books from their first line",
-	"internal/recovery/":                   "reads the books from their first line",
-	"internal/backup/backup.go":            "finds old backups",
-	"internal/bundled/":                    "is the older release",
-	"internal/localnet/":                   "runs older releases",
-	"internal/lab/":                        "likewise",
-	"check/":                               "likewise",
+	"charter/level.go":                        "checks every amendment since the founding",
+	"charter/joiners.go":                      "likewise",
+	"certificate/":                            "decodes old cargo",
+	"order/":                                  "decodes old orders",
+	"cargo/seal.go":                           "seals for any charter",
+	"client/typescript/":                      "calls nodes that the bundled release runs",
+	"internal/cli/refund.go":                  "likewise",
+	"internal/cli/sites.go":                   "likewise",
+	"internal/office/describe/corrections.go": "tells a trustee what she signs",
+	"internal/audit/":                         "reads the books from their first line",
+	"internal/recovery/":                      "reads the books from their first line",
+	"internal/backup/backup.go":               "finds old backups",
+	"internal/bundled/":                       "is the older release",
+	"internal/localnet/":                      "runs older releases",
+	"internal/lab/":                           "likewise",
+	"check/":                                  "likewise",
 }
 
 // These find a comparison with a level, in Go and in the pages, and a gate's declaration.

@@ -1,0 +1,110 @@
+package recover
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/transfer"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// A Refiller gives nodes the closed volumes that they lack, from a backup.
+type Refiller struct {
+	*office.Office
+	streams *transfer.Streams
+}
+
+// NewRefiller reads nothing yet.
+func NewRefiller(o *office.Office) *Refiller {
+	return &Refiller{Office: o, streams: transfer.NewStreams(o)}
+}
+
+// OnEveryNode returns the volumes of which something is true on all the nodes that say.
+func (r *Refiller) OnEveryNode(by *keyring.Actor, holds func(client.Status, uint64) bool) (numbers []uint64) {
+	nodes, _ := r.LackedVolumes(by) // If none says, there are none.
+	votes := map[uint64]int{}
+	for _, status := range nodes {
+		for number := uint64(1); number <= status.Volumes; number++ {
+			if holds(status, number) {
+				if votes[number]++; votes[number] == len(nodes) {
+					numbers = append(numbers, number)
+				}
+			}
+		}
+	}
+	return numbers
+}
+
+// Refill sends each wanted volume to the nodes that lack it, newest first.
+func (r *Refiller) Refill(by *keyring.Actor, from *backup.Backup, wanted func(number uint64) bool) (sent, nodes int, err error) {
+	if from.Network != r.Charter.Network || from.Region != by.Region.ID {
+		return 0, 0, failure.Newf("that is a backup of another region or network")
+	}
+	lacking, err := r.LackedVolumes(by)
+	if err != nil {
+		return 0, 0, err
+	}
+	var failed int
+	var firstFailure error
+	for _, label := range slices.Backward(from.Volumes) {
+		if !wanted(label.Number) {
+			continue
+		}
+		for node, status := range lacking {
+			if !LacksVolume(status, label.Number) || r.Ctx.Err() != nil {
+				continue
+			}
+			if err := r.giveVolume(by.Pin(node), from, label); err != nil { // One bad file holds up no other.
+				firstFailure = cmp.Or(firstFailure, err)
+				failed++
+			} else {
+				sent++
+			}
+		}
+	}
+	if err := cmp.Or(r.Ctx.Err(), firstFailure); err != nil {
+		return sent, len(lacking), failure.Newf("the nodes took %s, and %d failed: %v", describe.Count(sent, "volume"), failed, err).
+			Hinting("run it again, with another copy of the backup if this one is damaged; it sends only what is still lacking")
+	}
+	return sent, len(lacking), nil
+}
+
+func LacksVolume(status client.Status, number uint64) bool {
+	return slices.ContainsFunc(status.LackedVolumes, func(run client.Volumes) bool { return run.First <= number && number <= run.Last })
+}
+
+// LackedVolumes asks which volumes each node lacks, and leaves out those that do not say.
+func (r *Refiller) LackedVolumes(by *keyring.Actor) (map[int]client.Status, error) {
+	lacking := map[int]client.Status{}
+	for node := range by.Nodes() {
+		status, err := by.Pin(node).Once().Status(r.Patience())
+		// One that is not ready may be waiting for these very volumes.
+		awaitsHistory := status.LackedCount() > 0 && status.Copying == nil
+		if err != nil || !status.Full || !status.Ready && !awaitsHistory {
+			continue
+		}
+		lacking[node] = status
+	}
+	if len(lacking) == 0 {
+		return nil, failure.Newf("no node of %s is ready or waits for history, so nothing was sent", by.Region.Name).Hinting(`start them, and see "islandline status"`)
+	}
+	return lacking, nil
+}
+
+func (r *Refiller) giveVolume(to *client.Client, from *backup.Backup, label volume.Label) error {
+	if slices.Contains(from.Lacks, label.Number) {
+		return fmt.Errorf("this backup lacks volume %d too", label.Number)
+	}
+	file := from.Volume(label)
+	defer file.Close()
+	return r.streams.Upload(file, func(ctx context.Context, file io.Reader) error { return to.GiveVolume(ctx, label.Number, file) })
+}

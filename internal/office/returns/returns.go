@@ -1,0 +1,132 @@
+// Package returns finds the payments that a member may ask to have back, or has been asked to return.
+package returns
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+)
+
+// A Finder searches a member's accounts for payments and requests to return them.
+type Finder struct {
+	*office.Office
+	keys *keyring.Keyring
+}
+
+// NewFinder reads nothing yet.
+func NewFinder(o *office.Office, keys *keyring.Keyring) *Finder {
+	return &Finder{Office: o, keys: keys}
+}
+
+// ClaimLife is how old a payment may be when it is asked back, and how long the request then stands.
+const ClaimLife = charter.Time(90 * 24 * time.Hour / time.Millisecond)
+
+// PaymentsSince returns the payments of a recent period, oldest first, and the region's time.
+func (f *Finder) PaymentsSince(member *keyring.Actor, period charter.Time) ([]*mistake.Payment, charter.Time, error) {
+	var lines []client.Line
+	now, err := member.Time(f.Patience())
+	query := client.HistoryQuery{Limit: client.MaxPage, From: max(now.Time-period, 0)}
+	for page := (client.HistoryPage{More: true}); err == nil && page.More; {
+		page, err = member.History(f.Patience(), member.AccountID, query)
+		for _, line := range page.Lines {
+			if line.Purpose == "" && slices.Contains([]string{client.KindPaid, client.KindReceived, client.KindImported}, line.Kind) {
+				return nil, 0, failure.Usagef("a node of an earlier release answered, which does not say what a line means. Nothing was sent.").Hinting("try again once the region's nodes are upgraded")
+			}
+			query.After, query.History = line.Seq, line.History
+			lines = append(lines, line)
+		}
+	}
+	return mistake.Payments(lines), now.Time, err
+}
+
+func (f *Finder) CheckHasArrived(payer *keyring.Actor, payment *client.Line) error {
+	if payment.Export == nil {
+		return nil
+	}
+	switch export, err := payer.Export(f.Patience(), payer.AccountID, *payment.Export); {
+	case err != nil:
+		return err
+	case export.State == "refunded":
+		return failure.Usagef("that payment has come back. Nothing was sent.")
+	case export.State != "imported":
+		return failure.Usagef("that payment is still on its way. Nothing was sent.").Hinting(`"islandline cancel %s" asks its region to refuse it. If it arrives first, ask then`, export.ID)
+	}
+	return nil
+}
+
+// A Request is one that the account's history bears out.
+type Request struct {
+	Payment client.Line    `json:"payment"`
+	Asked   charter.Time   `json:"asked"`
+	Left    charter.Amount `json:"left"`
+	// PaidSince is what this account has paid that may have repaid it by hand.
+	PaidSince  charter.Amount     `json:"paid_since"`
+	Repayments []*mistake.Payment `json:"-"`
+	Received   *mistake.Payment   `json:"-"`
+}
+
+// Warning names the newest of some payments that may have repaid it.
+func (r Request) Warning(currency charter.Currency, repayments []*mistake.Payment) string {
+	last := repayments[len(repayments)-1]
+	words := fmt.Sprintf("you have paid %s %s since that payment", last.Party, currency.Format(last.Left))
+	if last.Party != r.Received.Party {
+		words += ", and that account may be the payer's too"
+	}
+	if len(repayments) > 1 {
+		words += fmt.Sprintf(" (the last of %d such payments)", len(repayments))
+	}
+	return words + ". If that was this money, returning it pays them twice."
+}
+
+// OpenRequests returns those that have not been met, newest first.
+func (f *Finder) OpenRequests(payee *keyring.Actor) ([]Request, error) {
+	var requests []Request
+	payments, now, err := f.PaymentsSince(payee, 2*ClaimLife)
+	for _, payment := range slices.Backward(payments) {
+		at := slices.IndexFunc(payment.Asked, func(asked charter.Time) bool { return asked-payment.Time <= ClaimLife && now-asked < ClaimLife })
+		if at >= 0 && payment.Amount > 0 && payment.Left > 0 {
+			request := Request{Payment: *payment.Line, Asked: payment.Asked[at], Left: payment.Left, Repayments: payment.Repayments(payments, nil), Received: payment}
+			for _, repayment := range request.Repayments {
+				request.PaidSince += repayment.Left
+			}
+			requests = append(requests, request)
+		}
+	}
+	return requests, err
+}
+
+func (f *Finder) CheckNotRepaid(payee *keyring.Actor, request Request) error {
+	refund := fmt.Sprintf("islandline refund %s %s", request.Payment.Cursor(), f.Charter.Currency.Number(request.Left))
+	repayments := request.Repayments
+	if len(repayments) == 0 {
+		elsewhere, err := f.paymentsElsewhere(payee)
+		if err != nil {
+			return failure.Newf("your other accounts may have repaid it, and one cannot be read: %s. Nothing was sent.", failure.Cause(err)).Hinting("if you have not repaid it, run %q", refund)
+		}
+		repayments = request.Received.Repayments(nil, elsewhere)
+	}
+	if len(repayments) == 0 {
+		return nil
+	}
+	return failure.Usagef("%s Nothing was sent.", request.Warning(f.Charter.Currency, repayments)).Hinting("if it was for something else, run %q", refund)
+}
+
+// paymentsElsewhere returns the recent payments of a member's other accounts: her home, and her purses.
+func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*mistake.Payment, err error) {
+	accounts, err := f.keys.AccountsOf(member)
+	for _, other := range accounts {
+		if err == nil && other != member {
+			var more []*mistake.Payment
+			more, _, err = f.PaymentsSince(other, 2*ClaimLife)
+			payments = append(payments, more...)
+		}
+	}
+	return payments, err
+}

@@ -1,0 +1,161 @@
+package survey
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+)
+
+// healthFile keeps what each region last answered. Losing it loses nothing else.
+const healthFile = "health.json"
+
+// A RegionHealth is what is known of one region, which may have been out of reach for weeks.
+type RegionHealth struct {
+	Region string `json:"region"`
+	// Current means that it answered just now. Otherwise the next five are from when it last did.
+	Current  bool         `json:"current"`
+	Answered charter.Time `json:"answered,omitempty"`
+	Ready    int          `json:"nodes_ready"`
+	// AlarmsSeen is false if some node that answered did not tell of its alarms.
+	AlarmsSeen bool          `json:"alarms_seen"`
+	Alarms     []HealthAlarm `json:"alarms"`
+	// Trouble is the verdict of "status" on a region that is unwell with no alarm.
+	Trouble string `json:"trouble,omitempty"`
+	// Heard is when a region that answers last had word from it, by link or by boat.
+	Heard charter.Time `json:"heard,omitempty"`
+}
+
+type HealthAlarm struct {
+	Code    string         `json:"code"`
+	Urgency client.Urgency `json:"urgency"`
+	On      string         `json:"on"`
+}
+
+func (h RegionHealth) Healthy() bool {
+	return h.Current && h.AlarmsSeen && len(h.Alarms) == 0 && h.Trouble == ""
+}
+
+func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, error) {
+	answers := make([]RegionStatus, len(sv.Charter.Regions))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for i := range sv.Charter.Regions {
+		region := &sv.Charter.Regions[i]
+		connected, err := sv.Connect(region.ID)
+		if err != nil {
+			return nil, err
+		}
+		own := slices.IndexFunc(watchers, func(by *keyring.Actor) bool { return by.Region.ID == region.ID })
+		if secret := watchers[max(own, 0)].Key.Secret; secret != nil {
+			connected = connected.As(secret)
+		}
+		asking.Go(func() { answers[i] = StatusOf(sv.Ctx, sv.Charter, &keyring.Actor{Client: connected, Region: region}) })
+	}
+	return answers, nil
+}
+
+// overseen judges a region by an overview as if that were all that there is to tell.
+func (status RegionStatus) overseen() RegionStatus {
+	status.Nodes = slices.Clone(status.Nodes)
+	for i, node := range status.Nodes {
+		status.Nodes[i].Full = node.Full || node.Overview != nil
+	}
+	return status.Judged()
+}
+
+func (sv *Surveyor) LastKnownHealth() map[string]RegionHealth {
+	var kept []RegionHealth
+	known := map[string]RegionHealth{}
+	if text, err := durable.ReadFile(sv.Path(healthFile)); err == nil && json.Unmarshal(text, &kept) == nil {
+		for _, health := range kept {
+			known[health.Region] = health
+		}
+	}
+	return known
+}
+
+func (sv *Surveyor) KeepHealth(all []RegionHealth) {
+	text, err := json.Marshal(all)
+	if err == nil {
+		err = durable.WriteFile(sv.Path(healthFile), text, 0o600)
+	}
+	if err != nil {
+		fmt.Fprintln(sv.Stderr, "islandline: these answers will not be remembered:", err)
+	}
+}
+
+// Rank puts urgent alarms first, and regions that are known to be healthy last.
+func (h RegionHealth) Rank() int {
+	switch {
+	case len(h.Alarms) > 0 && h.Alarms[0].Urgency == client.Now:
+		return 0
+	case len(h.Alarms) > 0:
+		return 1
+	case !h.Healthy():
+		return 2
+	}
+	return 3
+}
+
+func (h RegionHealth) Verdict() string {
+	var parts []string
+	for _, raised := range h.Alarms {
+		parts = append(parts, fmt.Sprintf("%s: %s on %s", DescribeUrgency(raised.Urgency), raised.Code, raised.On))
+	}
+	if !h.AlarmsSeen {
+		parts = append(parts, "its own alarms are not shown to this key")
+	}
+	words := cmp.Or(strings.Join(parts, "; "), h.Trouble, "no alarm")
+	switch {
+	case h.Answered == 0:
+		return "UNKNOWN: out of reach"
+	case !h.Current:
+		return "OUT OF REACH. Then: " + words
+	}
+	return words
+}
+
+func HealthOf(region string, status RegionStatus, now charter.Time) RegionHealth {
+	nodes := status.Nodes
+	health := RegionHealth{Region: region, Current: true, Answered: now, AlarmsSeen: true, Alarms: []HealthAlarm{}}
+	for _, node := range nodes {
+		if node.Ready {
+			health.Ready++
+		}
+		health.AlarmsSeen = health.AlarmsSeen && (node.Error != "" || node.Full || node.Overview != nil)
+	}
+	out := Outages(nodes)
+	for _, f := range Findings(nodes, func(node NodeAnswer) []client.Alarm { return slices.Concat(out(node), alarmCodes(node)) }) {
+		health.Alarms = append(health.Alarms, HealthAlarm{Code: f.Code, Urgency: f.Urgency, On: f.Numbers()})
+	}
+	if overseen := status.overseen(); health.Healthy() && !overseen.Healthy {
+		health.Trouble = overseen.Verdict
+	}
+	return health
+}
+
+// alarmCodes returns a node's alarms, without their details. A stranger is told only of two.
+func alarmCodes(node NodeAnswer) (codes []client.Alarm) {
+	raised := node.Alarms
+	if node.Overview != nil {
+		raised = node.Overview.Alarms
+	} else if !node.Full && node.Fenced != "" {
+		raised = []client.Alarm{{Code: "fenced"}}
+	} else if !node.Full && node.DiskFull {
+		raised = []client.Alarm{{Code: "disk_full"}}
+	}
+	for _, one := range raised {
+		if one.Detail = ""; !slices.Contains(codes, one) {
+			codes = append(codes, one)
+		}
+	}
+	return codes
+}
