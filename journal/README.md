@@ -167,7 +167,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |
 | [Paying with no signal, and by a typed code](no-signal.md) | How a second way to pay was kept from being a second way to be wrong |
 | [An order that another sends](relayed.md) | Every way that a till could have learned the payer's balance |
-| [Packages](packages.md) | Reproducible builds, Windows, signed checksums, and what installing for real found |
+| [Packages](packages.md) | Reproducible builds, Windows, signed checksums, and what installing for real found; and which Go package holds what |
 | [Founding from an inventory](inventory.md) | From 58 steps a region to 20, and one signing |
 | [Every region's health](health.md) | Urgency and next steps, and what one island may know of another |
 | [Running it](operations.md) | The founding, the outbox, and what following the runbook found |

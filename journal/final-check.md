@@ -261,12 +261,12 @@ The sieve already holds the key. Two such faults were planted: forgetting that a
 The simulation caught them in 3 and 7 of 16 seeds, and the ledger's tests caught the first. The store's own tests caught neither.
 An outcome's new weight decides only which slices share a proposal.
 
-[The list of promises](../internal/lab/house/promises.md) still matches the README and what has changed in the other documents, and every test that it names exists.
+[The list of promises](../check/PROMISES.md) still matches the README and what has changed in the other documents, and every test that it names exists.
 One change to `make fuzz` proved a relaxation, and is mended: see [changed-tests.md](changed-tests.md#the-checkers-own-changes-checked).
 
 ## The full check at e9d7705
 
-Made by someone who wrote none of the product but one line, from [the list of promises](../internal/lab/house/promises.md), which was drawn up afresh
+Made by someone who wrote none of the product but one line, from [the list of promises](../check/PROMISES.md), which was drawn up afresh
 for it. The commit is e9d7705. The planted bugs ran at 84a149b, which has the same Go code. All else ran on virtual machines of 8 cores,
 one storm to a machine.
 

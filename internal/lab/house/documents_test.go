@@ -40,7 +40,7 @@ func TestEachLinkLeadsToAFile(t *testing.T) {
 	top, _ := filepath.Glob("../../../*.md")
 	pages, _ := filepath.Glob("../../../*/*.md")
 	journal, _ := filepath.Glob("../../../journal/*/*.md")
-	beside := []string{"../../../client/typescript/README.md", "../drill/README.md", "promises.md"}
+	beside := []string{"../../../client/typescript/README.md", "../drill/README.md"}
 	for _, page := range slices.Concat(top, pages, journal, beside) {
 		for _, match := range link.FindAllStringSubmatch(read(t, page), -1) {
 			target, file, anchor := page, match[2], match[3]
@@ -119,7 +119,7 @@ func declaredTests(t *testing.T) map[string]bool {
 
 func TestEachPromiseNamesTestsThatExist(t *testing.T) {
 	exists := declaredTests(t)
-	for _, list := range []string{"internal/lab/house/promises.md", "check/PROMISES.md", "docs/limits.md"} {
+	for _, list := range []string{"check/PROMISES.md", "docs/limits.md"} {
 		for _, name := range testName.FindAllString(read(t, "../../../"+list), -1) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which is gone", list, name)
