@@ -131,6 +131,3 @@ func flag(set bool) float64 {
 	}
 	return 0
 }
-
-// DialsWaiting returns how many new connections wait for their handshakes.
-func (s *Server) DialsWaiting() int { return s.http.Usage().DialsWaiting }

@@ -8,12 +8,6 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 )
 
-// dialTime is about what a phone's handshake and first request take, and so what each waiting dial adds to the next one's wait.
-const dialTime = 500 * time.Microsecond
-
-// CountDialsWith tells the node how to count the dials that wait for their handshakes. The count must not wait.
-func (n *Node) CountDialsWith(count func() int) { n.countDials.Store(&count) }
-
 // HasMembers reports whether the node has lately served any.
 func (n *Node) HasMembers() bool { return n.runner.Demand() != flow.Idle }
 
@@ -21,13 +15,7 @@ func (n *Node) HasMembers() bool { return n.runner.Demand() != flow.Idle }
 func (n *Node) processor() consensus.Processor {
 	processor := n.config.Processor
 	var turns memberTurns
-	processor.Members = func() (served bool, wait time.Duration) {
-		served, wait = turns.since(n.Cores.Totals)
-		if count := n.countDials.Load(); count != nil {
-			wait = max(wait, time.Duration((*count)())*dialTime)
-		}
-		return served, wait
-	}
+	processor.Members = func() (served bool, wait time.Duration) { return turns.since(n.Cores.Totals) }
 	return processor
 }
 
@@ -36,6 +24,7 @@ type memberTurns [schedule.Read]schedule.Totals
 
 // since reports whether there has been a turn since the last call, and the mean wait in the class where that
 // is longest. One mean for all would hide a queue of handshakes among the many turns that go ahead of it.
+// A handshake's wait includes its dial's wait at the door.
 func (m *memberTurns) since(totalsOf func(schedule.Class) schedule.Totals) (served bool, longest time.Duration) {
 	for class := range schedule.Read {
 		earlier := m[class]

@@ -29,8 +29,6 @@
 // revocation waits for a batch.
 //
 // Imports and slow orders take the bulk lane, which lets only a little into the log at once, so a
-// payment is never behind much of it. The lane moves at the pace of a majority. Imports also keep
-// to the rate that the busiest node can spare. They pause while phones queue at any node, and while
-// the nodes collect garbage, which they do together. journal/overload.md has the remaining
-// constants.
+// payment is never behind much of it. The lane moves at the pace of a majority, and yields to
+// members by the rule in package flow. journal/overload.md has the remaining constants.
 package ingress
