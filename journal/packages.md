@@ -67,3 +67,4 @@ The program also dropped comments that belonged to no declaration. A comparison 
 - Recovery's tests are in `audit`. Each story corrects a loss and then audits the books, on one rig.
 - The steps of `recover` and of `payroll` are in `cli`, since they run other commands and print between steps. `outbox.Flags` carries its own flags' help.
 - Recovery has its own `bounded`, `isLoad` and `sale`, a line or two each, and does not borrow its judge's.
+- The names `home`, `opening`, `mistake` and `desk`. Each is the word that a command, a flag or the charter already uses, and the table in [Design](../docs/design.md#packages) says what each does.
