@@ -128,6 +128,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A cheaper request](express.md) | fasthttp, or borrowing a connection from `net/http` |
 | [What the pooled path lost](pooled-rate.md) | A second signature, a dearer request, and batches that share a core with reads |
 | [What a phone costs at the front](phone-cost.md) | Scans from memory, passes that repeat, proxies, and why a millisecond was missed |
+| [A TLS handshake of our own](own-handshake.md) | Why it is a setting and off, and why it first gained nothing on Intel |
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
 | [Sockets on a beat](poller.md) | Waking threads was the largest cost of a phone; quiet feeds; spare threads and lulls go |

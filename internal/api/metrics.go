@@ -55,6 +55,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.gauge("dials_waiting", "Those of them whose handshakes have yet to begin, and for which members wait.", float64(usage.DialsWaiting))
 	own.gauge("dials_held", "Hedges that get only idle time, since a node that they have tried is serving.", float64(usage.DialsHeld))
 	own.counter("hedges_refused_total", "Dials that were reset before their handshakes, since this node had no time for them.", usage.DialsRefused)
+	own.counter("own_handshakes_total", "TLS handshakes that were made without Go's TLS, under the setting own_handshake.", usage.OwnHandshakes)
 	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(usage.Requests))
 	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.accounts.Held()+c.programs.accounts.Held()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",

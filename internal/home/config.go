@@ -30,6 +30,10 @@ type Config struct {
 	// It is off since a proxy sees passes and can forge answers, and its link to the node is in the clear. Set it
 	// when handshakes limit a region whose nodes can be given no more cores. See journal/phone-cost.md.
 	Proxies Proxies `json:"proxies,omitzero"`
+	// OwnHandshake answers browsers' TLS hellos with httpd/tls13 in place of crypto/tls, in about half the time.
+	// It is off since no cryptographer has audited that code, which faces every stranger and holds the certificate's key.
+	// Set it when handshakes limit a region whose nodes can be given no more cores. See journal/own-handshake.md.
+	OwnHandshake bool `json:"own_handshake,omitempty"`
 
 	// DataDir holds the ledger. The default is "data".
 	DataDir string `json:"data_dir,omitempty"`

@@ -47,7 +47,9 @@ func serveWith(t testing.TB, config Config) pair {
 	standard.StartTLS()
 	t.Cleanup(standard.Close)
 	config.Cores, config.Tried = schedule.NewTurns(1), triedIn
-	config.Certificate = func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil }
+	if config.Certificate == nil {
+		config.Certificate = func() (*tls.Certificate, error) { return &standard.TLS.Certificates[0], nil }
+	}
 	s := New(config)
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
@@ -175,11 +177,17 @@ func TestARequestMeansWhatItDoesToNetHTTPWhateverCameBefore(t *testing.T) {
 	inEveryWay(t, wantNetHTTPsMeanings)
 }
 
-// inEveryWay runs a test of echo through the Handler alone, with a Batcher, and on the portable source.
+// inEveryWay runs a test of echo through the Handler alone, with a Batcher, with the own handshake, and on the portable source.
 func inEveryWay(t *testing.T, test func(*testing.T, pair)) {
 	batched := Config{Handler: http.HandlerFunc(echo), Batcher: batcherFunc(echoPayments)}
 	t.Run("handler", func(t *testing.T) { test(t, serve(t, 0, echo)) })
 	t.Run("batcher", func(t *testing.T) { test(t, serveWith(t, batched)) })
+	t.Run("own handshake", func(t *testing.T) {
+		p := serveWith(t, withOwnHandshake(t, batched))
+		if test(t, p); p.Usage().OwnHandshakes == 0 {
+			t.Error("none was made")
+		}
+	})
 	t.Run("portable", func(t *testing.T) {
 		p := serveWith(t, batched)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")

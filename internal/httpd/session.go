@@ -69,6 +69,11 @@ func (c *conn) beginSession() error {
 	if _, _, err := cutRecord(raw); err != nil {
 		return err
 	}
-	c.session = c.loop.server.standard.newSession()
+	s := c.loop.server
+	if c.session = s.own.accept(raw, c.wire()); c.session != nil {
+		c.inbox.rawFrom += len(raw)
+	} else {
+		c.session = s.standard.newSession()
+	}
 	return nil
 }

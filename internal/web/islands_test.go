@@ -84,7 +84,9 @@ func newWorldOf(program string) (*world, error) {
 	}
 	network, err := localnet.Create(localnet.Plan{
 		Dir: filepath.Join(dir, "network"), Regions: regions, Proxied: true, Level: level, TreasuryLimit: treasuryLimit,
-		Tune: func(_ string, _ int, config *home.Config) { config.Small = true },
+		Tune: func(region string, _ int, config *home.Config) {
+			config.Small, config.OwnHandshake = true, program == "" && region == "holm"
+		},
 	})
 	if err != nil {
 		return nil, err

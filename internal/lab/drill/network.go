@@ -75,6 +75,7 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 		}
 		plan.Level = level
 	}
+	d.planHandshake(&plan)
 	if err := errors.Join(d.planMarks(&plan), d.planMobile(&plan)); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -15,8 +16,8 @@ var mainJob = []string{"steady", "flood", "market", "peak", "overload", "aged", 
 
 func checkSetUp(o Options) error {
 	switch {
-	case o.Network != "" && (o.MarkDir != "" || o.Level1 || o.NodeCores != 0):
-		return errors.New("--mark-dir, --level-1 and --node-cores are for nodes that the drill starts")
+	case o.Network != "" && (o.MarkDir != "" || o.Level1 || o.NodeCores != 0 || o.OwnHandshake):
+		return errors.New("--mark-dir, --level-1, --node-cores and --own-handshake are for nodes that the drill starts")
 	case o.NodeCores < 0:
 		return errors.New("--node-cores takes a number above zero")
 	case o.MarkDir != "" && !o.Marks:
@@ -44,6 +45,20 @@ func (d *Drill) planMarks(plan *localnet.Plan) error {
 		return err
 	}
 	return nil
+}
+
+func (d *Drill) planHandshake(plan *localnet.Plan) {
+	if !d.OwnHandshake {
+		return
+	}
+	d.machine.set(Figure{"handshake", "own"})
+	tune := plan.Tune
+	plan.Tune = func(region string, node int, config *home.Config) {
+		config.OwnHandshake = true
+		if tune != nil {
+			tune(region, node, config)
+		}
+	}
 }
 
 // followAsPrescribed gives a region of the main job its backup follower. Level 1 has
