@@ -110,6 +110,26 @@ func TestANodeThatNobodySecondsIsNotCurrentAndTakesNoPayments(t *testing.T) {
 	wantBalance(t, alone, 1, 1000)
 }
 
+func TestAPaymentInABeatGetsNoReceiptThatNobodyHasSeconded(t *testing.T) {
+	region := village(t)
+	alone := region.Nodes[3]
+	nodetest.Eventually(t, "a payment that is made, and not answered", func(ctx context.Context) bool {
+		if !alone.CurrentWithin(time.Second / 2) {
+			return false // It would hand the payment back.
+		}
+		defer alone.HoldVerdict()()
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		var answer replica.Answer
+		before := alone.Counts().Orders
+		alone.SubmitEach(ctx, []*order.Signed{pay(region, 1, 2, 1)}, func(_ []int, answers []replica.Answer) { answer = answers[0] })
+		if answer.Err == nil {
+			t.Fatalf("it answers %+v", answer)
+		}
+		return answer.Err == replica.ErrUnknown && alone.Counts().Orders > before
+	})
+}
+
 func TestANodeDoesNotAnswerFromARowThatHasChangedBehindItsDigest(t *testing.T) {
 	if knownbug.StillFails(t, "a-fault-that-changes-no-write-is-seconded", `reads the name "Eve Thorne"`) {
 		return
