@@ -44,6 +44,9 @@ const (
 
 	// GateArchiveByHeader knows an archived slice by the hash of its header, and not of all its bytes.
 	GateArchiveByHeader = Level4
+
+	// GateSweptBalances saves balances a few at a time while a volume fills, and at its close only those that changed since.
+	GateSweptBalances = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

@@ -46,8 +46,11 @@ func BenchmarkImport(b *testing.B) {
 		b.ReportMetric(float64(spent)/float64(*benchImports), name+"-ns/cert")
 	}
 	slices.Sort(h.applies)
+	slices.Sort(h.closes)
 	b.ReportMetric(h.applies[len(h.applies)/2].Seconds()*1e3, "entry-ms")
-	b.ReportMetric(h.longestClose.Seconds()*1e3, "close-ms")
+	if len(h.closes) > 0 {
+		b.ReportMetric(h.closes[len(h.closes)/2].Seconds()*1e3, "close-ms")
+	}
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -55,12 +58,12 @@ func BenchmarkImport(b *testing.B) {
 type harbour struct {
 	*testing.B
 	*Replica
-	random       *rand.Rand
-	members      []charter.AccountID
-	now          charter.Time
-	spent        map[string]time.Duration
-	applies      []time.Duration
-	longestClose time.Duration
+	random  *rand.Rand
+	members []charter.AccountID
+	now     charter.Time
+	spent   map[string]time.Duration
+	applies []time.Duration
+	closes  []time.Duration
 }
 
 func newHarbour(b *testing.B) *harbour {
@@ -144,7 +147,7 @@ func (h *harbour) take(raws [][]byte) {
 		}
 		h.applies = append(h.applies, h.apply(ProposeSlices(some...)))
 		if number, bytes := h.Store.OpenVolumeBytes(); bytes >= store.VolumeBytes {
-			h.longestClose = max(h.longestClose, h.apply(ProposeCloseVolume(number)))
+			h.closes = append(h.closes, h.apply(ProposeCloseVolume(number)))
 		}
 	}
 }

@@ -16,7 +16,7 @@ type head struct {
 	region   charter.RegionID
 	position Position
 	rows     Digest // of all but the history's open page
-	passing  Digest // the part of that which the next close replaces: the balance checkpoints and the open volume
+	passing  Digest // the part of that which a restart plays: the balance checkpoints and the open volume
 	cause    place  // the last one written in the open volume
 	history  historyLog
 }

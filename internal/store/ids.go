@@ -50,9 +50,9 @@ func (b *books) surelyNew(account charter.AccountID, id order.ID) bool {
 
 // noteDate is called for every receipt, when it is written and when it is played.
 func (b *books) noteDate(slot int, id order.ID) {
-	if date := id.Date(); date != 0 {
-		chain := b.growTo(slot)
-		chain.newestID = max(chain.newestID, date)
+	if date := id.Date(); date != 0 && date > b.growTo(slot).newestID {
+		b.chains[slot].newestID = date
+		b.checkpoints.touch(slot)
 	}
 }
 

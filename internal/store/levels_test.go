@@ -29,10 +29,10 @@ type upgrade struct {
 	model          *ledger.Ledger
 }
 
-func newUpgrade(t *testing.T, seed uint64) *upgrade {
+func newUpgrade(t *testing.T, seed uint64, accounts int) *upgrade {
 	founding := *network.Charter
 	founding.Level = charter.Level3
-	u := &upgrade{T: t, trade: newTrade(seed, 6), fs: vfs.NewCrashableMem(), config: configOn(nil)}
+	u := &upgrade{T: t, trade: newTrade(seed, accounts), fs: vfs.NewCrashableMem(), config: configOn(nil)}
 	u.config.Charter = &founding
 	u.shaken, u.steady = u.open(u.fs), u.open(vfs.NewMem())
 	u.model = check(ledger.Open(&u.books, &founding, home, nil))
@@ -138,7 +138,7 @@ func (u *upgrade) activate() {
 func TestHistoryFromBeforeAndAfterLevel4ReadsAsOneThroughCrashesAndCopies(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		u := newUpgrade(t, seed)
+		u := newUpgrade(t, seed, 6)
 		u.steps(10 + 35*int(seed))
 		u.activate()
 		for range 16 {
@@ -161,7 +161,7 @@ func TestHistoryFromBeforeAndAfterLevel4ReadsAsOneThroughCrashesAndCopies(t *tes
 
 // Old volumes may leave the node, and what is read of newer ones must not depend on them.
 func TestALineNeedsNoEarlierVolumeThanItsOwn(t *testing.T) {
-	u := newUpgrade(t, 1)
+	u := newUpgrade(t, 1, 6)
 	u.activate()
 	for range 20 {
 		u.run(u.imports(100), closeVolume)
@@ -199,7 +199,7 @@ func TestEachOfAnAccountsNewestLinesIsOnePageAway(t *testing.T) {
 }
 
 func TestOnlyTheVerySliceThatWasArchivedPassesForItAtEitherLevel(t *testing.T) {
-	u := newUpgrade(t, 1)
+	u := newUpgrade(t, 1, 6)
 	u.run(u.imports(5))
 	u.activate()
 	u.run(u.imports(5), closeVolume)

@@ -30,6 +30,7 @@ func (b *books) post(p *ledger.Posting, slot int) {
 	chain := b.growTo(slot)
 	marked := (chain.count+1)%stride == 0 && b.marksStride(chain)
 	chain.extend(b.writeLine(p, chain, marked), p.Time, p.Balance)
+	b.checkpoints.touch(slot)
 	if b.watchers.wants(p, slot) {
 		b.watchers.hear(p, chain.count, b.ledger.IsFromOwnPurse(p))
 	}

@@ -35,8 +35,8 @@ func (b *books) CloseVolume() {
 	b.shelf.Close(label, trailer)
 	b.open(b.shelf.Labels())
 
-	b.head.rows -= b.head.passing
-	b.head.passing = 0
+	kept := b.checkpoints.digest()
+	b.head.passes(kept - b.head.passing) // The label now stands for the pages.
 	b.head.cause = 0
 	b.saveBalances()
 	b.ids.Save()
