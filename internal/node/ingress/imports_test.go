@@ -37,8 +37,8 @@ func TestOutcomesShareAProposalOnlyIfTheySettleLittle(t *testing.T) {
 	}
 }
 
-func TestTwoFullSlicesShareAProposalUnlessTheirMemosAreLong(t *testing.T) {
-	for memo, want := range map[int]int{0: 2, 16: 2, certificate.MaxMemo: 1} {
+func TestThreeFullSlicesShareAProposalUnlessTheirMemosAreLong(t *testing.T) {
+	for memo, want := range map[int]int{0: 3, 16: 3, certificate.MaxMemo: 2} {
 		source := certificatetest.NewSource(replicatest.Network, 2, 1, certificate.Exports)
 		count := min(certificate.MaxRecords, 256<<10/(memo+20))
 		for range count {
