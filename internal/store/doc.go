@@ -11,12 +11,12 @@
 //	0x00             the head: format, position, digest, the history's open page
 //	0x01 to 0x3e     the ledger's own tables
 //	0x3f table       its tables from 63 to 254
-//	'A' number       the hash of an archived slice, and its place in the history log
+//	'A' number       the hash of an archived slice's header, and its place in the history log
 //	'B' key          the place of a block of this region's own records, once they have settled
 //	'I'              the id index's own, which name its files
 //	'M' account      the top of the index of an account's history
 //	'P' number       in a snapshot only: a full page of the open volume
-//	'S' number       a checkpoint of 256 accounts' balances, as the last closed volume left them
+//	'S' number       a checkpoint of 256 accounts' balances, and under a key one byte longer, its amendment
 //	'U' key          a note of usage, which is the caller's and no part of the ledger
 //	'V' number       the label of a closed volume
 //
@@ -29,6 +29,24 @@
 // A closed volume is read only by views, and may be missing.
 //
 // The Raft log is not trimmed until the store has flushed.
+//
+// # The history log
+//
+// A volume is pages, a page is records, and each record begins with a tag:
+//
+//	cause       what neighbouring records share: a time, and an order's id and memo or else a source of imports
+//	line        a posting, with the places of its cause and of its account's previous line
+//	short line  that of a plain import, with its memo (shortlines.go)
+//	mark        comes before every 64th line of an account, and leads to the last such line (marks.go)
+//	receipt     an order as it was signed, and its answer
+//	part        some of a blob: a slice, settled records, a long order, or entries of an account's index
+//
+// A line's cause is in its own page, so one read gives all of a line, and it needs no other volume than its own.
+// To find one by number or date takes the account's index, which lies in that volume and later ones.
+//
+// Level 4 brought short lines, marks, amendments, causes in every page and the hashing of headers alone.
+// Each can be told from what came before it by its own bytes, so reading never asks for the level, and
+// a volume may hold both kinds.
 //
 // # Old history
 //
