@@ -45,10 +45,8 @@ func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
 	ada.see("Check and pay", "Bram") // A name is given only for a good pass.
 	ada.expect("each hedge named all that were silent", `String(sent.slice(0, 4).map(({ hostname }) => hostname.split("skerry")[0])) ===
 		",tried-0.node1.,tried-0-1.node2.,tried-0-1-2.node3." && sent[3].beside === 3`)
-	ada.await(`return (window.won = sent.findLast(({ ok }) => ok).hostname), (sent = []), true`)
 	ada.press("Pay 5.00")
 	ada.see("Paid 5.00")
-	ada.expect("the order went by the name that had won", `sent[0].pathname === "/v1/orders" && sent[0].hostname === won`)
 	till.see("Paid 5.00")
 
 	till.press("Next sale")

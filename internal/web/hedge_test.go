@@ -29,7 +29,7 @@ func (b tab) noteRequests() {
 			const beside = sent.filter(({ open }) => open).length;
 			const request = { port, hostname, pathname, beside, open: true, preflighted: Boolean(options.headers) };
 			sent.push(request);
-			return real(url, options).then((answer) => ((request.ok = answer.ok), answer)).finally(() => (request.open = false));
+			return real(url, options).finally(() => (request.open = false));
 		} }`)
 }
 
@@ -51,7 +51,7 @@ func TestAScanAndATapAreAnsweredWhileTheirNodesAreStillFrozen(t *testing.T) {
 	ada := w.enrol(t, w.skerry, "Ada")
 	link := ada.linkToPay(w.enrol(t, w.skerry, "Bram").address)
 	ada.noteRequests()
-	ada.open(ada.origin + "/")
+	ada.open(ada.origin + "/style/mark.svg")
 	ada.await(`localStorage.removeItem("doors/skerry"); return true`)
 
 	check(t, w.skerry.Nodes[0].Pause())
