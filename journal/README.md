@@ -190,6 +190,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What a refund names](dated-refunds.md) | Why a refund gives its payment's time, and is the same order without it |
 | [A till's closings](closings.md) | How a closing finds where the last one ended, after a restore, a rollback or wrong clocks |
 | [Hedging in the wallet](hedging.md) | A hung node, a slow link, a crowd, and an island out of reach |
+| [How a hedge says whom it has tried](labels.md) | A hostname against a port in real browsers, and the handshake that Chromium makes unasked |
 | [Dead nodes](dead-nodes.md) | Four ways round two silent nodes, tills with standbys, and the dials that a stall leaves behind |
 | [Simulating whole networks](simulation.md) | Several rare faults at once, and again from the same seed |
 | [Tests in shards](test-shards.md) | Why each shard has cores of its own, and why `make test` takes nine minutes |
