@@ -250,7 +250,8 @@ func cancelBetweenSlices(v *victim) {
 	var requests []certificate.Control
 	for i := range uint64(cancels) {
 		head := v.source(abroad, certificate.Exports).HeadAt(i%2*each + i + 1)
-		requests = append(requests, certificate.CancelRequest{Index: head.Size - 1, Amount: 2, Root: head.Root, NeedsSlice: i%4 >= 2})
+		needsSlice := i%4 >= 2 && v.network.Charter.Level >= charter.GateCreditsUnderKeptRoots
+		requests = append(requests, certificate.CancelRequest{Index: head.Size - 1, Amount: 2, Root: head.Root, NeedsSlice: needsSlice})
 	}
 	v.allow(costOfAStep, func() {
 		v.want("exports cancelled", v.sendControls(abroad, requests...).Refused, cancels)
