@@ -92,6 +92,20 @@ func expectLimitedCatchUp(t *testing.T, r *region) {
 	}
 }
 
+func TestTwoNodesThatReturnTogetherCatchUpInLessTimeThanTheyWereAway(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 2, withRunDir, func(r *region) { r.tuning.BatchBytes, r.diskMs = 64<<10, 2*flow.QuickRoundMs })
+	leader, a, b, _, _ := r.settle()
+	a.kill()
+	b.kill()
+	leader.busyFor(6000)
+	a.start()
+	b.start()
+	if leader.busyFor(4500); !ready(a, b) {
+		t.Errorf("they have not caught up:\n%s", r)
+	}
+}
+
 func TestQuickRoundsLeaveRoomForMoreArrears(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 7, withRunDir, func(r *region) { r.tuning.BatchBytes, r.diskMs = 64<<10, 1 })

@@ -1,8 +1,8 @@
 package flow
 
 const (
-	// CatchUpShare is how many bytes of backlog each byte of a new round pays for, for all followers
-	// together. With three, a node is current again in half the time that it was away, at worst.
+	// CatchUpShare is how many bytes of backlog each byte of a new round pays for, for each follower that
+	// is catching up. With three, a node is current again in half the time that it was away, at worst.
 	CatchUpShare = 3
 	// PiecesInBatch pieces make a batch, which is the most that is saved up.
 	PiecesInBatch = 8
@@ -29,9 +29,10 @@ func (l *CatchUpLimit) Allowance() int { return l.allowance }
 // Spend notes that some of the backlog has been sent.
 func (l *CatchUpLimit) Spend(bytes int) { l.allowance -= bytes }
 
-// RoundSent earns the backlog its share of a round of this size.
-func (l *CatchUpLimit) RoundSent(bytes int) {
-	l.allowance = min(l.allowance+CatchUpShare*bytes, l.batchBytes)
+// RoundSent earns the backlog its share of a round of this size. A building holds two nodes, and they return together.
+func (l *CatchUpLimit) RoundSent(bytes int, cluster Cluster) {
+	returning := min(max(countVoters(cluster, func(n Node) bool { return n.Active && !n.Serving }), 1), 2)
+	l.allowance = min(l.allowance+returning*CatchUpShare*bytes, returning*l.batchBytes)
 }
 
 // RoundCommitted grants a piece if the round was quick, and the leader's members can spare its time.

@@ -63,10 +63,10 @@ func TestTheBulkWindowWaitsForTheLeaderAndAMajority(t *testing.T) {
 func TestTheBacklogRepaysAnOverdraftAndSavesOneBatchAtMost(t *testing.T) {
 	limit := NewCatchUpLimit(1000)
 	limit.Spend(100 * CatchUpShare)
-	if limit.RoundSent(100); limit.Allowance() != 0 {
+	if limit.RoundSent(100, five()); limit.Allowance() != 0 {
 		t.Errorf("after repaying, the allowance is %d", limit.Allowance())
 	}
-	if limit.RoundSent(1000); limit.Allowance() != 1000 {
+	if limit.RoundSent(1000, five()); limit.Allowance() != 1000 {
 		t.Errorf("%d bytes were saved up", limit.Allowance())
 	}
 }
