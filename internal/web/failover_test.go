@@ -99,3 +99,20 @@ func TestATillReliesOnItsStandbysOnlyWhileOneSpeaks(t *testing.T) {
 	till.expect("it returns when the last falls silent", `(await waits([["a", -2000], ["b", 0]])) === 3500`)
 	till.expect("otherwise it returns after its pause", `(await waits([["a", 60000]])) === 5500`)
 }
+
+func TestAnOfficersPassIsNeverInAURL(t *testing.T) {
+	desk := calm(t).pretendNodes(t)
+	desk.await(`const { here } = await (await import("/lib/network.js")).Network.load();
+		const key = await (await import("/lib/keys.js")).newKey();
+		return (window.isInURL = async (office) => {
+			Object.assign(here, { operators: [], treasurers: [], registrars: [], [office]: [key.id] });
+			let asked;
+			window.fetch = async (url) => ((asked = url), Response.json({}));
+			await here.attempt("/v1/accounts/skerry-1-aaaa", { key, door: here.doors[1] });
+			return asked.includes("pass=");
+		})`)
+	desk.expect("a member's is, at another origin", `await isInURL("members")`)
+	for _, office := range []string{"operators", "treasurers", "registrars"} {
+		desk.expect("that of "+office+" is not", `!(await isInURL("`+office+`"))`)
+	}
+}
