@@ -73,6 +73,11 @@ A standby's heartbeat now keeps a till live, and it waits only while one has spo
 `internal/lab/drill/phone/testdata/failover.json` gives the millisecond and the name of every copy, in 24 cases. Chromium plays it on the shipped modules, and Go on the drill's phones, both with a fake clock.
 It replaces tests that each side had for itself, and a search of the pages for constants. The drill's phones now wait a round trip to look up each name, so figures with `--rtt` are one round trip slower than before.
 
+## What was measured
+
+One run of `drill flood --phones --scale 0.03 --days 2 --down 2 --down-for 6s --lines 0`, on four shared cores, had a worst window of 190 ms, and 138 for tills, with every promise kept. That shows the steps, and nothing about a crowd.
+We tried to compare labelled hedges, bare ones and 0.3 at a fifth of full size, but the machine was too busy for any of the three to finish. So each change's own gain under load is known only from the door's model.
+
 ## The Go and TypeScript clients
 
 Both went round a ring. With two neighbours down, the next node won three fifths of the Go client's ties, and got three fifths of all TypeScript clients. Ties are now drawn by lot, and each TypeScript client shuffles its ring.

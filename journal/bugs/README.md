@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
 | Wrong answers | 332 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
-| Security | 96 | 6 | 2 |
+| Security | 97 | 6 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -771,6 +771,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
+- [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
