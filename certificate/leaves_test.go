@@ -33,3 +33,27 @@ func TestPaymentsOfEveryWidthAndMemoLeadToTheRootOfTheirLeaves(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkBacklog has drawn numbers, ids' hashes, and memos on half, as a flood does.
+func BenchmarkBacklog(b *testing.B) {
+	network, random := chartertest.New("leaves", 2), rand.New(rand.NewPCG(1, 2))
+	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
+	drawn := func() charter.AccountID { return charter.FirstDrawn + charter.AccountID(random.IntN(1<<29)) }
+	var raws [][]byte
+	for range 16 {
+		for range certificate.MaxRecords {
+			source.Export(certificate.Export{
+				Payer: drawn(), Payee: drawn(), Amount: 1 + charter.Amount(2500*random.ExpFloat64()), Made: 1_800_000_000_000,
+				IDHash: random.Uint32(), Memo: strings.Repeat("m", random.IntN(2)*(9+random.IntN(20))),
+			})
+		}
+		raws = append(raws, source.Slice(source.Size()-certificate.MaxRecords, source.Size()))
+	}
+	var slice certificate.Slice
+	for i := 0; b.Loop(); i++ {
+		if err := certificate.Reopen(raws[i%len(raws)], &slice); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*certificate.MaxRecords), "ns/cert")
+}

@@ -34,7 +34,10 @@ type queue struct {
 	sums   [queueLength]*[sha256.Size]byte
 }
 
-func (q *queue) draft(i int) *Draft { return (*Draft)(q.padded[i%queueLength*messageBytes:]) }
+func (q *queue) draft(i int) *Draft {
+	at := uint(i) % queueLength * messageBytes
+	return (*Draft)(q.padded[at : at+uint(len(Draft{}))])
+}
 
 // MaxDraft is the longest message that can be written where it is hashed.
 const MaxDraft = messageBytes - leastPadding
@@ -62,7 +65,9 @@ func (b *Batch) AddDraft(sum *[sha256.Size]byte, length int) {
 		*sum = sha256.Sum256(padded[:length])
 		return
 	}
-	*(*[sha256.BlockSize]byte)(padded[length:]) = [sha256.BlockSize]byte{0x80}
+	end := uint(length) % messageBytes
+	*(*[sha256.BlockSize]byte)(padded[end : end+sha256.BlockSize]) = [sha256.BlockSize]byte{}
+	padded[end] = 0x80
 	binary.BigEndian.PutUint64(padded[blocks*sha256.BlockSize-8:], 8*uint64(length))
 	q.sums[q.length] = sum
 	if q.length++; q.length == queueLength {
