@@ -113,6 +113,8 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 |---|---|
 | [Making the flood fast](flood-speed.md) | Hashing two at a time, verifying ahead, and a tail that was the scheduler |
 | [What a certificate costs](certificate-cost.md) | How applying an import had come to cost three times as much, and what was won back |
+| [Imports by column](imports-by-column.md) | Drawn numbers that no drill had used, a short cut held to the rules by a test, and shorter history |
+| [Closing a volume without a stall](closing-volumes.md) | Balances saved while it fills, and amended at its close |
 | [A flood in fewer entries](fewer-entries.md) | Entries that were nearly empty, a pacer that missed a queue, a borrowed core for batches, and why a certificate was not halved |
 | [Small savings](small-savings.md) | A peak that the drill bounded, memtables that took the whole block cache, and commands on large inputs |
 | [Where a flood's load falls](import-load.md) | One node that did everything, requests screened in bursts, seals hashed in vain, and less garbage |

@@ -1,6 +1,7 @@
 # How history is laid out
 
 > **Since this was written:** the tape lies in [volumes](volumes.md), which changed how marks and balances are kept.
+> [Level 4](imports-by-column.md) changed both again, and gave imports a short line.
 
 Every import and both ends of every payment add a posting. A flood adds 30 million in a minute, most of them to a few
 accounts, while members read a page of their own now and then. Two layouts were built. The machine and the command are in
