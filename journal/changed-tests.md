@@ -1184,3 +1184,9 @@ The tests of adaptive LIFO, head starts and last resorts went with [those rules]
 that a stall's backlog holds up no fresh dial and is all answered, and that neither liars nor busy hosts shut out phones behind one address. One demand is gone by design:
 a dial no longer goes first after 15 s, since that is what kept a crush from ending. The roll's test wants a silence known in 140 ms, where it allowed 400.
 A model wrote these changes, and no other has checked them yet.
+
+## The pacer
+
+The tests of headroom and of the floor of 50 entries a second went with [those rules](yielding.md). Their successors demand a trickle within 150 ms of any pressure, and a pace that fits entries of any cost.
+Two demands are weaker by design: one pressed follower may now hold imports to the trickle, and that is eight entries a second where it was four.
+A model wrote these changes, and no other has checked them yet.

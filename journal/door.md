@@ -1,5 +1,7 @@
 # The door
 
+> **Since this was written:** [one rule](yielding.md) has replaced its pacer.
+
 A stall of ten seconds [outlasted itself](under-load.md), a besieged node [kept a payment for 13.6 s](outside-check.md#a-besieged-node-kept-a-payment-waiting-again), and a flood sometimes sank
 a region. The [scheduler](scheduler.md) should have stopped all three. Each time the queue was somewhere that it could not see.
 

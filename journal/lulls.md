@@ -1,6 +1,6 @@
 # A flood beside phones
 
-> **Since this was written:** headroom and the floor [follow the members' wait](door.md#imports-by-the-members-wait). Lulls [went](poller.md#spare-threads-and-lulls), and came back as [pauses](member-wait.md).
+> **Since this was written:** [one rule](yielding.md) has replaced the pacer. Before that, headroom and the floor [follow the members' wait](door.md#imports-by-the-members-wait). Lulls [went](poller.md#spare-threads-and-lulls), and came back as [pauses](member-wait.md).
 
 With the pooled client a flood has a node almost to itself. Phones take 1.1 of its two cores first, and the flood must live on the rest. Unless a line says otherwise,
 a figure is one run of `drill flood --phones` at full size, on a 32-core Xeon that was doing much else on its other cores.
