@@ -57,6 +57,9 @@ const (
 	// GateRecalledPursesForward has a recalled purse send home all that it gets until its next load.
 	GateRecalledPursesForward = Level4
 
+	// GateOldPursesRetired has home retire each purse that has no anchor, and ignores the recalls of level 1.
+	GateOldPursesRetired = Level4
+
 	// GateCreditsUnderKeptRoots tells of a stranded credit in a lost slice under the root at that slice's end.
 	// A source that lacks that root asks again, as any does that has activated the level.
 	GateCreditsUnderKeptRoots = Level4

@@ -32,6 +32,16 @@ func (c *Charter) NetworkLevel() Level { return max(c.Level, Level1) }
 // Switched reports whether the network is at level 2 or later, by its founding or by an amendment.
 func (c *Charter) Switched() bool { return c.Level >= Level2 }
 
+// FoundedAtLevel1 reports whether the network's books may hold anything that level 1 wrote.
+func (c *Charter) FoundedAtLevel1() bool {
+	for past := range c.History() {
+		if !past.Switched() {
+			return true
+		}
+	}
+	return false
+}
+
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {

@@ -51,7 +51,21 @@ The two searches of a switch now go from level 3 to 4. The search of payrolls ha
 
 The wallet asked `/v1/activation` whether a region had daily limits. That route speaks of the newest level, so until a region had activated level 4 a member could not set a first limit.
 
-## Left undone
+## Retiring old purses
 
-The review would retire purses with no anchor at the switch to 4, so that the next release could drop 300 more lines.
-That sends a traveller's money home in the middle of a trip, perhaps for weeks, and it is a new rule about money that no tester had time to try. It can go behind any later level.
+A purse with no anchor [kept level 1's rules while it lay idle](bugs/a-purse-of-level-1-keeps-its-old-rules.md), and would have kept some 300 lines in the ledger for ever.
+Home now replaces each after the switch to 4, by the step that a load already took. So nothing new crosses between regions, and either may hear of the switch first.
+
+| Option | Verdict |
+|---|---|
+| Restart all streams, which retires them too | The review tried it. It returns every payment at sea |
+| Retire all in the switch's own entry | The judge's author tried it, and it passes. But payments would wait for every purse |
+| The purse's region retires it | It cannot tell whether home has forgotten the owner, whose money would then go to nobody |
+| A place in each peer's row, as for restating | Each of 39 peers would have the whole table read |
+| **One place in the summary, and 256 rows to a step of `Release`** | **Built.** 300,000 purses take about 1,200 entries. That is arithmetic: the test has 1,026, and counts each step's records |
+
+From its own switch a region archives and ignores `SendHome` and `NothingLeft`. The ledger has ignored `KeyHistory` since level 2. The audit still reads it, as evidence for a case of level 1.
+The deep audit demands an anchor of every purse that the steps have passed.
+
+It sends a traveller's money home in the middle of a trip, perhaps for weeks. So the wallet warns her beforehand, and `upgrade` counts the purses where they lie, since only that region knows what they hold.
+Each replacement uses one of the 100,000 purses that a peer may open in a generation. That is enough even if all 50,000 members of the largest region have an old purse in one place.

@@ -9,12 +9,14 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/node"
+	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
 func (s *Server) addLevelRoutes() {
 	serve(s, s.operating("POST /v1/activation", "activate", "Activate the newest level, once every node runs a program that knows it"), s.activate)
 	serve(s, route{pattern: "GET /v1/activation", name: "activation", summary: "Fetch the region's signed word that it has activated the newest level"}, s.activation)
+	serve(s, s.operating("GET /v1/old-purses", "oldPurses", "Count the travel purses here that the switch to level 4 sends home"), s.oldPurses)
 }
 
 func (s *Server) activate(ctx context.Context, _ *struct{}) (charter.Activation, error) {
@@ -40,6 +42,42 @@ func (s *Server) signActivation() (charter.Activation, error) {
 		return activation, refuse(client.CodeCannot, "%v", err)
 	}
 	return activation, nil
+}
+
+func (s *Server) oldPurses(ctx context.Context, _ *struct{}) ([]client.OldPurses, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	all := []client.OldPurses{}
+	for _, home := range s.node.Charter().Regions {
+		old, err := s.oldPursesOf(ctx, home.ID)
+		if err != nil {
+			return nil, err
+		}
+		if old.Home = home.Name; old.Count > 0 {
+			all = append(all, old)
+		}
+	}
+	return all, nil
+}
+
+// oldPursesOf takes a turn for each few purses, so that payments need not wait for them all.
+func (s *Server) oldPursesOf(ctx context.Context, home charter.RegionID) (old client.OldPurses, err error) {
+	var next charter.AccountID
+	countSome := func(view *store.View) error {
+		var purses []charter.AccountID
+		purses, next = view.OldPurses(home, next)
+		for _, purse := range purses {
+			old.Count++
+			old.Sum += view.Balance(purse)
+		}
+		return nil
+	}
+	for {
+		if err := s.peek(ctx, countSome); err != nil || next == 0 {
+			return old, err
+		}
+	}
 }
 
 func (s *Server) addLevels(status *client.Status) {

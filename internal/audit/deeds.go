@@ -105,7 +105,8 @@ func (d *deep) pursesStand(held ledger.Indexes) bool {
 func (d *deep) misfilesPurse(a account) bool {
 	if a.purse == nil {
 		return a.row.Retired || !a.row.Anchor.IsZero() || slices.ContainsFunc(d.view.Purses(a.row.ID), func(in charter.RegionID) bool {
-			return !a.mayHaveFounded(d.view.Deed(a.row.ID, in))
+			deed := d.view.Deed(a.row.ID, in)
+			return !a.mayHaveFounded(deed) || len(deed.Founders) == 0 && d.view.HasRetiredOldPurses(a.row.ID)
 		})
 	}
 	id, _ := d.view.Anchored(a.row.Home, a.row.Anchor)

@@ -147,7 +147,9 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 		case certificate.Standing:
 			mentioned(record.Account, charter.Anchor{})
 		case certificate.SendHome:
-			mentioned(record.Home, charter.Anchor{}).purse.noteSendHome(index, record)
+			if step := d.levels.Switch4; !step.Taken || archived < step.Archived { // Later ones are ignored.
+				mentioned(record.Home, charter.Anchor{}).purse.noteSendHome(index, record)
+			}
 		case certificate.Recall:
 			mentioned(record.Home, record.Anchor).purse.noteRecall(d.stampWithin(source, index, record.Stamp))
 		case certificate.VisitorChange:

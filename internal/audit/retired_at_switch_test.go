@@ -5,20 +5,16 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
-// At the switch to level 4, home is to retire each purse that has no anchor, and its money is to go home.
+// At the switch to level 4, home retires each purse that has no anchor, and its money goes home.
 // These stories begin from books that release 0.3 wrote, in which Ada of Skerry has such a purse at Holm.
 
-// retiring runs a story that is expected to fail until that rule is built.
+// retiring runs a story from one of those beginnings.
 func retiring(t *testing.T, name, beginning string, story func(d *disaster)) {
 	t.Run(name, func(t *testing.T) {
-		if knownbug.StillFails(t, "a-purse-of-level-1-keeps-its-old-rules", `a purse with no anchor is still in use`) {
-			return
-		}
 		story(goOnFrom(t, beginning))
 	})
 }

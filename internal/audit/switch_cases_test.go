@@ -113,7 +113,7 @@ func TestASaleThatACorrectionGaveBackBeforeTheSwitchIsNotGivenBackAgain(t *testi
 	d.holdsAndOwes("Cai", d.cai, 115, 0)
 	d.switchMidway()
 	d.finish()
-	d.ends(45, 100, 115)
+	d.ends(45+40, 100, 115) // Her purse has come home.
 }
 
 func TestALoadThatWasChargedBeforeTheSwitchIsCreditedAfterItAndNotChargedAgain(t *testing.T) {

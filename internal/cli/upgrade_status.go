@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/version"
 )
@@ -41,13 +42,29 @@ func (c upgradeStatusCommand) Run(s *session) error {
 		})
 	}
 	asking.Wait()
+	if survey.MayHaveOldPurses(s.Charter) {
+		s.countOldPurses(regions)
+	}
 
 	var p describe.Page
 	p.Line("This program is %s, and knows level %d. By your charter the network is at level %d.", version.Build(), charter.NewestLevel, s.Charter.NetworkLevel())
 	for _, region := range regions {
-		region.Describe(&p)
+		region.Describe(&p, s.Charter.Currency)
 	}
 	next := survey.NextForNetwork(s.Charter, regions)
 	p.Line("%s", next)
 	return s.report(fields{"version": version.Build(), "network_level": s.Charter.NetworkLevel(), "regions": regions, "next": next}, "%s", p.String())
+}
+
+func (s *session) countOldPurses(regions []survey.RegionUpgrade) {
+	operators, _ := s.keys.Officers(keyring.Operator) // The rest of the report needs no key, and says who can count them.
+	byRegion := map[string]*keyring.Actor{}
+	for _, operator := range operators {
+		byRegion[operator.Region.Name] = operator
+	}
+	var asking sync.WaitGroup
+	for i := range regions {
+		asking.Go(func() { regions[i].CountOldPurses(s.Ctx, byRegion[regions[i].Region]) })
+	}
+	asking.Wait()
 }

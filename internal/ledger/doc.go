@@ -423,7 +423,9 @@
 // A purse of level 1 has no anchor. Each region tells its peers where its level 1 records end, and
 // such a purse takes any key that those records list. Until it is told, it takes any key that home
 // lists in that generation. Afterwards it takes only linked keys. Home retires it at its next load,
-// top-up, allowance or recall, or when the pair is restarted.
+// top-up, allowance or recall, or when the pair is restarted. From the switch to level 4, Release
+// retires all the rest, a few at a step, and the recalls of level 1 are archived and ignored. One
+// that home has forgotten is never retired, and stays spendable.
 //
 // # A purse's keys
 //

@@ -37,3 +37,16 @@ func Indebt(l *Ledger, account charter.AccountID, amount charter.Amount) { l.add
 
 // FillHoldings leaves a region so much room below the bound on what it may hold.
 func FillHoldings(l *Ledger, room charter.Amount) { l.summary.Holdings = charter.MaxAmount - room }
+
+// PursesPerStep is how many of its members' purses a region goes through in one entry.
+const PursesPerStep = resumeStep
+
+// GiveOldPurse has home remember a purse with no anchor, as a load of level 1 did.
+func GiveOldPurse(l *Ledger, account charter.AccountID, region charter.RegionID) {
+	l.savePurse(purse{account: account, region: region})
+}
+
+// OpenPurse opens one as its home's first word would.
+func OpenPurse(l *Ledger, home charter.Address, anchor charter.Anchor) {
+	l.visitor(l.peer(home.Region), home.Account, anchor)
+}

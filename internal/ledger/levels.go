@@ -134,6 +134,9 @@ func (l *Ledger) followSwitch() {
 	for next := l.NetworkLevel() + 1; next <= l.charter.NetworkLevel(); next++ {
 		_, switched, _ := l.levels.stepsTo(next)
 		l.take(switched)
+		if next == charter.GateOldPursesRetired {
+			l.beginRetiring()
+		}
 	}
 }
 

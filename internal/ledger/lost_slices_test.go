@@ -217,6 +217,7 @@ func TestASourceThatLacksTheKeptRootSettlesNothingUntilTheSliceIsBack(t *testing
 				t.Error("the streams have halted")
 			}
 			s.exportIs(0, ledger.Pending, 0)
+			s.auditsFindNothing()
 			if err := s.askWithoutVolumes(); !errors.As(err, new(*ledger.Wanted)) {
 				t.Errorf("the second request met %v", err)
 			}

@@ -26,7 +26,7 @@ func (l *Ledger) ReleasableFrom(sources Sources) bool {
 		return false
 	}
 	hasWork := func(p *peer) bool { return l.releasable(p, sources) }
-	return slices.ContainsFunc(l.peers, hasWork) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
+	return l.summary.Unretired != 0 || slices.ContainsFunc(l.peers, hasWork) || slices.ContainsFunc(l.peers, (*peer).mayShelve)
 }
 
 func (l *Ledger) releasable(p *peer, sources Sources) bool {
@@ -34,7 +34,7 @@ func (l *Ledger) releasable(p *peer, sources Sources) bool {
 }
 
 // Release takes one short step through work that would hold up payments if it
-// were done at once: restating purses, asking about stranded exports, sweeping purses,
+// were done at once: retiring or restating purses, asking about stranded exports, sweeping purses,
 // importing exports that waited for room under a cap, and last, shelving what has settled.
 // Its only error is a *[Wanted]. It opens none of the archived slices that are lost: see refuseLost.
 func (l *Ledger) Release(now charter.Time, lost ...uint64) (Counts, error) {
@@ -47,6 +47,10 @@ func (l *Ledger) ReleaseFrom(now charter.Time, sources Sources, lost ...uint64) 
 		return Counts{}, nil
 	}
 	l.now = now
+	if l.summary.Unretired != 0 { // It goes first, since it ends, and a peer's work may not.
+		l.retireOldPurses()
+		return Counts{}, nil
+	}
 	next := l.nextToRelease(sources)
 	if next == nil {
 		l.shelve(l.peers[slices.IndexFunc(l.peers, (*peer).mayShelve)])

@@ -1,6 +1,10 @@
 package web_test
 
-import "testing"
+import (
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+)
 
 func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	w := must(newWorldOf(islands(t).Binary))(t)
@@ -19,9 +23,10 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	w.switchToTheFloor(t)
 	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
 	ada.takeTodaysPages(ada.origin, "/wallet")
-	ada.see("Holm Ready to spend there 40.00")
+	const old = "Holm Ready to spend there An old kind of purse. The next upgrade sends it home, so load a new one before you travel "
+	ada.see(old + "40.00")
 	spend("15.00")
-	ada.see("Holm Ready to spend there 25.00")
+	ada.see(old + "25.00")
 	ada.await(`return JSON.parse(localStorage.charter).level`)
 
 	w.cutOff(w.skerry)
@@ -50,6 +55,33 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	ada.leave(w.holm)
 	ada.see("Holm As of")
 	ada.sumsAre("75.00", "6.00")
+}
+
+func TestTheWalletFollowsAnOldPurseThatTheSwitchSendsHome(t *testing.T) {
+	w := must(newWorldOf(islands(t).Binary))(t)
+	t.Cleanup(func() { w.Close() })
+	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada.loadPurse(w.holm, "40")
+	ada.open("about:blank")
+	w.switchToTheFloor(t)
+	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
+	ada.takeTodaysPages(ada.origin, "/wallet")
+	ada.see("Holm Ready to spend there An old kind of purse. The next upgrade sends it home")
+
+	w.cutOff(w.skerry)
+	w.switchTo(t, charter.GateOldPursesRetired)
+	ada.see("Holm Ready to spend there Being replaced. It stops paying when Holm hears from Skerry")
+	ada.review(cora.address, "15.00", "")
+	ada.press("Pay 15.00")
+	ada.see("Paid 15.00")
+	ada.press("Close")
+	ada.sumsAre("60.00", "25.00")
+
+	sail(t, w.skerry, w.holm)
+	ada.see("Holm Empty 0.00", "Earlier purse on Holm Coming home")
+	ada.sumsAre("60.00", "0.00", "25.00")
+	w.HealLinks()
+	ada.sumsAre("85.00", "0.00")
 }
 
 // Here Holm's answers are made to name another anchor, as they would for a purse that a thief had made up.

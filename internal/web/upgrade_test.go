@@ -65,7 +65,9 @@ func (w *world) restart(t *testing.T, nodes ...[]*localnet.Node) {
 }
 
 // switchToTheFloor has the bundled 0.3 take the network to level 3. Each node runs this release from its next start.
-func (w *world) switchToTheFloor(t *testing.T) {
+func (w *world) switchToTheFloor(t *testing.T) { w.switchTo(t, charter.Floor) }
+
+func (w *world) switchTo(t *testing.T, level charter.Level) {
 	for _, region := range w.Regions {
 		must(region.Client().As(region.Operator).Activate(t.Context()))(t)
 	}
@@ -75,7 +77,7 @@ func (w *world) switchToTheFloor(t *testing.T) {
 		for _, node := range region.Nodes {
 			nodetest.Eventually(t, node.String()+" to apply the switch", func(ctx context.Context) bool {
 				status, err := node.Client().Once().As(region.Operator).Status(ctx)
-				return err == nil && status.NetworkLevel == charter.Floor
+				return err == nil && status.NetworkLevel == level
 			})
 		}
 	}

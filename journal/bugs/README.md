@@ -10,7 +10,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
 | Wrong answers | 332 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
-| Security | 97 | 6 | 2 |
+| Security | 98 | 5 | 2 |
 | Under load | 34 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -748,7 +748,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
-- [A purse of level 1 keeps its old rules for as long as it lies idle](a-purse-of-level-1-keeps-its-old-rules.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
@@ -782,6 +781,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [Below level 3, a plain phone's key has every right](a-plain-phones-key-has-every-right-at-level-2.md)
+- [A purse of level 1 keeps its old rules for as long as it lies idle](a-purse-of-level-1-keeps-its-old-rules.md)
 - [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A refused order dropped a saved revocation](a-refused-order-dropped-a-saved-revocation.md)

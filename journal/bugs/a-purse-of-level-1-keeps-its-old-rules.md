@@ -1,7 +1,7 @@
 # A purse of level 1 keeps its old rules for as long as it lies idle
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `audit.TestTheSwitchSendsHomeAPurseWithNoAnchor`, `audit.TestCargoOfLevel1ThatLandsAfterTheSwitchLeavesNothingAbroad`, `audit.TestAPurseWithNoAnchorPaysUntilItsRegionHearsThatItIsRetired`,
   `audit.TestRetirementLiftsNoFreeze`, `audit.TestAPurseGoesHomeOnceThoughItsRetirementIsForgotten`
 
@@ -11,15 +11,14 @@ A model that reviewed the levels found that a purse of level 1 still had no anch
 
 ## What caused it
 
-Home retires it only at its next load, top-up, allowance or recall, or when the pair is restarted.
+Home retired it only at its next load, top-up, allowance or recall, or when the pair was restarted.
 
-## What was tried
+## How it was fixed
 
-The rule is to be that home retires every such purse at the switch to level 4. A model that will not build it wrote the tests first, on books that 0.3 wrote.
-It checked that they can be met, with a throw-away loop that retired all purses in the switch's own entry. They say nothing of the size of a step, or of what `upgrade` shows.
+Home [retires every such purse](../one-rule-set.md#retiring-old-purses) after the switch to level 4, and its money goes home.
+A model that did not build that wrote the tests first, on books that 0.3 wrote.
 
-Two more stories pass today, and must go on passing: an anchored purse is left alone, and so is one whose owner home has forgotten.
+## What it cost
 
-## Known issue
-
-Load such a purse, or call it home.
+A traveller who has not loaded her purse since level 1 loses the use of it in the middle of a trip. `upgrade` counts such purses, and the wallet warns her.
+One whose owner home has forgotten is never retired, and keeps its old rules until she empties it.

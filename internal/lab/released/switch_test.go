@@ -35,6 +35,12 @@ func (n *Network) bringToTheFloor() {
 	}
 }
 
+// booksOnceRetired are booksOnceResumed with the purses of level 1 sent home: Ada's 410 and Eve's 100.
+var booksOnceRetired = []string{
+	"in region 1 Treasury has 500", "in region 1 Ada has 917", "in region 1 Ben has 987", "in region 1 Dan has 1000",
+	"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 1023", "in region 2 Fay has 1000",
+}
+
 // One region hears of the switch while the drive is at sea, and the other only after it has landed.
 func TestTheReleasesPursesAndRecallsOutlastTheSwitch(t *testing.T) { eachRelease(t, switchApart) }
 
@@ -62,19 +68,20 @@ func switchApart(t *testing.T, release string) {
 
 			network.Resume(nil)
 			network.markReconciled()
-			sameLines(t, "after the switch the books say", network.Books(), booksOnceResumed)
-
-			network.do("Ada", charter.Address{Region: 2, Account: 4}, order.Pay{To: charter.Address{Region: 2, Account: 3}, Amount: 10})
+			var spent, left int // of Ada's purse
+			if release == ofLevel1 {
+				sameLines(t, "after the switch the books say", network.Books(), booksOnceRetired)
+			} else {
+				sameLines(t, "after the switch the books say", network.Books(), booksOnceResumed)
+				network.do("Ada", charter.Address{Region: 2, Account: 4}, order.Pay{To: charter.Address{Region: 2, Account: 3}, Amount: 10})
+				spent, left = 10, 400
+			}
 			network.do("Ada", charter.Address{Region: 1, Account: 1}, order.LoadPurse{Region: 2, Amount: 7})
 			network.do("Eve", charter.Address{Region: 2, Account: 2}, order.SendHome{Region: 1})
 			network.Settle()
-			left := 400 // in Ada's purse
-			if release == ofLevel1 {
-				left = 0 // The load replaces a purse of level 1, which goes home.
-			}
 			sameLines(t, "after a load and a recall the books say", network.Books(), []string{
-				"in region 1 Treasury has 500", fmt.Sprint("in region 1 Ada has ", 900-left), "in region 1 Ben has 987", "in region 1 Dan has 1000",
-				"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 1023", "in region 2 Fay has 1010",
+				"in region 1 Treasury has 500", fmt.Sprint("in region 1 Ada has ", 910-spent-left), "in region 1 Ben has 987", "in region 1 Dan has 1000",
+				"in region 2 Treasury has 500", "in region 2 Cai has 1073", "in region 2 Eve has 1023", fmt.Sprint("in region 2 Fay has ", 1000+spent),
 				fmt.Sprint("in region 2 the purse of account 1 has ", 7+left),
 			})
 		})

@@ -67,6 +67,9 @@ func DescribeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	if amendment.Level != 0 {
 		p.Line("It SWITCHES THE NETWORK to level %d, which cannot be undone.", amendment.Level)
 	}
+	if amendment.Level == charter.GateOldPursesRetired && before.FoundedAtLevel1() {
+		p.Line(`Travel purses from before level 2 are retired, and their money goes home. Each operator's "islandline upgrade" counts them.`)
+	}
 	if amendment.InflowCap != 0 {
 		p.Line("From now, no region takes more than %s from another, net, unless that pair has a cap of its own.", before.Currency.Format(amendment.InflowCap))
 	}

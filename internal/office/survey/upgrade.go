@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/describe"
 )
 
@@ -16,6 +17,9 @@ type RegionUpgrade struct {
 	NetworkLevel charter.Level `json:"network_level,omitempty"`
 	Nodes        []nodeUpgrade `json:"nodes"`
 	Next         string        `json:"next,omitempty"`
+	// OldPurses is nil unless they were counted. OldPursesUnknown says why not, if there may be some.
+	OldPurses        []client.OldPurses `json:"old_purses,omitzero"`
+	OldPursesUnknown string             `json:"old_purses_unknown,omitempty"`
 
 	MayActivate bool
 }
@@ -74,7 +78,7 @@ func JudgeUpgrade(name string, answers []NodeAnswer, networkLevel charter.Level)
 	return region
 }
 
-func (r RegionUpgrade) Describe(p *describe.Page) {
+func (r RegionUpgrade) Describe(p *describe.Page, currency charter.Currency) {
 	switch {
 	case r.Level == 0:
 		p.Line("%s is out of reach.", r.Region)
@@ -92,6 +96,7 @@ func (r RegionUpgrade) Describe(p *describe.Page) {
 			p.Line("  node %d\tno answer\t", node.Node)
 		}
 	}
+	r.describeOldPurses(p, currency)
 	if r.Next != "" {
 		p.Line("  Next: %s.", r.Next)
 	}

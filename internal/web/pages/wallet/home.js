@@ -9,7 +9,7 @@ import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
 import { raiseNote, setFirstLimit } from "/wallet/limit.js";
 import { requestNotes } from "/wallet/mistakes.js";
-import { asOf, describeRecall, whyUnread } from "/wallet/purse-words.js";
+import { asOf, describeRecall, describeRetirement, whyUnread } from "/wallet/purse-words.js";
 import { purseList } from "/wallet/purses.js";
 import { onlyLooks, removedFrom } from "/wallet/rights.js";
 import { pinWarning } from "/wallet/safety.js";
@@ -57,10 +57,10 @@ export function purse(wallet, { region: name }, signal) {
     if (!screens.has(account)) screens.set(account, h("div.screen", readPurse(wallet, holdings, account, signal)));
     return screens.get(account);
   }
-  const recall = () => describeRecall(wallet, watch);
+  const news = () => describeRecall(wallet, watch) ?? describeRetirement(wallet, watch, holdings.sums.purses.get(region.name));
   return [
     heading(`Purse on ${region.title}`),
-    live(h("div.stack"), holdings, signal, () => recall() && note("wait", sentence(recall()))),
+    live(h("div.stack"), holdings, signal, () => news() && note("wait", sentence(news()))),
     live(h("div.stack"), holdings, signal, draw),
   ];
 }

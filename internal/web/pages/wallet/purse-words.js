@@ -144,3 +144,18 @@ export function describeRecall(wallet, { region, account, contact }) {
   if (!asked || isEmpty || isOver) return undefined;
   return `Asked home ${moment(asked)}. Nothing has come yet`;
 }
+
+/**
+ * Warns that a purse with no anchor will be sent home, while it may still hold something.
+ *
+ * @param {any} wallet
+ * @param {PurseWatch} watch
+ * @param {Holding} [holding]
+ */
+export function describeRetirement({ home }, { region, account }, holding) {
+  const entry = entryFor(home, region);
+  if (!entry || !account?.summary || account.summary.anchor || !holding?.balance) return undefined;
+  return entry.anchor
+    ? `Being replaced. It stops paying when ${region.title} hears from ${home.region.title}, and what is left comes home`
+    : "An old kind of purse. The next upgrade sends it home, so load a new one before you travel";
+}

@@ -5,7 +5,7 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, choice, heading, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { asOf, describePurse, describeRecall, leftInReplaced } from "/wallet/purse-words.js";
+import { asOf, describePurse, describeRecall, describeRetirement, leftInReplaced } from "/wallet/purse-words.js";
 import { removedScreen } from "/wallet/rights.js";
 
 export function purseList(wallet, holdings, signal) {
@@ -18,14 +18,14 @@ export function purseList(wallet, holdings, signal) {
 
 function purseRow(wallet, watch, holding) {
   const { words, balance } = describePurse(wallet, watch, holding);
-  const recall = describeRecall(wallet, watch);
+  const news = describeRecall(wallet, watch) ?? describeRetirement(wallet, watch, holding);
   return h(
     "li",
     h(
       "a.row",
       { href: link("purse", { region: watch.region.name }) },
       h("span.disc", icon("wallet")),
-      h("span.what", h("b", watch.region.title), h("small", words), recall && h("small", recall)),
+      h("span.what", h("b", watch.region.title), h("small", words), news && h("small", news)),
       balance !== undefined && h("b.sum", money.digits(balance)),
     ),
   );
