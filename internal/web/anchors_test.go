@@ -1,15 +1,15 @@
 package web_test
 
 import (
+	"context"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 
 func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
-	w := must(newWorldOf(islands(t).Binary))(t)
-	t.Cleanup(func() { w.Close() })
-	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	w, ada, cora := withOldPurse(t)
 	spend := func(amount string) {
 		t.Helper()
 		ada.review(cora.address, amount, "")
@@ -18,15 +18,8 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 		ada.see("Paid " + amount)
 		ada.press("Close")
 	}
-	ada.loadPurse(w.holm, "40")
-	ada.open("about:blank")
-	w.switchToTheFloor(t)
-	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
-	ada.takeTodaysPages(ada.origin, "/wallet")
-	const old = "Holm Ready to spend there An old kind of purse. The next upgrade sends it home, so load a new one before you travel "
-	ada.see(old + "40.00")
 	spend("15.00")
-	ada.see(old + "25.00")
+	ada.see(oldPurseRow + "25.00")
 	ada.await(`return JSON.parse(localStorage.charter).level`)
 
 	w.cutOff(w.skerry)
@@ -57,17 +50,24 @@ func TestAPurseFromBeforeTheSwitchIsSpentUntilALoadReplacesIt(t *testing.T) {
 	ada.sumsAre("75.00", "6.00")
 }
 
-func TestTheWalletFollowsAnOldPurseThatTheSwitchSendsHome(t *testing.T) {
-	w := must(newWorldOf(islands(t).Binary))(t)
+// withOldPurse returns a network at level 3, in which Ada has 40.00 on Holm in a purse of level 1.
+func withOldPurse(t *testing.T) (w *world, ada, cora member) {
+	w = must(newWorldOf(islands(t).Binary))(t)
 	t.Cleanup(func() { w.Close() })
-	ada, cora := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
+	ada, cora = w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.holm, "Cora")
 	ada.loadPurse(w.holm, "40")
 	ada.open("about:blank")
 	w.switchToTheFloor(t)
 	w.restart(t, w.skerry.Nodes, w.holm.Nodes)
 	ada.takeTodaysPages(ada.origin, "/wallet")
-	ada.see("Holm Ready to spend there An old kind of purse. The next upgrade sends it home")
+	ada.see(oldPurseRow + "40.00")
+	return w, ada, cora
+}
 
+const oldPurseRow = "Holm Ready to spend there An old kind of purse. The next upgrade sends it home, so load a new one before you travel "
+
+func TestTheWalletFollowsAnOldPurseThatTheSwitchSendsHome(t *testing.T) {
+	w, ada, cora := withOldPurse(t)
 	w.cutOff(w.skerry)
 	w.switchTo(t, charter.GateOldPursesRetired)
 	ada.see("Holm Ready to spend there Being replaced. It stops paying when Holm hears from Skerry")
@@ -82,6 +82,22 @@ func TestTheWalletFollowsAnOldPurseThatTheSwitchSendsHome(t *testing.T) {
 	ada.sumsAre("60.00", "0.00", "25.00")
 	w.HealLinks()
 	ada.sumsAre("85.00", "0.00")
+}
+
+func TestATravellerWhoCannotReachHomeSeesHerOldPurseGoThere(t *testing.T) {
+	w, ada, _ := withOldPurse(t)
+	ada.canTravel()
+	ada.leave(w.skerry)
+	ada.see(oldPurseRow + "40.00")
+	w.cutOff(w.skerry)
+	w.switchTo(t, charter.GateOldPursesRetired)
+	nodetest.Eventually(t, "a boat to retire the purse", func(ctx context.Context) bool {
+		sail(t, w.skerry, w.holm)
+		old, err := w.holm.Client().As(w.holm.Operator).OldPurses(ctx)
+		return err == nil && len(old) == 0
+	})
+	ada.see("Holm Empty 0.00", "Earlier purse on Holm Coming home")
+	ada.sumsAre("60.00", "0.00", "40.00")
 }
 
 // Here Holm's answers are made to name another anchor, as they would for a purse that a thief had made up.

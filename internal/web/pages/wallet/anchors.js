@@ -40,6 +40,16 @@ export async function isDisowned(home, purse) {
 }
 
 /**
+ * Home retires a purse with no anchor unasked, and no line tells of that. So it is asked while it still names one.
+ *
+ * @param {any} home
+ * @param {{ name: string }} region
+ */
+export function lookForRetirement(home, region) {
+  if (entryFor(home, region) && !anchorAt(home, region) && home.contact === "live") home.refresh().catch(() => {});
+}
+
+/**
  * @param {any} wallet
  * @param {any} purse
  */

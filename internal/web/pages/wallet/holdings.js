@@ -1,7 +1,7 @@
 // @ts-check
 
 import { poll } from "/lib/wait.js";
-import { isDisowned, isNamedByHome, replacedPurse } from "/wallet/anchors.js";
+import { isDisowned, isNamedByHome, lookForRetirement, replacedPurse } from "/wallet/anchors.js";
 import { recalledAt } from "/wallet/purse-words.js";
 import { whereabouts } from "/wallet/whereabouts.js";
 
@@ -131,6 +131,7 @@ export class Holdings extends EventTarget {
     moves.addEventListener("change", doubtAbsence, { signal: this.#signal });
     poll(this.#signal, lookEvery, async () => {
       knownWhenAsked = lastArrival();
+      lookForRetirement(this.#wallet.home, watch.region);
       try {
         const account = await this.#wallet.purse(watch.region);
         watch.replaced = await replacedPurse(this.#wallet, watch.region);

@@ -113,8 +113,11 @@ function readiness({ state, fenced, balance }) {
  * @param {any} wallet
  * @param {PurseWatch} watch
  */
-export function leftInReplaced(wallet, { region, replaced }) {
-  if (!replaced?.balance || replaced.anchor === anchorAt(wallet.home, region)) return undefined;
+export function leftInReplaced(wallet, { region, replaced, account }) {
+  if (!replaced?.balance) return undefined;
+  // A traveller may find her old purse retired long before she can hear that from home.
+  const isRetired = !replaced.anchor && Boolean(account?.summary?.anchor);
+  if (!isRetired && replaced.anchor === anchorAt(wallet.home, region)) return undefined;
   const moves = movesWith(wallet, region);
   const hasCome = moves.some((move) => isHomecoming(move) && move.counterparty === replaced.address && !replaced.sent.includes(move.id));
   // Another device may have emptied it. Anything left would have come with the word that a later load had arrived.
