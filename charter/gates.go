@@ -61,6 +61,6 @@ const (
 	GateOldPursesRetired = Level4
 
 	// GateCreditsUnderKeptRoots tells of a stranded credit in a lost slice under the root at that slice's end.
-	// A source that lacks that root asks again, as any does that has activated the level.
+	// A source that lacks that root asks again.
 	GateCreditsUnderKeptRoots = Level4
 )

@@ -38,6 +38,10 @@ It may ask about [another history's export](bugs/a-credit-in-a-lost-volume-stays
 
 A region sends nothing that its follower lacks, so a source that is restored from the follower's copy has the kept root. So has one that was cured of a theft, unless the thief's exports share the slice.
 
+A second model read this, and found no way to settle an export wrongly. Each outcome draws at most one request, and an honest answer to that draws none.
+But a source asked again from its activation on. So a thief of a peer's keys could have had it write record 16 to nodes of 0.3, which would then read no more of that stream.
+Such a credit now waits until its source has heard of the switch.
+
 ## On real nodes
 
 A tester, which was a model, found no payment lost or doubled. It removed the volume from four nodes (the export was delivered), from all five, and from a restore's backup, and also upgraded from 0.3 with exports waiting.

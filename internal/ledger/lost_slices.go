@@ -58,15 +58,26 @@ func (v View) answersWithoutSlice(from *Peer, request certificate.CancelRequest)
 	return v.NetworkLevel() >= charter.GateCreditsUnderKeptRoots && !request.NeedsSlice
 }
 
+// creditsUnderKeptRoot reports whether an outcome is one that only a peer which has heard of the switch gives.
+func (p *Peer) creditsUnderKeptRoot(record certificate.Control) bool {
+	outcome, is := record.(certificate.Outcome)
+	return is && p.answersStranded(outcome) && !outcome.Runs[0].Verdict.Refused() && outcome.Judged.Size > outcome.Runs[0].First+1
+}
+
+// awaitsSwitch keeps such an outcome out until this region has heard too. A thief could otherwise
+// draw a second request, which older programs cannot read, into the stream to a region that runs one.
+func (v View) awaitsSwitch(from *Peer, s *certificate.Slice) bool {
+	return slices.ContainsFunc(s.Controls(), from.creditsUnderKeptRoot) &&
+		v.Level() >= charter.GateCreditsUnderKeptRoots && v.NetworkLevel() < charter.GateCreditsUnderKeptRoots
+}
+
 // askForSlice takes a credit that was told under a kept root which this region does not have, and reports whether
 // the outcome is one. That root proves nothing about the export, so it stays pending until the slice can be read.
 func (l *Ledger) askForSlice(by *peer, outcome certificate.Outcome) bool {
-	run := outcome.Runs[0]
-	underKeptRoot := by.answersStranded(outcome) && !run.Verdict.Refused() && outcome.Judged.Size > run.First+1
-	if !underKeptRoot || l.Level() < charter.GateCreditsUnderKeptRoots {
+	if !by.creditsUnderKeptRoot(outcome) || l.NetworkLevel() < charter.GateCreditsUnderKeptRoots {
 		return false
 	}
-	e, made := l.view.tableExport(by.Region, run.First)
+	e, made := l.view.tableExport(by.Region, outcome.Runs[0].First)
 	if made && e.State.Open() {
 		request := l.requestFor(by, &e)
 		request.NeedsSlice = true

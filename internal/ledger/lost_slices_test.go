@@ -185,6 +185,41 @@ func TestACreditInALostSliceIsNotToldUnderItsKeptRootBeforeTheSwitch(t *testing.
 	s.has(s.ada, 93)
 }
 
+func TestACreditUnderAKeptRootWaitsUntilItsSourceHearsOfTheSwitch(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel3(2))
+	s.skerry.Activate()
+	s.holm.Activate()
+	s.strand(s.skerry)
+	switched := [][]byte{s.Switch()}
+	s.holm.Unload(switched)
+	if err := s.askWithoutVolumes(); err != nil {
+		t.Fatal(err)
+	}
+	s.skerry.Unload(s.holm.Load(s.skerry, certificate.Controls))
+	s.exportIs(0, ledger.Pending, 0)
+	s.holm.Sail(s.skerry)
+	s.exportIs(0, ledger.Delivered, certificate.Imported)
+	s.settlesSoundly()
+}
+
+// Holm's nodes may still run 0.3, which could read no slice that held such a request.
+func TestAForgedCreditDrawsNoSecondRequestBeforeTheSwitch(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel3(2))
+	s.skerry.Activate()
+	s.strand(s.skerry)
+	credit := certificate.Outcome{Judged: certificate.Head{Size: 2}, Runs: []certificate.Run{{Count: 1, Verdict: certificate.Imported}}}
+	stream := s.holm.Stream(s.skerry.ID, certificate.Controls)
+	if _, err := s.skerry.Take(s.Forge(stream, 0, s.skerry.BeyondAGap(stream), credit.AppendLeaf(nil))); !errors.Is(err, ledger.ErrEarly) {
+		t.Errorf("the forgery met %v", err)
+	}
+	for record := range s.skerry.View.Told(s.holm.ID, 1) {
+		if request, is := record.(certificate.CancelRequest); is && request.NeedsSlice {
+			t.Error("Skerry wrote a record of level 4")
+		}
+	}
+	s.exportIs(0, ledger.Pending, 0)
+}
+
 // Holm credits exports of 3, 4 and 5, and loses their slice. Skerry goes back to when it had made only some.
 func TestASourceThatLacksTheKeptRootSettlesNothingUntilTheSliceIsBack(t *testing.T) {
 	for name, story := range map[string]struct {
