@@ -111,3 +111,5 @@ Another model read that mend and the two judges.
 
 "No ledger can prevent that" was too strong for the kept story. A round books its credits first, 1,000 corrections to an order, and the peer was lost between the credits and the charges.
 Charges first would close that, but would overdraw payers whom the credits fund, so the order stays. A credit that both forgot, and that a peer's second restore brings back, cannot be foreseen.
+
+A third model read those two judges. Each fails whatever it failed before: the simulation takes off fewer credits, and the oracle's new excuse implies its old one.

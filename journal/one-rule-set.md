@@ -62,10 +62,16 @@ Home now replaces each after the switch to 4, by the step that a load already to
 | Retire all in the switch's own entry | The judge's author tried it, and it passes. But payments would wait for every purse |
 | The purse's region retires it | It cannot tell whether home has forgotten the owner, whose money would then go to nobody |
 | A place in each peer's row, as for restating | Each of 39 peers would have the whole table read |
-| **One place in the summary, and 256 rows to a step of `Release`** | **Built.** 300,000 purses take about 1,200 entries. That is arithmetic: the test has 1,026, and counts each step's records |
+| **One place in the summary, and 256 rows to a step of `Release`** | **Built** |
+
+In one run of a throw-away test, on a real store and a busy machine, 300,000 purses took 1,163 steps and 4 s. A step took 3.3 ms at the median, and 19 ms at worst.
+The kept test counts each step's records. No drill has done this under load.
 
 From its own switch a region archives and ignores `SendHome` and `NothingLeft`. The ledger has ignored `KeyHistory` since level 2. The audit still reads it, as evidence for a case of level 1.
 The deep audit demands an anchor of every purse that the steps have passed.
 
 It sends a traveller's money home in the middle of a trip, perhaps for weeks. So the wallet warns her beforehand, and `upgrade` counts the purses where they lie, since only that region knows what they hold.
+A browser showed that an open wallet never heard of the retirement, since home posts no line. It now asks home while that names an old purse.
+And a phone that cannot reach home takes the word of the purse's region that the money is on its way.
+
 Each replacement uses one of the 100,000 purses that a peer may open in a generation. That is enough even if all 50,000 members of the largest region have an old purse in one place.
