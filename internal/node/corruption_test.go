@@ -31,7 +31,7 @@ func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
 		region.Configs[id] = config.WithoutPatches()
 	}
 	region.StartAll()
-	// A slice's hash is kept in a row that no restart reads.
+	// The hash of a slice's header is kept in a row that no restart reads.
 	away := nodetest.Found(t, region.Network, 2)
 	away.Populate(1, 1000)
 	away.Do(1, order.Pay{To: charter.Address{Region: 1, Account: 3}, Amount: 1}, away.Member(1))
@@ -49,7 +49,7 @@ func agedVillage(t *testing.T) (region *nodetest.Region, oldRow []byte) {
 	}
 	awaitSeal(t, region)
 	err := region.Any().Store.View(func(view *store.View) error {
-		hash := sha256.Sum256(view.Archived(0))
+		hash := sha256.Sum256(certificate.HeaderBytes(view.Archived(0)))
 		oldRow = hash[:]
 		return nil
 	})

@@ -27,7 +27,7 @@ func distantRows(t *testing.T, region *nodetest.Region) [2][]byte {
 			_, err := region.Any().Import(ctx, slice)
 			return err == nil
 		})
-		hash := sha256.Sum256(slice)
+		hash := sha256.Sum256(certificate.HeaderBytes(slice))
 		rows = append(rows, hash[8:24])
 	}
 	for _, n := range region.Nodes {
