@@ -134,6 +134,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [What a connection costs](connections.md) | Nine thousand idle phones, and a handshake that we cannot make cheaper |
 | [One scheduler](scheduler.md) | Turns at the cores by class, in place of six gates and queues |
 | [Sockets on a beat](poller.md) | Waking threads was the largest cost of a phone; quiet feeds; spare threads and lulls go |
+| [One event loop](event-loop.md) | One goroutine reads every phone, so that a beat's requests can share their work; what is left is the handshake |
 | [Where a member's wait goes](member-wait.md) | Collections nearly stopped a node, and the pacer answered too late; imports now pause |
 | [The tail of a member's wait](tail.md) | Lighter idle connections, more headroom and a quicker beat; eleven trials in one flood |
 | [The worst ten seconds of a whole flood](worst-window.md) | The backup's base, and background work during collections |

@@ -1190,3 +1190,11 @@ A model wrote these changes, and no other has checked them yet.
 The tests of headroom and of the floor of 50 entries a second went with [those rules](yielding.md). Their successors demand a trickle within 150 ms of any pressure, and a pace that fits entries of any cost.
 Two demands are weaker by design: one pressed follower may now hold imports to the trickle, and that is eight entries a second where it was four.
 A model wrote these changes, and no other has checked them yet.
+
+## The event loop
+
+[The loop](event-loop.md) replaced the sockets that goroutines waited on, and the model that wrote it changed these. Nobody else has checked them.
+
+- `poller`'s seven tests went with those sockets. Its new ones demand that nothing is lost or strays, on each kind of source. No test now runs `nettest.TestConn`, since only fasthttp and `net/http` are given a `net.Conn`.
+- `httpd`'s tests of dials go through a real listener, where they used to hand sockets to the server. A stall is an age added to each socket. They demand what they did.
+- The three tests that compare requests with `net/http`'s, and the fuzzer, also run through a `Batcher`. The three run on the portable source too.

@@ -1,5 +1,7 @@
 # Sockets on a beat
 
+> **Since this was written:** [one event loop](event-loop.md) has replaced the sockets that goroutines waited on. The beat remains.
+
 **The problem.** A phone's payment took 1.6 to 1.8 ms of the five nodes' processor time, and the aim was 1.0. [Earlier work](phone-cost.md) had trimmed the handlers, and could not see the kernel.
 `perf` showed that it had two fifths of the time. Switching threads and waking them were the two largest lines of the whole profile.
 A node at 800 phones a second hears some 7,000 packets a second, nearly each alone. Each woke a thread, which woke another, and all found their caches cold.

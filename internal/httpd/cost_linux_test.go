@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -29,6 +30,7 @@ const (
 	// A node's share of a region's 4,000 phones a second.
 	phonesASecond = 800
 	pooledClients = 64
+	orderBytes    = 300
 )
 
 func TestMain(m *testing.M) {
@@ -43,10 +45,14 @@ func TestMain(m *testing.M) {
 
 func BenchmarkConnectionOfTwoRequests(b *testing.B) { benchmarkCrowd(b, "phones") }
 func BenchmarkPooledRequest(b *testing.B)           { benchmarkCrowd(b, "pooled") }
+func BenchmarkBatchOfOrders(b *testing.B)           { benchmarkCrowd(b, "batches") }
 
 func benchmarkCrowd(b *testing.B, kind string) {
 	receipt := []byte(strings.Repeat("x", 120))
-	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(receipt) })
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		w.Write(receipt)
+	})
 	batcher := batcherFunc(func(_ *Request, call Call) func() { return func() { call.Answer(http.StatusOK, nil, receipt) } })
 	b.Run("handler", func(b *testing.B) { meterCrowd(b, kind, Config{Handler: handler}) })
 	b.Run("batcher", func(b *testing.B) { meterCrowd(b, kind, Config{Handler: handler, Batcher: batcher}) })
@@ -86,27 +92,27 @@ func processorTime() time.Duration {
 func beCrowd(address, kind string, count int) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	if kind == "pooled" {
+	if orders, isProgram := map[string]int{"pooled": 1, "batches": 256}[kind]; isProgram {
 		for range pooledClients {
-			all.Go(func() { beClient(address, count/pooledClients, 0) })
+			all.Go(func() { beClient(address, count/pooledClients, orders*orderBytes, 0) })
 		}
 		return
 	}
 	began := time.Now()
 	for i := range count {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / phonesASecond)))
-		all.Go(func() { beClient(address, 2, 100*time.Millisecond) })
+		all.Go(func() { beClient(address, 2, orderBytes, 100*time.Millisecond) })
 	}
 }
 
-func beClient(address string, requests int, pause time.Duration) {
+func beClient(address string, requests, bytes int, pause time.Duration) {
 	conn, err := tls.Dial("tcp", address, browser)
 	if err != nil {
 		panic(err)
 	}
 	defer conn.Close()
 	c := phone{conn, bufio.NewReader(conn)}
-	request := post(strings.Repeat("x", 300), "Authorization: "+strings.Repeat("x", 200), "User-Agent: "+strings.Repeat("x", 110),
+	request := post(strings.Repeat("x", bytes), "Authorization: "+strings.Repeat("x", 200), "User-Agent: "+strings.Repeat("x", 110),
 		"Accept: */*", "Origin: https://r1", "Sec-Fetch-Site: same-origin", "Sec-Fetch-Mode: cors", "Accept-Language: en")
 	for range requests {
 		if c.send(request); !strings.HasPrefix(c.hear(), "200") {
