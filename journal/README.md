@@ -140,6 +140,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The worst ten seconds of a whole flood](worst-window.md) | The backup's base, and background work during collections |
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [The background yields to members](yielding.md) | One rule for imports, copies and collections, in place of a model of their cost |
+| [A beat's requests, answered together](beat-of-requests.md) | One copy of each route's checks, shared waits, and the defences that a trial had dropped |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |

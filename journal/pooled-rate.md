@@ -1,5 +1,7 @@
 # What the pooled path lost
 
+> **Since this was written:** passes are no longer on offer. [A beat's requests](beat-of-requests.md) check theirs together.
+
 **The problem.** Of 50,000 payments offered a second, e59a708 had paid about 47,000 and e1dfa224 about 27,000, each with its own drill. Nobody knew why.
 We found three causes, each the price of a fix, and won back a part. We did not repeat the 27,000 itself. **Neither 60,000 lone payments a second nor 170,000 in batches is held.**
 
