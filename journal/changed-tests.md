@@ -1198,6 +1198,7 @@ A model wrote these changes, and no other has checked them yet.
 - `poller`'s seven tests went with those sockets. Its new ones demand that nothing is lost or strays, on each kind of source. No test now runs `nettest.TestConn`, since only fasthttp and `net/http` are given a `net.Conn`.
 - `httpd`'s tests of dials go through a real listener, where they used to hand sockets to the server. A stall is an age added to each socket. They demand what they did.
 - The three tests that compare requests with `net/http`'s, and the fuzzer, also run through a `Batcher`. The three run on the portable source too.
+
 ## A beat's requests
 
 `api.TestOnlyAnAccountsFirstFeedsAreToldAheadOfHandshakes` counted urgent turns, which feeds [now share](beat-of-requests.md). It also demands that all but eight feeds wait as readers.
