@@ -44,3 +44,13 @@ A payment system does not put unaudited TLS before every stranger unasked, so th
 - RFC 8448's first trace, from the agreed secret to both closing alerts.
 - Three fuzzers hold it to `crypto/tls`: no hello, extension or sequence of records is accepted here that is refused there.
 - Go's client, with both ciphers. Chromium and Firefox pay each other through it. curl 8.23 uses it, and Debian 12's curl falls back. Safari was not tried.
+
+## What a review found
+
+A model that wrote none of it read every line against RFC 8446, the X25519MLKEM768 draft and Go 1.26's `crypto/tls`, and ran each fuzzer for a minute. That is no audit.
+It found no data taken before the client's Finished, no repeated nonce, no shared buffer, no panic and no work without a limit. It found two faults, both fixed:
+
+- **A server with no AES instructions still chose AES** if the client preferred it. Go's AES is then slow and looks up tables by the key, so `crypto/tls` takes ChaCha20 there. The fuzzers left the choice of a suite free. `TestGosOwnClientAgreesOnChaCha20` shows it.
+- **Answers could follow a client's fatal alert,** which RFC 8446 forbids. `TestNothingFollowsTheClientsAlert` shows it.
+
+As in `crypto/tls`, keys that are done with stay in memory until it is used again. Only the X25519 key and the agreed secret are wiped, and not the libraries' copies.

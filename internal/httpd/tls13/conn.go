@@ -198,11 +198,14 @@ func (c *Conn) Seal(out, data []byte) []byte {
 }
 
 // SealClose appends the last record: the alert for an error of Open's, or else close_notify.
+// Nothing may follow the client's own alert (6.2).
 func (c *Conn) SealClose(out []byte, cause error) []byte {
-	if c.closed || cause == errClientAlert {
+	if c.closed {
 		return out
 	}
-	c.closed = true
+	if c.closed = true; cause == errClientAlert {
+		return out
+	}
 	const warning, fatal = 1, 2
 	if alert, ok := cause.(tls.AlertError); ok {
 		return c.out.seal(out, alertRecord, []byte{fatal, byte(alert)})

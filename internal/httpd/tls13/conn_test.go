@@ -147,6 +147,17 @@ func TestTheClientIsToldWhyItsConnectionEnded(t *testing.T) {
 	}
 }
 
+func TestNothingFollowsTheClientsAlert(t *testing.T) {
+	p, server := newPeer(t)
+	p.finish()
+	p.send(dataRecord, "pay")
+	p.send(alertRecord, "\x02\x50")
+	_, cause := openAll(server, p.sent)
+	if late := server.SealClose(server.Seal(server.SealClose(nil, cause), []byte("paid")), nil); late != nil {
+		t.Errorf("%d bytes followed %v", len(late), cause)
+	}
+}
+
 func TestAPhoneWithoutAESInstructionsGetsChaCha20(t *testing.T) {
 	const aes128, aes256, chacha = tls.TLS_AES_128_GCM_SHA256, tls.TLS_AES_256_GCM_SHA384, tls.TLS_CHACHA20_POLY1305_SHA256
 	for want, offered := range map[uint16][]int{
@@ -155,7 +166,7 @@ func TestAPhoneWithoutAESInstructionsGetsChaCha20(t *testing.T) {
 		0:      {int(aes256)},
 	} {
 		var hello clientHello
-		if hello.chooseSuite(appendWords(nil, offered...)); hello.suite != want {
+		if hello.chooseSuite(appendWords(nil, offered...), true); hello.suite != want {
 			t.Errorf("of %x it chose %x", offered, hello.suite)
 		}
 	}
@@ -174,6 +185,9 @@ func TestGosOwnClientAgreesOnChaCha20(t *testing.T) {
 	}
 	if client, _, _ := newSite().dial(t); client.ConnectionState().CipherSuite != tls.TLS_CHACHA20_POLY1305_SHA256 {
 		t.Fatalf("they agreed on %x", client.ConnectionState().CipherSuite)
+	}
+	if server, _, err := newSite().Accept(nil, recordedHellos()["chromium.hello"]); err != nil || server.out.suite != tls.TLS_CHACHA20_POLY1305_SHA256 {
+		t.Fatalf("a browser that prefers AES was given it, by a server that has no instructions for it: %v", err)
 	}
 }
 

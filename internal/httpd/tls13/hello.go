@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/sys/cpu"
 )
 
 // protocol is the only one that Accept agrees to, in ALPN.
@@ -54,14 +55,21 @@ func (h *clientHello) parse(message cryptobyte.String) bool {
 		body.ReadUint8LengthPrefixed(&compression) && string(compression) == "\x00" &&
 		body.ReadUint16LengthPrefixed(&extensions) && body.Empty()
 	h.session = session
-	return wellFormed && h.chooseSuite(suites) && h.parseExtensions(extensions) &&
+	return wellFormed && h.chooseSuite(suites, hasAES) && h.parseExtensions(extensions) &&
 		h.version && h.signature && h.group && len(h.share) == clientShareBytes
 }
 
-// chooseSuite takes AES, unless the client puts ChaCha20 first, as a phone without AES instructions does.
-func (h *clientHello) chooseSuite(suites cryptobyte.String) bool {
+// hasAES is whether this processor has the instructions for AES-GCM. Without them Go's is slow, and not constant in time.
+var hasAES = cpu.X86.HasAES && cpu.X86.HasPCLMULQDQ && cpu.X86.HasSSE41 && cpu.X86.HasSSSE3 || cpu.ARM64.HasAES && cpu.ARM64.HasPMULL
+
+// chooseSuite takes AES, unless either side lacks its instructions. A phone says so by putting ChaCha20 first.
+func (h *clientHello) chooseSuite(suites cryptobyte.String, serverHasAES bool) bool {
 	if len(suites)%2 != 0 {
 		return false
+	}
+	if !serverHasAES && hasWord(suites, tls.TLS_CHACHA20_POLY1305_SHA256) {
+		h.suite = tls.TLS_CHACHA20_POLY1305_SHA256
+		return true
 	}
 	prefersAES := false
 	for suite := uint16(0); suites.ReadUint16(&suite); {
