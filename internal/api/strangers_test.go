@@ -107,17 +107,20 @@ func TestACertificateKeepsNoCoreWhileOtherNodesSign(t *testing.T) {
 func TestOnlyAnAccountsFirstFeedsAreToldAheadOfHandshakes(t *testing.T) {
 	r := start(t)
 	feeds := r.hoarder(1<<16).follow(bob, r.Member(bob), 32)
-	var urgent uint64
+	var urgent, told uint64
 	tell := func() {
 		r.give(alice, order.Pay{To: r.at(bob), Amount: 1})
 		for _, feed := range feeds {
 			lines := bufio.NewScanner(feed)
 			for lines.Scan() && !strings.HasPrefix(lines.Text(), "data:") {
 			}
+			if strings.HasPrefix(lines.Text(), "data:") { // A node that is starved ends its feeds instead.
+				told++
+			}
 		}
 	}
 	asReaders := r.turnsFor(schedule.Read, func() { urgent = r.turnsFor(schedule.Sale, tell) })
-	if urgent > 8 || asReaders < uint64(len(feeds)-8) {
-		t.Errorf("%d turns went first, and only %d of %d feeds waited as readers", urgent, asReaders, len(feeds))
+	if urgent > 8 || asReaders+8 < told {
+		t.Errorf("%d turns went first, and only %d of %d feeds waited as readers", urgent, asReaders, told)
 	}
 }

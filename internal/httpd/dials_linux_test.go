@@ -245,6 +245,7 @@ func TestAConnectionThatHasGivenWayIsStillServedIfThereWasRoom(t *testing.T) {
 func TestAHandshakeTakesOneTurn(t *testing.T) {
 	p := serve(t, 8, echo)
 	p.dial(p.ours).ask("/")
+	defer p.jam()() // A turn is counted when its greeter ends it, which may be after the answer.
 	if turns := p.config.Cores.Totals(schedule.Handshake).Done; turns != 1 {
 		t.Errorf("it took %d", turns)
 	}

@@ -103,6 +103,18 @@ func (e *echo) wantEcho(t *testing.T, sent []byte) {
 	}
 }
 
+// reset leaves the echo with bytes that it can give to nobody.
+func (e *echo) reset(t *testing.T) {
+	conn, err := net.Dial("tcp", e.address)
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	conn.Write([]byte("stray"))
+	conn.(*net.TCPConn).SetLinger(0)
+	conn.Close()
+}
+
 func TestMoreThanASocketHoldsArrivesWhole(t *testing.T) {
 	withEach(t, func(t *testing.T, e *echo) { e.wantEcho(t, bytes.Repeat([]byte("0123456"), 2<<20)) })
 }
@@ -114,6 +126,9 @@ func TestNothingIsLostOrStraysWhileDescriptorsAreReused(t *testing.T) {
 			clients.Go(func() {
 				for i := range 40 {
 					e.wantEcho(t, bytes.Repeat([]byte{byte(client)}, 1+100*i))
+					if i%3 == 0 {
+						e.reset(t)
+					}
 				}
 			})
 		}
