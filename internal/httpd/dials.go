@@ -65,11 +65,12 @@ func (d *dials) remove(dial *door.Dial[dial]) {
 	d.door.Remove(dial)
 }
 
-// makeRoom gives up the dial that is worth least, if one is spare, or if dials have over an eighth of the connections.
+// makeRoom gives up the dial that is worth least, if one is held, or if dials have over an eighth of the connections.
+// A new spare dial is about to be greeted, and must not give way each time that a hoarder dials again.
 func (d *dials) makeRoom() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if dials := d.door.Len(); dials > d.door.Needed() || int64(dials) > d.server.mostConnections/8 {
+	if d.door.Held() > 0 || int64(d.door.Len()) > d.server.mostConnections/8 {
 		dial, _ := d.door.Evict()
 		d.refuse(dial.conn)
 	}

@@ -146,6 +146,41 @@ func TestASpareDialIsHeldAndMakesRoomForANeededOne(t *testing.T) {
 	}
 }
 
+func TestAHoarderWhoDialsAgainLosesAConnectionAndNotAnothersHedge(t *testing.T) {
+	const room = 32
+	p := serve(t, room, echo)
+	p.stopClock()
+	unjam := p.jam()
+	hedge := p.knock(2, hedgeName)
+	eventually(t, "the hedge to wait", func() bool { return p.Usage().DialsHeld == 1 })
+	for range room - 1 {
+		defer p.connections.Leave(p.connections.Enter(hostAt(1), 1, func() {}))
+	}
+	p.knock(3, "skerry.test")
+	eventually(t, "the next dial to wait", func() bool { return p.Usage().DialsWaiting == 1 })
+	unjam()
+	if err := <-hedge.greeted; err != nil || p.Usage().Evictions != 1 {
+		t.Errorf("the hedge heard %v, after %d evictions", err, p.Usage().Evictions)
+	}
+}
+
+func TestAHeldDialGivesWayBeforeAnyConnection(t *testing.T) {
+	const room = 32
+	p := serve(t, room, echo).stalled(2 * time.Second)
+	p.stopClock()
+	defer p.jam()()
+	hedge := p.knock(2, hedgeName)
+	eventually(t, "the hedge to come", func() bool { return p.Usage().DialsHeld+int(p.Usage().DialsRefused) == 1 })
+	for range room - 1 {
+		defer p.connections.Leave(p.connections.Enter(hostAt(1), 1, func() {}))
+	}
+	p.knock(3, "skerry.test")
+	eventually(t, "the next dial to wait", func() bool { return p.Usage().DialsWaiting == 1 })
+	if err := <-hedge.greeted; err == nil || p.Usage().Evictions != 0 {
+		t.Errorf("the hedge heard %v, after %d evictions", err, p.Usage().Evictions)
+	}
+}
+
 func TestAStaleDialWhoseClientHasHungUpTakesNoTurn(t *testing.T) {
 	p := serve(t, 8, echo).stalled(2 * impatience)
 	p.stopClock()

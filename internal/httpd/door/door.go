@@ -192,7 +192,10 @@ func (d *Door[C]) release(dial *Dial[C]) (conn C, ok bool) {
 }
 
 // Len counts all the dials, each of which has an open file.
-func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.held.len() + d.refused.len() }
+func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.Held() }
+
+// Held counts the dials that are neither needed nor new, with any that are yet to be closed.
+func (d *Door[C]) Held() int { return d.held.len() + d.refused.len() }
 
 // Needed counts the dials for which members are waiting.
 func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
