@@ -25,8 +25,9 @@ type call struct {
 	client httpd.Call
 	route  *memberRoute
 
-	address, query, authorization, generation, lastEvent string
-	fromPage                                             bool
+	address, query, authorization, lastEvent string
+	generations                              []string
+	fromPage                                 bool
 	// body is an order's as it came, or that of a scan's answer.
 	body []byte
 
@@ -53,10 +54,7 @@ func deadlineOf(calls []*call) time.Time {
 // begin is the first check of every call.
 func (m *members) begin(c *call) error {
 	c.since = m.node.Standing()
-	if c.generation == "" {
-		return nil
-	}
-	return m.server.checkGeneration(c.generation)
+	return m.server.checkGeneration(c.generations...)
 }
 
 // survive turns a panic into an error, so that a request which meets a bug does not stop the node.

@@ -13,7 +13,8 @@ type Offer struct {
 	From httpd.Call
 }
 
-func (Offer) Header(string) []byte { return nil }
+func (Offer) Header(string) []byte    { return nil }
+func (Offer) Headers(string) [][]byte { return nil }
 
 // Beat has requests come on one beat, at a server that no client is using.
 func (s *Server) Beat(offers ...Offer) (taken int) {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"net/url"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/queryparam"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -75,10 +75,11 @@ const eventsType = "text/event-stream"
 // askForFeed reads what feed a call wants.
 func (m *members) askForFeed(c *call) (err error) {
 	f := &feed{server: m.server, feeder: m.feeder, client: c.client, room: c.route.room, skips: c.route.room == m.server.screens}
-	f.standby = f.skips && queryparam.Get(c.query, "standby") == "true"
-	f.quiet = f.skips && !f.standby && queryparam.Get(c.query, "quiet") == "true"
-	after := queryparam.Get(c.query, "after")
-	if f.sent.UnmarshalText([]byte(cmp.Or(c.lastEvent, cmp.Or(after, "0")+"@"+queryparam.Get(c.query, "history")))) != nil {
+	query, _ := url.ParseQuery(c.query) // Package queryparam would take a name with no value for "true".
+	f.standby = f.skips && query.Get("standby") == "true"
+	f.quiet = f.skips && !f.standby && query.Get("quiet") == "true"
+	after := query.Get("after")
+	if f.sent.UnmarshalText([]byte(cmp.Or(c.lastEvent, cmp.Or(after, "0")+"@"+query.Get("history")))) != nil {
 		return refuse(client.CodeMalformed, "after is the seq of a line")
 	}
 	f.fromNewest = c.lastEvent == "" && after == ""

@@ -92,7 +92,10 @@ func (m *members) Take(r *httpd.Request, from httpd.Call) bool {
 	return m.take(r.Method, r.Target, r, r.Body, from)
 }
 
-type header interface{ Header(name string) []byte }
+type header interface {
+	Header(name string) []byte
+	Headers(name string) [][]byte
+}
 
 func (m *members) take(method string, target []byte, r header, body []byte, from httpd.Call) bool {
 	path, query, _ := bytes.Cut(target, []byte("?"))
@@ -101,8 +104,11 @@ func (m *members) take(method string, target []byte, r header, body []byte, from
 		return false
 	}
 	c := &call{
-		client: from, route: route, address: address, query: string(query), fromPage: r.Header("Origin") != nil,
-		authorization: string(r.Header("Authorization")), generation: string(r.Header(client.GenerationHeader)),
+		client: from, route: route, address: address, query: string(query),
+		authorization: string(r.Header("Authorization")), fromPage: len(r.Headers("Origin")) > 0,
+	}
+	for _, generation := range r.Headers(client.GenerationHeader) {
+		c.generations = append(c.generations, string(generation))
 	}
 	c.caller = caller{host: from.Host(), class: schedule.Read, inCompany: true}
 	if route.parse == nil {

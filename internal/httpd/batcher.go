@@ -24,11 +24,19 @@ type Request struct {
 	// Target is the path and the query as they were sent, with nothing unescaped or checked.
 	Target []byte
 	Body   []byte
-	fields interface{ Peek(name string) []byte }
+	fields interface{ PeekAll(name string) [][]byte }
 }
 
 // Header returns the first value of a field, or nil. The name is in canonical form.
-func (r *Request) Header(name string) []byte { return r.fields.Peek(name) }
+func (r *Request) Header(name string) []byte {
+	if values := r.Headers(name); len(values) > 0 {
+		return values[0]
+	}
+	return nil
+}
+
+// Headers returns every value of a field, even an empty one. The list lasts until the next call.
+func (r *Request) Headers(name string) [][]byte { return r.fields.PeekAll(name) }
 
 // A Call is the way back to whoever sent a request. Any goroutine may use it, and no method waits
 // or keeps the bytes that it is given. It must get exactly one Answer, or one Stream and then one End,

@@ -39,11 +39,11 @@ func (s *Server) Batch(w http.ResponseWriter, r *http.Request, body []byte) bool
 
 type headerFields http.Header
 
-func (h headerFields) Peek(name string) []byte {
-	if values := h[name]; len(values) > 0 {
-		return []byte(values[0])
+func (h headerFields) PeekAll(name string) (values [][]byte) {
+	for _, value := range h[name] {
+		values = append(values, []byte(value))
 	}
-	return nil
+	return values
 }
 
 // A relay is a Call whose answer is written by the Handler's goroutine.
