@@ -12,6 +12,7 @@ import (
 const (
 	asItIs    = 0
 	zstandard = 1
+	withMarks = 2 // Either of those follows the marks.
 )
 
 var encoder = sync.OnceValue(func() *zstd.Encoder {

@@ -35,7 +35,9 @@
 //
 //	cancels first index (8) | end (8)
 //
-// The destination does not import the parcel until it has received all those records. No other frame has that version.
+// The destination imports no export that they may cancel until it has received them. No other frame has that version.
+// From level 4 the sealed part marks those exports, and a load names all the control that goes with the parcel,
+// even if none is marked. A parcel without marks waits whole.
 //
 // The digest is the SHA-256 of sealed. One node of the source signs
 // "islandline parcel v1\x00" | label | digest with its checkpoint key, so that
@@ -51,6 +53,9 @@
 // That key encrypts one message, by AES-256-GCM with a nonce of zeros and no
 // associated data: either the byte 0 and the slice, or 1 and the slice in
 // Zstandard. A reader stops expanding at 512 KiB, the size of the largest slice.
+// From level 4, if the label names cancels, the marks come first. Their numbers are unsigned varints:
+//
+//	marks   2 | length | count | count times (gap since the last run's end | run's length)
 //
 // testdata/vectors.json holds frames, the keys that verify and open them, and the slices within.
 package cargo

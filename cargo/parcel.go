@@ -31,8 +31,8 @@ type Label struct {
 	// Epoch and Signer name the node of the source that sealed it.
 	Epoch  uint32
 	Signer charter.NodeID
-	// Cancels, unless empty, spans the records of the pair's control that ask to cancel some of these
-	// exports. The parcel is not to be imported before them.
+	// Cancels, unless empty, spans every unsettled record of the pair's control, up to its end, that asks to
+	// cancel one of these exports. No such export is to be imported before it: see [Contents.Cancelled].
 	Cancels certificate.Interval
 }
 

@@ -169,7 +169,7 @@ func BenchmarkVerifyAndOpen(b *testing.B) {
 
 func TestALabelNamesCancelsFromLevel3AndNobodyCanTakeThemOff(t *testing.T) {
 	slice, cancels := trickle(3, ""), certificate.Interval{First: 7, End: 9}
-	parcel := must(Parse(must(SealBehind(cancels, islands.Charter, 4, islands.Regions[1].Nodes[4], slice)))).Parcel
+	parcel := must(Parse(must(SealBehind(cancels, islands.Charter, 4, islands.Regions[1].Nodes[4], Contents{Slice: slice})))).Parcel
 	if err := parcel.Verify(islands.Charter); err != nil || parcel.Cancels != cancels || !bytes.Equal(must(parcel.Open(secretsOf(2, 1))), slice) {
 		t.Fatalf("it names %v (%v)", parcel.Cancels, err)
 	}
@@ -180,7 +180,7 @@ func TestALabelNamesCancelsFromLevel3AndNobodyCanTakeThemOff(t *testing.T) {
 	}
 	unswitched := *islands.Charter
 	unswitched.Level = charter.Level2
-	if frame := must(SealBehind(cancels, &unswitched, 4, islands.Regions[1].Nodes[4], slice)); frame[len(magic)] != version {
+	if frame := must(SealBehind(cancels, &unswitched, 4, islands.Regions[1].Nodes[4], Contents{Slice: slice})); frame[len(magic)] != version {
 		t.Errorf("at level 2, the frame has version %d", frame[len(magic)])
 	}
 }

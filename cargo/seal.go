@@ -22,7 +22,7 @@ const (
 	tagBytes       = 16
 	hintBytes      = 4
 	wrapBytes      = hintBytes + 32 + keyBytes + tagBytes
-	maxSealedBytes = 1 + charter.RegionSize*wrapBytes + 1 + certificate.MaxSliceBytes + tagBytes
+	maxSealedBytes = 1 + charter.RegionSize*wrapBytes + maxMarkBytes + 1 + certificate.MaxSliceBytes + tagBytes
 )
 
 // ErrNotRecipient means that a parcel was sealed to none of a node's keys.
@@ -35,20 +35,23 @@ var zeroNonce [12]byte
 // Seal returns a frame that holds an encoded slice, readable by each present
 // node of its destination. Signer is a present node of the slice's source.
 func Seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, slice []byte) ([]byte, error) {
-	return SealBehind(certificate.Interval{}, network, signer, keys, slice)
+	return SealBehind(certificate.Interval{}, network, signer, keys, Contents{Slice: slice})
 }
 
 // SealBehind is Seal for exports that are to wait for some of their pair's control, as [Label.Cancels].
-// Below level 3 that is left out, since another region might not be able to read it.
-func SealBehind(cancels certificate.Interval, network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, slice []byte) ([]byte, error) {
-	header, err := certificate.Peek(slice)
+// It leaves out what another region might not be able to read: that below level 3, and the marks below level 4.
+func SealBehind(cancels certificate.Interval, network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, contents Contents) ([]byte, error) {
+	header, err := certificate.Peek(contents.Slice)
 	if err != nil {
 		return nil, fmt.Errorf("sealing a slice: %w", err)
 	}
 	if network.NetworkLevel() < charter.Level3 {
 		cancels = certificate.Interval{}
 	}
-	return seal(network, signer, keys, Span{header.Checkpoint.Stream, header.Records}, cancels, compress(slice))
+	if cancels.Empty() || network.NetworkLevel() < charter.GateMarkedParcels {
+		contents.Cancelled = nil
+	}
+	return seal(network, signer, keys, Span{header.Checkpoint.Stream, header.Records}, cancels, contents.message())
 }
 
 func seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKeys, span Span, cancels certificate.Interval, message []byte) ([]byte, error) {
@@ -89,6 +92,34 @@ func wrap(key []byte, to charter.Key, context []byte) ([]byte, error) {
 // Open returns the encoded slice in a parcel, given a node's cargo secrets. The
 // slice is the one that the label names, and has yet to be verified.
 func (p *Parcel) Open(secrets []*ecdh.PrivateKey) ([]byte, error) {
+	contents, err := p.Contents(secrets)
+	return contents.Slice, err
+}
+
+// Contents is Open for whoever is to import the slice.
+func (p *Parcel) Contents(secrets []*ecdh.PrivateKey) (Contents, error) {
+	message, err := p.decrypt(secrets)
+	if err != nil {
+		return Contents{}, err
+	}
+	contents, err := parseContents(message, p.Label)
+	if err != nil {
+		return Contents{}, fmt.Errorf("%w: %w", ErrForged, err)
+	}
+	header, err := certificate.Peek(contents.Slice)
+	if errors.Is(err, certificate.ErrNewerFormat) {
+		return Contents{}, ErrNewerFormat
+	}
+	if errors.Is(err, certificate.ErrOlderFormat) {
+		return Contents{}, ErrOlderFormat
+	}
+	if err != nil || (Span{header.Checkpoint.Stream, header.Records}) != p.Span {
+		return Contents{}, fmt.Errorf("%w: the contents are not what the label says", ErrForged)
+	}
+	return contents, nil
+}
+
+func (p *Parcel) decrypt(secrets []*ecdh.PrivateKey) ([]byte, error) {
 	r := wire.NewReader(p.sealed)
 	wraps := r.Take(r.Count(charter.RegionSize) * wrapBytes)
 	ciphertext := r.Rest()
@@ -103,21 +134,7 @@ func (p *Parcel) Open(secrets []*ecdh.PrivateKey) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}
-	slice, err := expand(message)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrForged, err)
-	}
-	header, err := certificate.Peek(slice)
-	if errors.Is(err, certificate.ErrNewerFormat) {
-		return nil, ErrNewerFormat
-	}
-	if errors.Is(err, certificate.ErrOlderFormat) {
-		return nil, ErrOlderFormat
-	}
-	if err != nil || (Span{header.Checkpoint.Stream, header.Records}) != p.Span {
-		return nil, fmt.Errorf("%w: the contents are not what the label says", ErrForged)
-	}
-	return slice, nil
+	return message, nil
 }
 
 func unwrap(wraps []byte, secrets []*ecdh.PrivateKey, context []byte) (key [keyBytes]byte, found bool) {

@@ -19,11 +19,12 @@ type Storage interface {
 // RootAt returns the root that a stream had at the given size.
 func RootAt(storage Storage, size uint64) (Hash, error) { return new(Roots).At(storage, size) }
 
-// Roots finds past roots of one stream. It remembers the last leaves that it hashed, so that
-// a run of roots at nearby sizes reads each leaf once. The zero value is ready.
+// Roots finds past roots of one stream. It remembers the hashes of the leaves under one subtree of
+// [KeptLevel], so that roots at sizes within it read each leaf once at most. The zero value is ready.
 type Roots struct {
-	blocks map[uint64][]Hash
-	latest Head // A refund asks again for the root that its outcome was checked against.
+	block  uint64
+	hashes []Hash // of that block's first leaves
+	latest Head   // A refund asks again for the root that its outcome was checked against.
 }
 
 // At returns the root that the stream had at the given size.
@@ -31,13 +32,32 @@ func (r *Roots) At(storage Storage, size uint64) (Hash, error) {
 	if size > 0 && size == r.latest.Size {
 		return r.latest.Root, nil
 	}
-	last := size >> KeptLevel
-	tree := storedTree{storage: storage, size: size, blocks: map[uint64][]Hash{last: r.blocks[last]}}
+	r.turnTo(size >> KeptLevel)
+	tree := storedTree{storage: storage, size: size, blocks: map[uint64][]Hash{r.block: r.hashes}}
 	root := hashRange(Interval{0, size}, tree.full)
-	if *r = (Roots{tree.blocks, Head{size, root}}); tree.err != nil {
+	if r.hashes, r.latest = tree.blocks[r.block], (Head{size, root}); tree.err != nil {
 		*r = Roots{}
 	}
 	return root, tree.err
+}
+
+// Note spares reading a leaf that is being appended, if those before it in its subtree are remembered.
+func (r *Roots) Note(salter *Salter, index uint64, leaf []byte) {
+	if r.turnTo(index >> KeptLevel); index%(1<<KeptLevel) == uint64(len(r.hashes)) {
+		r.hashes = append(r.hashes, hashLeaf(salter.Salt(index), leaf))
+	}
+}
+
+// Forget makes it ready for another stream, and keeps its memory.
+func (r *Roots) Forget() { *r = Roots{hashes: r.hashes[:0]} }
+
+func (r *Roots) turnTo(block uint64) {
+	if r.hashes == nil {
+		r.hashes = make([]Hash, 0, 1<<KeptLevel)
+	}
+	if r.block != block {
+		r.block, r.hashes = block, r.hashes[:0]
+	}
 }
 
 // CutSlice encodes the records from want.First on as a slice under a

@@ -3,6 +3,7 @@ package certificate_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -103,6 +104,30 @@ type lostLeaves struct{ certificate.Storage }
 
 func (s lostLeaves) Leaves(first, end uint64, visit func([]byte) bool) error {
 	return s.Storage.Leaves(first, end-1, visit)
+}
+
+func TestRootsAreRightInAnyOrderAndReadNoLeafThatWasNoted(t *testing.T) {
+	source := payments(70)
+	tree := reference(t, source)
+	var roots certificate.Roots
+	for _, size := range rand.Perm(71) {
+		if root, err := roots.At(source, uint64(size)); err != nil || root != certificate.Hash(tree.HashAt(uint64(size))) {
+			t.Fatalf("the root at %d is %v (%v)", size, root, err)
+		}
+	}
+	roots.Forget()
+	secret, _ := source.Secret(0)
+	salter, next := certificate.NewSalter(secret), uint64(32)
+	_ = source.Leaves(next, 60, func(leaf []byte) bool {
+		roots.Note(salter, next, leaf)
+		next++
+		return true
+	})
+	for size := uint64(60); size > 32; size-- {
+		if root, err := roots.At(lostLeaves{source}, size); err != nil || root != certificate.Hash(tree.HashAt(size)) {
+			t.Fatalf("from noted leaves, the root at %d is %v (%v)", size, root, err)
+		}
+	}
 }
 
 type lostSecret struct{ certificate.Storage }

@@ -54,6 +54,9 @@ const (
 	// GateExportsCarryIDs puts a hash of its order's id into each export.
 	GateExportsCarryIDs = Level4
 
+	// GateMarkedParcels has a parcel say which of its exports are cancelled, so that the others need not wait for control.
+	GateMarkedParcels = Level4
+
 	// GateRecalledPursesForward has a recalled purse send home all that it gets until its next load.
 	GateRecalledPursesForward = Level4
 

@@ -54,6 +54,8 @@ The source's load ends the wait, and so does a fresh drive.
 
 ## What is left
 
+From level 4, a parcel no longer waits whole, and a label may name a cancel that follows it: see [Cancels at scale](cancels-at-scale.md).
+
 A cancel that is made after its export has left may lose, as it always could.
 Exports that a cap holds have left. They wait for cancels that the destination knows of, and so not for those whose statement was lost or refused, unless later control has come.
 Below level 3, there are no labels and no wait under a cap.

@@ -1203,3 +1203,12 @@ A model wrote these changes, and no other has checked them yet.
 
 `api.TestOnlyAnAccountsFirstFeedsAreToldAheadOfHandshakes` counted urgent turns, which feeds [now share](beat-of-requests.md). It also demands that all but eight feeds wait as readers.
 The test that a pass on offer is taken along only once went with that mechanism. A model wrote these changes, and no other has checked them yet.
+
+## Cancels at scale
+
+- The test that a load leaves behind an export whose cancel came too late went with [that rule](cancels-at-scale.md). `courier.TestCancelsThatComeDuringALoadGoWithItAndWinEvenIfTheyAreLost`
+  demands that such an export is not paid, even if its cancel is lost, and also that it is refunded by the same drive.
+- Four tests of damaged or skipped control demanded that nothing is paid, not even the export that nobody cancelled. It now is, if its parcel was loaded with the cancel.
+  They keep every demand, but load the exports before the cancel, so that no label helps. `api.TestDamagedControlHoldsOnlyTheExportThatItsOwnLoadMarked` plays their old order.
+
+A model wrote these changes, and no other has checked them yet.

@@ -78,6 +78,18 @@ func (r *region) loadACancel(to charter.RegionID) stick {
 	return s
 }
 
+// loadBeforeACancel is loadACancel, but the exports go aboard first. So nothing on their label names the cancel.
+func (r *region) loadBeforeACancel(to charter.RegionID) stick {
+	payee := charter.Address{Region: to, Account: bob}
+	r.give(alice, order.Pay{To: payee, Amount: 300})
+	r.give(alice, order.Pay{To: payee, Amount: 1})
+	s := r.newStick()
+	r.load(s)
+	r.give(alice, order.Cancel{Destination: to, Index: 0})
+	r.load(s)
+	return s
+}
+
 func (r *region) expectPaid(want charter.Amount, when string) {
 	r.t.Helper()
 	if paid := r.account(bob).Balance - opening; paid != want {
@@ -112,7 +124,7 @@ func TestADrivesExportsWaitForItsControlThatWasSkipped(t *testing.T) {
 	home, away := startTwo(t)
 	var reason atomic.Pointer[error]
 	away.interpose(func(n courier.Node) courier.Node { return fussyNode{n, &reason} })
-	s := home.loadACancel(away.ID)
+	s := home.loadBeforeACancel(away.ID)
 	for _, why := range []error{
 		ledger.ErrNotVouched, ledger.ErrAwaitsStatement, ledger.ErrAwaitsGap, ledger.ErrFenced,
 		ingress.ErrDiskFull, ingress.ErrPeerOverBudget, certificate.ErrUnknownSigner,
@@ -141,7 +153,7 @@ func TestADrivesExportsWaitForItsControlThatWasSkipped(t *testing.T) {
 
 func TestADrivesExportsWaitForItsDamagedControlUntilItIsLoadedAgain(t *testing.T) {
 	home, away := startTwo(t)
-	s := home.loadACancel(away.ID)
+	s := home.loadBeforeACancel(away.ID)
 	s.damageControl(t)
 	away.unload(s)
 	away.expectPaid(0, "with the cancel damaged")
@@ -154,6 +166,19 @@ func TestADrivesExportsWaitForItsDamagedControlUntilItIsLoadedAgain(t *testing.T
 		t.Fatal(err)
 	}
 	away.unload(s)
+	away.expectPaid(1, "with the cancel loaded again")
+}
+
+func TestDamagedControlHoldsOnlyTheExportThatItsOwnLoadMarked(t *testing.T) {
+	home, away := startTwo(t)
+	s := home.loadACancel(away.ID)
+	s.damageControl(t)
+	away.unload(s)
+	away.expectPaid(1, "with the cancel damaged")
+	home.load(s)
+	if delivery := away.unload(s); delivery.Early != 0 {
+		t.Errorf("with the cancel loaded again, the unload says %+v", delivery)
+	}
 	away.expectPaid(1, "with the cancel loaded again")
 }
 
@@ -384,7 +409,7 @@ func TestAnUnloadSaysThatARelayHadNoRoom(t *testing.T) {
 
 func TestTheDestinationsLoadFreesNoExportWhoseCancelIsLost(t *testing.T) {
 	home, away := startTwo(t)
-	s := home.loadACancel(away.ID)
+	s := home.loadBeforeACancel(away.ID)
 	for _, spoil := range []func(*testing.T){s.damageControl, func(t *testing.T) { writeFile(t, s.controlFile(t), nil) }} {
 		spoil(t)
 		away.unload(s)
@@ -437,7 +462,7 @@ func loseAnUncountedCancel(t *testing.T, fileName string) {
 
 func TestTheSourcesLoadFreesNoExportWithoutItsCancel(t *testing.T) {
 	home, away := startTwo(t)
-	s := home.loadACancel(away.ID)
+	s := home.loadBeforeACancel(away.ID)
 	first := home.loadSome(s, cargo.Wanted{}, drive.Logbook{})
 	s.damageControl(t)
 	home.loadSome(s, cargo.Wanted{To: []charter.RegionID{3}}, drive.Logbook{})

@@ -45,6 +45,8 @@ type arrival struct {
 	informed bool
 	// unamended has the control for other regions that needs an amendment which has not come. Only take uses it.
 	unamended map[certificate.Stream]bool
+	// keptEarly has the parcels that it has left with the early ones. Only take uses it.
+	keptEarly map[spool.HeldSpan]bool
 
 	controlMu sync.Mutex
 	// turnedAway spans, by source, the control records that could not be taken when they came.
@@ -56,6 +58,7 @@ func (c *Courier) newArrival(ctx context.Context, way way) *arrival {
 	a.newest = make(map[certificate.Stream]chan struct{})
 	a.unkept = make(map[spool.Lot]certificate.Interval)
 	a.offered = cargo.Spans{}
+	a.keptEarly = make(map[spool.HeldSpan]bool)
 	a.crowded = make(map[charter.RegionID]bool)
 	a.unamended = make(map[certificate.Stream]bool)
 	a.ctx, a.fail = context.WithCancelCause(ctx)
@@ -115,19 +118,49 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		report(cargo.Delivery{}, err)
 		return
 	}
-	slice, skipped := a.intake.unpack(a.node, piece.Parcel)
+	contents, skipped := a.intake.unpack(a.node, piece.Parcel)
 	if skipped.Unopened > 0 && a.way != bySibling {
 		report(a.askSiblingsToOpen(a.ctx, piece.Frame), a.ctx.Err())
 		return
-	} else if slice == nil {
+	} else if contents.Slice == nil {
 		report(skipped, nil)
 		return
 	}
-	if awaits, err := a.awaitsCancels(piece.Parcel.Label, slice); awaits || err != nil {
-		report(cargo.Delivery{Early: 1}, err)
-		return
+	free, awaits, err := a.splitAtCancels(piece.Parcel.Label, contents)
+	switch {
+	case err != nil:
+		report(cargo.Delivery{}, err)
+	case awaits && len(free) == 0:
+		if contents.Cancelled == nil {
+			a.keepEarly(piece)
+		}
+		report(cargo.Delivery{Early: 1}, nil)
+	case awaits:
+		a.start(piece, free, func(counts ledger.Counts, err error) {
+			taken := delivered(counts)
+			taken.Early = 1 // What was left out needs no keeping: its cancel settles it.
+			report(judge(taken, err))
+		})
+	default:
+		a.start(piece, [][]byte{contents.Slice}, func(counts ledger.Counts, err error) {
+			if err == nil && counts.Waiting == 0 {
+				a.intake.noteApplied(identity)
+			}
+			if rank(piece) == rankControl {
+				a.noteControl(piece.Parcel.Span, err)
+			}
+			report(judge(delivered(counts), err))
+		})
 	}
-	release, err := a.intake.admit(a.ctx, len(slice))
+}
+
+// start waits for room, and then imports a parcel's slice, or parts of it, beside whatever else is in flight.
+func (a *arrival) start(piece cargo.Piece, parts [][]byte, then func(ledger.Counts, error)) {
+	bytes := 0
+	for _, part := range parts {
+		bytes += len(part)
+	}
+	release, err := a.intake.admit(a.ctx, min(bytes, inFlightBytes))
 	if err != nil {
 		return
 	}
@@ -141,19 +174,21 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 	inFlight.Go(func() {
 		defer release()
 		defer close(done)
-		counts, err := a.node.Import(a.ctx, slice)
-		if errors.Is(err, ledger.ErrAwaitsGap) && previous != nil {
-			<-previous // The gap may be only that parcel, still in flight.
-			counts, err = a.node.Import(a.ctx, slice)
-		}
-		if err == nil && counts.Waiting == 0 {
-			a.intake.noteApplied(identity)
-		}
-		if rank(piece) == rankControl {
-			a.noteControl(piece.Parcel.Span, err)
-		}
-		report(judge(delivered(counts), err))
+		then(a.importAll(parts, previous))
 	})
+}
+
+// importAll stops at the first part that is not taken. Previous is closed when the stream's parcel before is done.
+func (a *arrival) importAll(parts [][]byte, previous <-chan struct{}) (total ledger.Counts, err error) {
+	for i := 0; i < len(parts) && err == nil; i++ {
+		var counts ledger.Counts
+		if counts, err = a.node.Import(a.ctx, parts[i]); errors.Is(err, ledger.ErrAwaitsGap) && previous != nil {
+			<-previous // The gap may be only that parcel, still in flight.
+			counts, err = a.node.Import(a.ctx, parts[i])
+		}
+		total.Add(counts)
+	}
+	return total, err
 }
 
 // catchUpFor comes before a parcel is verified. The amendment that names

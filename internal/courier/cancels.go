@@ -11,29 +11,39 @@ import (
 )
 
 // Control travels first, but may be lost or refused on the way. So a destination is also told what to wait for.
-// Exports that leave after their cancels name them in their label. For those that have left, and that a cap
+// Exports that leave with their cancels name them in their label. For those that have left, and that a cap
 // may hold, a statement that counts the cancels goes ahead of any control that could make room.
 
-// cancelsOf returns what the label of a parcel is to name. That is only of the control which goes
-// ahead of it: a later cancel would hold up the parcel's other payments for a whole voyage.
-func (c *Courier) cancelsOf(parcel cargo.Span, ahead []cargo.Span) (cancels certificate.Interval, err error) {
+// An escort is the control that travels with some exports.
+type escort struct {
+	end uint64 // It is all that is unsettled below this index.
+	// namedWhole has the label span all of it. A harbour office then knows that the parcel is safe without any of it.
+	namedWhole bool
+}
+
+// cancelsOf returns what the label of a parcel is to name, and the exports to mark. That is only of its
+// escort: without marks, a later cancel would hold up the parcel's other payments for a whole voyage.
+func (c *Courier) cancelsOf(parcel cargo.Span, with escort) (cancels certificate.Interval, cancelled *certificate.Intervals, err error) {
 	if parcel.Stream.Kind != certificate.Exports {
-		return cancels, nil
+		return cancels, nil, nil
 	}
-	control := controlOf(parcel.Stream)
-	end := endOf(control, ahead)
+	cancelled = new(certificate.Intervals)
 	err = c.node.ViewStale(func(view ledger.View) error {
-		for _, unsettled := range view.Unsettled(control) {
-			if unsettled.End = min(unsettled.End, end); unsettled.First >= end {
+		for _, unsettled := range view.Unsettled(controlOf(parcel.Stream)) {
+			if unsettled.End = min(unsettled.End, with.end); unsettled.Empty() {
 				break
 			}
-			if found := view.CancelsOf(control.Destination, parcel.Records, unsettled); !found.Empty() {
+			found := view.CancelsOf(parcel.Stream.Destination, parcel.Records, unsettled, cancelled)
+			if with.namedWhole {
+				found = unsettled
+			}
+			if !found.Empty() {
 				cancels = hull(cancels, found)
 			}
 		}
 		return nil
 	})
-	return cancels, err
+	return cancels, cancelled, err
 }
 
 // endOf returns the index that follows a stream's last record among the spans.
@@ -46,7 +56,7 @@ func endOf(stream certificate.Stream, spans []cargo.Span) (end uint64) {
 	return end
 }
 
-// catchUpWithCancels comes before each parcel of exports leaves. Any node may acknowledge a cancel,
+// catchUpWithCancels comes just before exports leave. Any node may acknowledge a cancel,
 // and even a leader may have yet to apply it, or have been deposed without knowing.
 func (c *Courier) catchUpWithCancels(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, leastPatience)
@@ -56,7 +66,7 @@ func (c *Courier) catchUpWithCancels(ctx context.Context) error {
 
 // noteCancels adds to cancelled the exports that a stream's unsettled control, from an index on, asks to cancel.
 // It returns the index from which to look the next time.
-func (c *Courier) noteCancels(ctx context.Context, cancelled *certificate.Intervals, exports certificate.Stream, from uint64) (next uint64, err error) {
+func (c *Courier) noteCancels(ctx context.Context, cancelled cargo.Spans, exports certificate.Stream, from uint64) (next uint64, err error) {
 	if err := c.catchUpWithCancels(ctx); err != nil {
 		return from, err
 	}
@@ -67,7 +77,7 @@ func (c *Courier) noteCancels(ctx context.Context, cancelled *certificate.Interv
 				continue
 			}
 			for index := range view.Cancels(exports.Destination, newer) {
-				cancelled.Add(certificate.Interval{First: index, End: index + 1})
+				cancelled.Add(cargo.Span{Stream: exports, Records: certificate.Interval{First: index, End: index + 1}})
 			}
 			next = newer.End
 		}
@@ -76,28 +86,51 @@ func (c *Courier) noteCancels(ctx context.Context, cancelled *certificate.Interv
 	return next, err
 }
 
-// awaitsCancels reports whether a parcel has new exports, and names cancels that have not been received.
-// Junk awaits nothing, or a relay would keep it for ever.
-func (a *arrival) awaitsCancels(label cargo.Label, slice []byte) (awaits bool, err error) {
+// splitAtCancels reports whether a parcel has new exports whose cancels have not been received. If so, it returns
+// the runs between them as slices of their own. Junk awaits nothing, or a relay would keep it for ever.
+func (a *arrival) splitAtCancels(label cargo.Label, contents cargo.Contents) (free [][]byte, awaits bool, err error) {
 	if label.Cancels.Empty() {
-		return false, nil
+		return nil, false, nil
 	}
+	var held certificate.Intervals
 	look := func(view ledger.View) error {
-		exports, control := view.Received(label.Stream), view.Received(controlOf(label.Stream))
-		awaits = !control.Covers(label.Cancels) && !exports.Covers(label.Records)
+		held = heldBack(view, label, contents.Cancelled)
 		return nil
 	}
-	if err := a.node.ViewStale(look); err != nil || !awaits {
-		return false, err
+	if err := a.node.ViewStale(look); err != nil || held.Len() == 0 {
+		return nil, false, err
 	}
 	if err := a.node.CatchUp(a.ctx); err != nil { // They may have come in through another node.
-		return false, err
+		return nil, false, err
 	}
-	if _, err := certificate.Verify(a.node.Charter(), slice); err != nil {
-		return false, nil
+	slice, err := certificate.Verify(a.node.Charter(), contents.Slice)
+	if err != nil {
+		return nil, false, nil
 	}
-	err = a.node.ViewStale(look)
-	return awaits, err
+	if err := a.node.ViewStale(look); err != nil || held.Len() == 0 {
+		return nil, false, err
+	}
+	for run := range held.Missing(label.Records) {
+		part, err := slice.Cut(run)
+		if err != nil {
+			return nil, false, err
+		}
+		free = append(free, part)
+	}
+	return free, true, nil
+}
+
+// heldBack returns the exports of a parcel that might pass their cancels if they were imported now.
+func heldBack(view ledger.View, label cargo.Label, cancelled *certificate.Intervals) (held certificate.Intervals) {
+	exports, control := view.Received(label.Stream), view.Received(controlOf(label.Stream))
+	switch {
+	case control.Covers(label.Cancels) || exports.Covers(label.Records):
+	case cancelled == nil:
+		held.Add(label.Records)
+	default:
+		held = view.Undecided(label.Stream.Source, cancelled)
+	}
+	return held
 }
 
 // refusedCancelsOf reports whether a parcel for another region names cancels that found no room here, and are still missing.

@@ -244,7 +244,7 @@ func (s *session) nextParcel(stream certificate.Stream, lacking certificate.Inte
 			lacking.End = lacking.First + s.peer.parcelRecords
 			s.peer.parcelRecords = min(2*s.peer.parcelRecords, certificate.MaxRecords)
 		}
-		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking, spool.SpansOf(s.sent, controlOf(stream)))
+		parcel.frame, lacking.End, err = s.pack(s.node.Charter(), under, lacking, escort{end: endOf(controlOf(stream), spool.SpansOf(s.sent, controlOf(stream)))})
 	}
 	parcel.Span = cargo.Span{Stream: stream, Records: lacking}
 	return parcel, err

@@ -17,11 +17,20 @@
 // applied. So a cancel in the same delivery wins. If control finds no room, meets a fence or awaits
 // a statement, that source's exports are turned away until it has been taken.
 //
-// From level 3, exports that leave after their cancels name those in their parcel's label (see package
-// cargo). Whatever is lost on the way, the destination counts that parcel as early until it has them.
-// A relay that has had no room for them does not keep the parcel.
+// Exports that leave with their cancels name those in their parcel's label (see package cargo), so
+// a cancel wins whatever is lost on the way. A relay that has had no room for them does not keep the
+// parcel. If the destination lacks any, it counts the parcel as early, and then:
 //
-// From level 3, exports that a cap holds wait for control too. The leader lets none in while it lacks
+//   - From level 4, the parcel marks the exports that are cancelled. The others are imported at once.
+//     A marked one is left out, and need not be kept, since its cancel settles it.
+//   - A parcel without marks waits whole, on the disk of the node that opened it, within 64 MiB for each
+//     source. The same unload takes it if the cancels follow. Otherwise that node does, once the region has
+//     them and all other control that the source is known to have written. It is dropped if its exports come by another way.
+//
+// A load cuts its parcels whole, however many cancels come meanwhile. A quorum confirms for each
+// sixteen that the node knows of them all, and the labels name them. They are signed once more, and follow the exports.
+//
+// Exports that a cap holds wait for control too. The leader lets none in while it lacks
 // control that their source's statement counts, or that lies before some which has come. It goes on
 // once 30 seconds have brought none of that, and none that was missing from another source as the wait
 // began. An order that sets the cap lets nothing in by itself. On a link, a source makes a statement
@@ -67,8 +76,8 @@
 // Backoff. A receipt that skips a parcel pauses its stream for a second, doubling to ten minutes.
 // While control is paused, so are the exports behind it. A receipt with both a parcel and `early`
 // pauses nothing. It means that the parcel was taken, except for cancel requests that need an
-// unreachable volume. The source offers that parcel again at the same intervals, and a relay keeps
-// it for its next call.
+// unreachable volume, or exports whose cancels are missing. The source offers that parcel again at
+// the same intervals, and a relay keeps it for its next call.
 //
 // # Who is called
 //

@@ -41,7 +41,7 @@ func newIntake() *intake {
 	}
 }
 
-func (in *intake) unpack(node Node, parcel *cargo.Parcel) ([]byte, cargo.Delivery) {
+func (in *intake) unpack(node Node, parcel *cargo.Parcel) (cargo.Contents, cargo.Delivery) {
 	in.opening.Lock()
 	defer in.opening.Unlock()
 	// Secrets are only ever added, and deriving one costs as much as using it.

@@ -15,6 +15,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -36,8 +37,11 @@ type island struct {
 }
 
 // archipelago founds the first few regions of a network of so many.
-func archipelago(t testing.TB, running, regions int, config Config) (islands []*island) {
-	network := nodetest.Network(t, regions)
+func archipelago(t testing.TB, running, regions int, config Config) []*island {
+	return foundIslands(t, nodetest.Network(t, regions), running, config)
+}
+
+func foundIslands(t testing.TB, network *chartertest.Network, running int, config Config) (islands []*island) {
 	for id := range charter.RegionID(running) {
 		i := &island{nodetest.Found(t, network, id+1), t, config, map[charter.NodeID]*Courier{}, map[charter.NodeID]string{}, t.TempDir()}
 		i.Populate(1, purse)
@@ -61,6 +65,14 @@ func archipelago(t testing.TB, running, regions int, config Config) (islands []*
 func pair(t *testing.T) (home, away *island) {
 	t.Parallel()
 	islands := archipelago(t, 2, 2, Config{})
+	return islands[0], islands[1]
+}
+
+func pairAtLevel(t *testing.T, level charter.Level) (home, away *island) {
+	t.Parallel()
+	network := nodetest.Network(t, 2)
+	network.Charter.Level = level
+	islands := foundIslands(t, network, 2, Config{})
 	return islands[0], islands[1]
 }
 

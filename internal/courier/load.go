@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,8 +14,12 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 )
 
-// signingRounds bounds how often a load starts again, so that one member's cancels cannot hold a boat for long.
-const signingRounds = 3
+// parcelsAtOnce share one look for new cancels, which waits for a quorum: as long as a payment
+// takes, in a busy region. They are about half a megabyte, or less than a socket holds on its way to the drive.
+const parcelsAtOnce = 16
+
+// errAmended has a load begin again, with the notices that its last checkpoints need.
+var errAmended = errors.New("the charter was amended during the load")
 
 // Manifest says what this region has to send.
 func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err error) {
@@ -31,41 +36,22 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 }
 
 // Load writes every notice that this region holds, with a fresh statement of
-// its own, then the unsettled records that are wanted, control first, and then
-// those that it relays. It changes nothing: the same records are loaded until
+// its own, then the unsettled records that are wanted, control first, then any cancels
+// of them that came meanwhile, and then those that it relays. It changes nothing: the same records are loaded until
 // their destination certifies them.
 func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) error {
 	manifest, err := c.Manifest(ctx)
 	if err != nil {
 		return err
 	}
-	var spans []cargo.Span
-	var checkpoints map[certificate.Stream]certificate.SignedCheckpoint
-	var network *charter.Charter
-	// Signing may wait long for the backup follower, and a cancel that comes meanwhile must go with its export.
-	for round := 1; ; round++ {
-		spans = wanted.Of(manifest.Unsettled)
-		if checkpoints, err = c.certify(ctx, spans); err != nil {
-			return err
-		}
-		network = c.node.Charter()
-		if _, err := c.node.Statement(ctx); err != nil {
-			return fmt.Errorf("making a statement: %w", err)
-		}
-		later, err := c.Manifest(ctx)
-		if err != nil {
-			return err
-		}
-		control := slices.DeleteFunc(later.Unsettled, isOfExports)
-		cancelled, err := c.cancelsAny(cargo.Wanted{Except: manifest.Unsettled}.Of(control), spans)
-		if err != nil {
-			return err
-		}
-		if !cancelled || round == signingRounds {
-			break
-		}
-		exports := slices.DeleteFunc(manifest.Unsettled, func(span cargo.Span) bool { return !isOfExports(span) })
-		manifest.Unsettled = append(control, exports...)
+	spans := wanted.Of(manifest.Unsettled)
+	checkpoints, err := c.certify(ctx, spans)
+	if err != nil {
+		return err
+	}
+	network := c.node.Charter()
+	if _, err := c.node.Statement(ctx); err != nil {
+		return fmt.Errorf("making a statement: %w", err)
 	}
 	// The notices are read last, so that they hold every amendment that the
 	// checkpoints and the seals depend on.
@@ -83,23 +69,62 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 			return err
 		}
 	}
+	if err := c.loadLateCancels(ctx, to, network, spans, manifest.Unsettled); err != nil {
+		return err
+	}
 	return c.loadRelayed(to, wanted, manifest.Relayed)
+}
+
+// loadLateCancels follows the spans with the control that is newer than what went ahead, of each pair in which that cancels
+// any of them. It signs once, however many cancels keep coming, so no member can hold a boat.
+func (c *Courier) loadLateCancels(ctx context.Context, to io.Writer, network *charter.Charter, spans, ahead []cargo.Span) error {
+	if !slices.ContainsFunc(spans, isOfExports) {
+		return nil
+	}
+	later, err := c.Manifest(ctx)
+	if err != nil {
+		return err
+	}
+	control, err := c.ofPairsThatCancel(cargo.Wanted{Except: ahead}.Of(slices.DeleteFunc(later.Unsettled, isOfExports)), spans)
+	if err != nil || len(control) == 0 {
+		return err
+	}
+	checkpoints, err := c.certify(ctx, control)
+	if err != nil {
+		return err
+	}
+	if c.node.Charter().Number != network.Number {
+		return errAmended
+	}
+	for _, span := range control {
+		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func isOfExports(span cargo.Span) bool { return span.Stream.Kind == certificate.Exports }
 
-// cancelsAny reports whether some of the control asks to cancel an export among the spans.
-func (c *Courier) cancelsAny(control, spans []cargo.Span) (found bool, err error) {
-	err = c.node.ViewStale(func(view ledger.View) error {
+// ofPairsThatCancel leaves of some control the streams that ask to cancel an export among the spans.
+func (c *Courier) ofPairsThatCancel(control, spans []cargo.Span) ([]cargo.Span, error) {
+	exports, cancels := cargo.Spans{}, map[certificate.Stream]bool{}
+	for _, span := range spans {
+		if isOfExports(span) {
+			exports.Add(cargo.Span{Stream: controlOf(span.Stream), Records: span.Records})
+		}
+	}
+	err := c.node.ViewStale(func(view ledger.View) error {
 		for _, newer := range control {
-			found = found || slices.ContainsFunc(spans, func(span cargo.Span) bool {
-				return isOfExports(span) && controlOf(span.Stream) == newer.Stream &&
-					view.AsksToCancel(span.Stream.Destination, newer.Records, span.Records)
-			})
+			if aboard := exports[newer.Stream]; aboard != nil {
+				for index := range view.Cancels(newer.Stream.Destination, newer.Records) {
+					cancels[newer.Stream] = cancels[newer.Stream] || aboard.Contains(index)
+				}
+			}
 		}
 		return nil
 	})
-	return found, err
+	return slices.DeleteFunc(control, func(span cargo.Span) bool { return !cancels[span.Stream] }), err
 }
 
 // loadRelayed writes each held parcel that has a wanted record. A relay cannot
@@ -140,45 +165,37 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	return checkpoints, err
 }
 
-// loadSpan writes some records. An export whose cancel is newer than the control that went ahead stays behind with it.
+// loadSpan writes some records. If any has a cancel that is newer than the control that went ahead, its
+// parcel names that too, and loadLateCancels must follow.
 func (c *Courier) loadSpan(ctx context.Context, to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) (err error) {
-	var cancelled certificate.Intervals
-	newer := endOf(controlOf(under.Stream), ahead)
-	for records.End = min(records.End, under.Size); records.First < records.End; {
-		if under.Stream.Kind == certificate.Exports {
-			if newer, err = c.noteCancels(ctx, &cancelled, under.Stream, newer); err != nil {
-				return err
-			}
-		}
-		var run certificate.Interval
-		for run = range cancelled.Missing(records) {
-			break
-		}
-		if run.Empty() {
-			return nil
-		}
-		frame, end, err := c.pack(network, under, run, ahead)
+	late := cargo.Spans{}
+	marks := network.NetworkLevel() >= charter.GateMarkedParcels
+	with := escort{end: endOf(controlOf(under.Stream), ahead), namedWhole: marks}
+	newer := with.end
+	for records.End = min(records.End, under.Size); !records.Empty(); {
+		cuts, err := c.cutSome(under, records, parcelsAtOnce)
 		if err != nil {
 			return err
 		}
-		if _, err := to.Write(frame); err != nil {
-			return err
+		if under.Stream.Kind == certificate.Exports {
+			if newer, err = c.noteCancels(ctx, late, under.Stream, newer); err != nil {
+				return err
+			}
 		}
-		records.First = end
+		// Without marks, a parcel waits for all that it names. So it names nothing that will not follow.
+		if marks || late.Count(cargo.Span{Stream: under.Stream, Records: records}) > 0 {
+			with.end = newer
+		}
+		for _, cut := range cuts {
+			frame, err := c.seal(network, cut, with)
+			if err != nil {
+				return err
+			}
+			if _, err := to.Write(frame); err != nil {
+				return err
+			}
+			records.First = cut.Records.End
+		}
 	}
 	return nil
-}
-
-// pack seals as many of the wanted records as one parcel holds. Ahead has the control that goes before it.
-func (c *Courier) pack(network *charter.Charter, under certificate.SignedCheckpoint, want certificate.Interval, ahead []cargo.Span) (frame []byte, end uint64, err error) {
-	slice, end, err := c.node.Cut(under, want)
-	if err != nil {
-		return nil, 0, fmt.Errorf("cutting a slice: %w", err)
-	}
-	cancels, err := c.cancelsOf(cargo.Span{Stream: under.Stream, Records: certificate.Interval{First: want.First, End: end}}, ahead)
-	if err != nil {
-		return nil, 0, err
-	}
-	frame, err = cargo.SealBehind(cancels, network, c.node.ID(), c.node.Keys(), slice)
-	return frame, end, err
 }

@@ -65,26 +65,26 @@ func rank(piece cargo.Piece) int {
 	}
 }
 
-// Unpack returns the slice in a parcel for home, or else nil and the reason why
+// Unpack returns what is in a parcel for home, or else no slice and the reason why
 // the parcel is skipped.
-func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.PrivateKey, parcel *cargo.Parcel) ([]byte, cargo.Delivery) {
+func Unpack(network *charter.Charter, home charter.RegionID, secrets []*ecdh.PrivateKey, parcel *cargo.Parcel) (cargo.Contents, cargo.Delivery) {
 	if parcel.Network != network.Network || parcel.Stream.Destination != home {
-		return nil, cargo.Delivery{Misaddressed: 1}
+		return cargo.Contents{}, cargo.Delivery{Misaddressed: 1}
 	}
 	if err := parcel.Verify(network); err != nil {
-		return nil, spool.Unverified(parcel, err)
+		return cargo.Contents{}, spool.Unverified(parcel, err)
 	}
-	slice, err := parcel.Open(secrets)
+	contents, err := parcel.Contents(secrets)
 	switch {
 	case err == nil:
-		return slice, cargo.Delivery{}
+		return contents, cargo.Delivery{}
 	case errors.Is(err, cargo.ErrNotRecipient):
-		return nil, cargo.Delivery{Unopened: 1}
+		return cargo.Contents{}, cargo.Delivery{Unopened: 1}
 	case errors.Is(err, cargo.ErrNewerFormat):
-		return nil, cargo.Delivery{TooNew: 1}
+		return cargo.Contents{}, cargo.Delivery{TooNew: 1}
 	case errors.Is(err, cargo.ErrOlderFormat):
-		return nil, cargo.Delivery{TooOld: 1}
+		return cargo.Contents{}, cargo.Delivery{TooOld: 1}
 	default:
-		return nil, cargo.Delivery{Forged: 1}
+		return cargo.Contents{}, cargo.Delivery{Forged: 1}
 	}
 }

@@ -118,7 +118,7 @@ func TestAVoidKeyLabelsNothingAndARelayDropsWhatItLabelled(t *testing.T) {
 	if files, _ := os.ReadDir(dir); len(files) > 0 || hold.Bytes() > 0 {
 		t.Errorf("%d files and %d bytes are still held", len(files), hold.Bytes())
 	}
-	if slice, _ := Unpack(cured, 3, network.Regions[3].Nodes[1].CargoSecrets(), piece.Parcel); slice != nil {
+	if contents, _ := Unpack(cured, 3, network.Regions[3].Nodes[1].CargoSecrets(), piece.Parcel); contents.Slice != nil {
 		t.Error("a parcel under a void key was opened")
 	}
 }

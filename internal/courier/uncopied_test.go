@@ -120,28 +120,3 @@ func TestALoadTakesACancelThatCameWhileItWaited(t *testing.T) {
 	})
 	mustTakeAll(t, abroad.couriers[1], loaded.Bytes(), 1)
 }
-
-func TestALoadLeavesBehindAnExportWhoseCancelCameTooLateForIt(t *testing.T) {
-	home, abroad := pair(t)
-	var meanwhile atomic.Pointer[func()]
-	home.reopenCouriers(func(n Node) Node { return delayedNode{n, &meanwhile} })
-	abroad.reopenCouriers(patient)
-	const exports = 2*signingRounds + 1
-	home.export(abroad.ID, exports, noMemo)
-	next := uint64(1)
-	var cancel func()
-	cancel = func() {
-		home.Do(1, order.Cancel{Destination: abroad.ID, Index: next}, home.Member(1))
-		if next += 2; next < exports {
-			meanwhile.Store(&cancel)
-		}
-	}
-	meanwhile.Store(&cancel)
-	var loaded bytes.Buffer
-	nodetest.Eventually(t, "a load", func(ctx context.Context) bool {
-		loaded.Reset()
-		return home.couriers[1].Load(context.WithValue(ctx, ofTheLoad{}, true), &loaded, cargo.Wanted{}) == nil
-	})
-	mustTakeAll(t, abroad.couriers[1], loaded.Bytes(), exports-signingRounds)
-	mustTakeAll(t, abroad.couriers[1], framesOf(home.load()), 0)
-}

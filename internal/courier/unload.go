@@ -24,6 +24,9 @@ func (c *Courier) Unload(ctx context.Context, from io.Reader) (cargo.Delivery, e
 		return cargo.Delivery{}, err
 	}
 	defer c.intake.unloads.Release(1)
+	c.early.unloads.Add(1)
+	defer signal(c.early.stirred)
+	defer c.early.unloads.Add(-1)
 	var (
 		mu    sync.Mutex
 		total cargo.Delivery
@@ -45,6 +48,12 @@ func (c *Courier) Unload(ctx context.Context, from io.Reader) (cargo.Delivery, e
 		}
 		taken()
 	}
+	arrival.retakeOwnEarly(func(one cargo.Delivery) {
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(one)
+		total.Early--
+	})
 	err := arrival.finish()
 	if err == nil && readErr != io.EOF {
 		err = fmt.Errorf("reading cargo: %w", readErr)

@@ -103,17 +103,27 @@ func (v View) Inbound() (sources []Inbound) {
 		return nil
 	}
 	for _, p := range peers {
-		written := certificate.Interval{First: p.floor(), End: p.floor()}
-		if said := v.SaidBy(p.Region); said != nil && said.Generation == p.Generation {
-			written.End = max(written.End, said.ControlsMade)
-		}
-		checkpoint, _ := v.longest(&p, certificate.Controls, keysInForce)
-		written.End = max(written.End, checkpoint.Size)
-		received := v.Received(certificate.Stream{Source: p.Region, Kind: certificate.Controls})
-		for records := range received.All() {
-			written.End = max(written.End, records.End)
-		}
-		sources = append(sources, Inbound{p.Region, p.mayAdmit(), written, received})
+		sources = append(sources, v.inbound(&p))
 	}
 	return sources
+}
+
+// InboundFrom is Inbound for one source, whether or not any exports are admissible.
+func (v View) InboundFrom(source charter.RegionID) Inbound {
+	p, _ := v.Peer(source)
+	return v.inbound(&p)
+}
+
+func (v View) inbound(p *Peer) Inbound {
+	written := certificate.Interval{First: p.floor(), End: p.floor()}
+	if said := v.SaidBy(p.Region); said != nil && said.Generation == p.Generation {
+		written.End = max(written.End, said.ControlsMade)
+	}
+	checkpoint, _ := v.longest(p, certificate.Controls, keysInForce)
+	written.End = max(written.End, checkpoint.Size)
+	received := v.Received(certificate.Stream{Source: p.Region, Kind: certificate.Controls})
+	for records := range received.All() {
+		written.End = max(written.End, records.End)
+	}
+	return Inbound{p.Region, p.mayAdmit(), written, received}
 }

@@ -10,6 +10,31 @@ import (
 // of many roots, so the ledger remembers the ones that it has lately read.
 const rememberedSubtrees = 1 << 14
 
+// The rest of such a root comes from up to 31 leaves, which cost more to read than all else in a cancel. So it
+// remembers their hashes too, for the exports last made or asked about: 262,144 of them, in 9 MiB at most.
+const rememberedBlocks = 1 << 13
+
+// scatter keeps streams from sharing places.
+const scatter = 2654435761
+
+type rememberedBlock struct {
+	destination charter.RegionID
+	roots       certificate.Roots
+}
+
+// rootsAt returns what is remembered of the exports around an index.
+func (l *Ledger) rootsAt(destination charter.RegionID, index uint64) *certificate.Roots {
+	if l.blocks == nil {
+		l.blocks = make([]rememberedBlock, rememberedBlocks)
+	}
+	held := &l.blocks[(index>>certificate.KeptLevel+uint64(destination)*scatter)%rememberedBlocks]
+	if held.destination != destination {
+		held.destination = destination
+		held.roots.Forget()
+	}
+	return &held.roots
+}
+
 type rememberedSubtree struct {
 	destination charter.RegionID
 	subtree     certificate.Subtree
@@ -32,7 +57,6 @@ func (r rememberedStream) Kept(subtree certificate.Subtree) (certificate.Hash, e
 	if *r.memory == nil {
 		*r.memory = make([]rememberedSubtree, rememberedSubtrees)
 	}
-	const scatter = 2654435761
 	place := subtree.Index + (uint64(r.destination)<<8+uint64(subtree.Level))*scatter
 	held := &(*r.memory)[place%rememberedSubtrees]
 	if held.destination != r.destination || held.subtree != subtree {
@@ -47,5 +71,5 @@ func (r rememberedStream) Kept(subtree certificate.Subtree) (certificate.Hash, e
 
 // exportsRoot returns the root at a size that the exports to a peer have had.
 func (l *Ledger) exportsRoot(to *peer, size uint64) certificate.Hash {
-	return rootAt(&to.roots, rememberedStream{l.view.stream(to.Region, certificate.Exports), &l.subtrees}, size)
+	return rootAt(l.rootsAt(to.Region, size), rememberedStream{l.view.stream(to.Region, certificate.Exports), &l.subtrees}, size)
 }

@@ -79,9 +79,13 @@ func (l *Ledger) extend(to *peer, kind certificate.Kind, leaf []byte) (index uin
 		broken("the stream to region %d has outgrown its generation", to.Region)
 	}
 	l.markOutage(to, kind)
-	index = to.frontiers[kind].Append(l.salter(to, kind), leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
+	salter := l.salter(to, kind)
+	index = to.frontiers[kind].Append(salter, leaf, func(subtree certificate.Subtree, hash certificate.Hash) {
 		l.books.Replace(subtreeTable, l.view.stream(to.Region, kind).subtreeKey(subtree), nil, hash[:])
 	})
+	if kind == certificate.Exports {
+		l.rootsAt(to.Region, index).Note(salter, index, leaf)
+	}
 	to.sizes[kind]++
 	l.wrote(rowBytes + recordCopies*len(leaf))
 	l.sent++

@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 332 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
 | Security | 98 | 5 | 2 |
-| Under load | 34 | 0 | 0 |
+| Under load | 37 | 0 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -879,11 +879,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
+- [Cancels shattered a drive's load](cancels-shattered-a-load.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
+- [Lone cancels delayed payments](lone-cancels-delayed-payments.md)
 - [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)
 - [The new pages swamped nodes of level 1](new-pages-swamped-nodes-of-level-1.md)
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
+- [One lost parcel of cancels held all of a pair's exports](one-lost-parcel-of-cancels-held-a-whole-pair.md)
 - [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
 - [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `courier.TestALoadTakesACancelThatCameWhileItWaited`, `courier.TestALoadLeavesBehindAnExportWhoseCancelCameTooLateForIt`
+- Test: `courier.TestALoadTakesACancelThatCameWhileItWaited`, `courier.TestCancelsThatComeDuringALoadGoWithItAndWinEvenIfTheyAreLost`
 
 ## How it showed
 
@@ -19,6 +19,7 @@ After the wait it looks for new cancels of its exports, and signs again with the
 That was not enough. With a follower three seconds behind and a cancel every 0.7 s, another tester, also a model, had 16 of 51 and 8 of 22 cancelled payments paid: the third signing went aboard without its cancels.
 Now, before each parcel is cut, a load reads the control that is newer than what it carries, and leaves behind each export that this cancels. So does a node that reseals for a sibling.
 A cancel misses its export only once that has been written to the drive.
+That [broke loads into crumbs](cancels-shattered-a-load.md), so the export now goes too, marked, and its cancel follows it.
 
 ## What it cost
 

@@ -64,16 +64,20 @@
 //     until the amendment that names its keys is on the drive or in the office's charter, and the
 //     destination has applied all that are. Only exports under older keys than that control's wait.
 //
+// Where a statement or a file's name bounds the damage, a parcel whose label names control up to that
+// bound goes to its destination anyway, which keeps out only what could be cancelled. From level 4 that
+// is every parcel which was loaded with the damaged control, or after it.
+//
 // Other junk that a relay has carried holds nothing back. An empty file counts as damaged. A cancel
-// whose file is missing altogether was not in the delivery, and holds back only a parcel whose label
-// names it. A load leaves damaged control in place
+// whose file is missing altogether was not in the delivery, and holds back only what a label
+// names it for. A load leaves damaged control in place
 // while its pair has exports on the drive. The source's load for that destination replaces it, even
 // with `--new`, and only then clears it away. A relay's load removes nothing, and writes again the
 // control that it holds and the drive lacks.
 //
 // Each node of a relay has its own spool. So every request with exports to pass on begins with all
-// of their pair's control on the drive. Damage holds them back as above. The relay also declines
-// exports in these cases:
+// of their pair's control on the drive. Damage holds them back as above, whatever their labels name.
+// The relay also declines exports in these cases:
 //
 //   - If that control finds the disk full, it does not keep the exports.
 //   - If that control is sealed under keys whose amendment has not come, it does not keep the

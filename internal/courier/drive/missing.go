@@ -39,6 +39,9 @@ type missingControl struct {
 	notices [][]byte
 
 	awaited map[pair]bool
+	// lostBelow bounds the control that has been lost to damage. A parcel whose label names control
+	// up to there may go, since the destination then keeps out what that could cancel.
+	lostBelow map[pair]uint64
 	// doubted pairs have lost something from a file that their source wrote. It may have been loaded again since.
 	doubted map[pair]bool
 	// damaged are the files that a relay wrote, and that have lost something.
@@ -54,7 +57,7 @@ type missingControl struct {
 
 func (u *unloading) newMissingControl() *missingControl {
 	return &missingControl{
-		drive: u.drive, notices: u.notices, sound: cargo.Spans{},
+		drive: u.drive, notices: u.notices, sound: cargo.Spans{}, lostBelow: map[pair]uint64{},
 		awaited: map[pair]bool{}, doubted: map[pair]bool{}, unbounded: map[pair]bool{}, unknownKeys: map[pair]uint32{},
 	}
 }
@@ -64,6 +67,9 @@ func (m *missingControl) lets(from file, exports cargo.Piece) bool {
 		return true
 	}
 	of := pairOf(exports.Parcel)
+	if exports.Parcel.Cancels.End < m.lostBelow[of] {
+		return false
+	}
 	return !m.awaited[of] && (!m.unbounded[of] || from.isBounded()) && exports.Parcel.Epoch >= m.unknownKeys[of]
 }
 
@@ -118,19 +124,27 @@ func lostSomething(skipped cargo.Delivery) bool { return skipped.Damaged+skipped
 func (m *missingControl) settleDoubts() {
 	for _, f := range m.damaged {
 		m.noteAcknowledged(f.pair().destination)
-		if !m.hasAllOf(f) {
+		switch records, named := f.bounds(); {
+		case m.hasAllOf(f):
+		case named:
+			m.noteLost(f.pair(), records.End)
+		default:
 			m.awaited[f.pair()] = true
 		}
 	}
 	for doubted := range m.doubted {
 		m.noteAcknowledged(doubted.destination)
-		// What the source left when it last loaded this drive counts just what it wrote. Another region's copy may be older.
-		statement := m.drive.statementLeftBy(doubted.source)
-		if statement == nil || !m.hasAllControl(statement, doubted.destination) {
+		// What the source left when it last loaded this drive counts what it wrote, but for late cancels. Another region's copy may be older.
+		switch statement := m.drive.statementLeftBy(doubted.source); {
+		case statement == nil:
 			m.awaited[doubted] = true
+		case !m.hasAllControl(statement, doubted.destination):
+			m.noteLost(doubted, countedControl(statement, doubted.destination).End)
 		}
 	}
 }
+
+func (m *missingControl) noteLost(of pair, end uint64) { m.lostBelow[of] = max(m.lostBelow[of], end) }
 
 func (m *missingControl) noteAcknowledged(destination charter.RegionID) {
 	for _, notice := range m.notices {
@@ -155,14 +169,17 @@ func (m *missingControl) hasAllOf(relayed file) bool {
 }
 
 func (m *missingControl) hasAllControl(source *certificate.Statement, destination charter.RegionID) bool {
-	stream := pair{source.Region, destination}.control()
+	written := cargo.Span{Stream: pair{source.Region, destination}.control(), Records: countedControl(source, destination)}
+	return m.sound.Count(written) == written.Records.Len()
+}
+
+func countedControl(source *certificate.Statement, destination charter.RegionID) certificate.Interval {
 	for _, with := range source.Pairs {
-		written := certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
-		if with.Peer == destination && !written.Empty() && m.sound.Count(cargo.Span{Stream: stream, Records: written}) < written.Len() {
-			return false
+		if with.Peer == destination {
+			return certificate.Interval{First: certificate.Floor(with.Generation), End: with.ControlsMade}
 		}
 	}
-	return true
+	return certificate.Interval{}
 }
 
 // statementLeftBy returns a region's own statement from its own file of notices, or nil.

@@ -103,7 +103,7 @@ func (u *unloading) addPair(files []file) {
 	u.escort = muster.escort()
 	waits := false
 	u.addFiles(exports, func(from file, piece cargo.Piece) bool {
-		if !missing.lets(from, piece) {
+		if !missing.lets(from, piece) || len(missing.lostBelow) > 0 { // A relay takes exports only with all their control.
 			waits = true
 			return false
 		}

@@ -31,7 +31,7 @@ func (t *thief) forgeParcel(victim *region) {
 	if header.Checkpoint.Stream.Kind == certificate.Exports && signer != 1 {
 		cancels = header.Records // Any indexes will do, and these are as wild as his slices.
 	}
-	frame, err := cargo.SealBehind(cancels, &doctored, signer, t.Regions[robbed].Nodes[signer], cut[0])
+	frame, err := cargo.SealBehind(cancels, &doctored, signer, t.Regions[robbed].Nodes[signer], cargo.Contents{Slice: cut[0]})
 	if err != nil {
 		return
 	}

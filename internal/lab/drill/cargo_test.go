@@ -91,6 +91,20 @@ func TestEbbSettlesEveryExportByOneDrive(t *testing.T) {
 	}
 }
 
+func TestARushOfLoneCancelsAllWin(t *testing.T) {
+	report := rehearse(t, "rush", Options{Scale: 0.01, For: 2 * time.Second}, "drain_s", "cancels_applied")
+	if report.CancelledRefunded == 0 || report.CancelledImported != 0 {
+		t.Errorf("of the cancelled, %d were imported and %d refunded", report.CancelledImported, report.CancelledRefunded)
+	}
+}
+
+func TestCancelsBreakNoLoadIntoCrumbsAndALostOneHoldsOnlyItsExport(t *testing.T) {
+	report := rehearse(t, "crumbs", Options{Scale: 0.05, For: 2 * time.Second}, "parcels_under_cancels", "credited_without_control")
+	if report.CancelledRefunded == 0 || report.CancelledImported != 0 {
+		t.Errorf("of the cancelled, %d were imported and %d refunded", report.CancelledImported, report.CancelledRefunded)
+	}
+}
+
 func TestLimboEndsEachExportOneWay(t *testing.T) {
 	report := rehearse(t, "limbo", Options{Scale: 0.004}, "imported", "refunded", "both", "neither", "settle_s")
 	if report.CancelledImported == 0 || report.CancelledRefunded == 0 {

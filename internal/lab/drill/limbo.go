@@ -23,6 +23,8 @@ const (
 	limboLegs = 6
 
 	cancelledShare = 0.4
+	// So many of the cancels come one to a request, from so many phones at a time.
+	loneShare, loneAtOnce = 0.25, 1024
 	// Some exports give the destination its own cause to refuse them.
 	unknownPayeeShare, deadlineShare = 0.01, 0.01
 )
@@ -138,6 +140,21 @@ func (l *limboRun) planCancel(export record.Order) {
 	}
 }
 
+// cancel sends some cancels each in a request of its own, as phones do, beside the rest in batches.
+func (l *limboRun) cancel(ctx context.Context, cancels []record.Order) {
+	lone := cancels[:int(loneShare*float64(len(cancels)))]
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for first := range loneAtOnce {
+		sending.Go(func() {
+			for i := first; i < len(lone); i += loneAtOnce {
+				lone[i] = l.Crowd.Submit(ctx, lone[i])
+			}
+		})
+	}
+	l.Crowd.SubmitAll(ctx, cancels[len(lone):])
+}
+
 // upTo wants all control, and the exports as far as the end of a leg.
 func (l *limboRun) upTo(leg int) (wanted cargo.Wanted) {
 	for stream, size := range l.sizes {
@@ -157,7 +174,7 @@ func (l *limboRun) crossCalmly(ctx context.Context) error {
 	if err := l.setClocks(ctx, func() time.Duration { return ninetyDays }); err != nil {
 		return err
 	}
-	l.Crowd.SubmitAll(ctx, l.early)
+	l.cancel(ctx, l.early)
 	for _, cancel := range l.early[:min(len(l.early), 1000)] {
 		_, _ = l.Crowd.ReadExport(ctx, cancel.Payer, cancel.Cancels) // No clock may have freed it.
 	}
@@ -172,7 +189,7 @@ func (l *limboRun) crossCalmly(ctx context.Context) error {
 		return err
 	}
 	l.Sayf("a calm crossing: cancelling %d after delivery", len(l.byLeg[0]))
-	l.Crowd.SubmitAll(ctx, l.byLeg[0])
+	l.cancel(ctx, l.byLeg[0])
 	return nil
 }
 
@@ -186,9 +203,9 @@ func (l *limboRun) crossRoughly(ctx context.Context) error {
 		}
 		// Half are made in time to sail with their exports, and half as the boat loads.
 		cancels := l.byLeg[leg]
-		l.Crowd.SubmitAll(ctx, cancels[:len(cancels)/2])
+		l.cancel(ctx, cancels[:len(cancels)/2])
 		var racing sync.WaitGroup
-		racing.Go(func() { l.Crowd.SubmitAll(ctx, cancels[len(cancels)/2:]) })
+		racing.Go(func() { l.cancel(ctx, cancels[len(cancels)/2:]) })
 		pieces, err := l.fleet.load(ctx, l.upTo(leg))
 		if err == nil {
 			err = l.fleet.sail(ctx, pieces, rough)
@@ -205,7 +222,7 @@ func (l *limboRun) heal(ctx context.Context) error {
 	l.Sayf("the links heal: cancelling %d more meanwhile", len(l.byLeg[limboLegs-1]))
 	var racing sync.WaitGroup
 	defer racing.Wait()
-	racing.Go(func() { l.Crowd.SubmitAll(ctx, l.byLeg[limboLegs-1]) })
+	racing.Go(func() { l.cancel(ctx, l.byLeg[limboLegs-1]) })
 	l.Net.HealLinks()
 	healed := time.Now()
 	if err := l.Settle(ctx); err != nil {

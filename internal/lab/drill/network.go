@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/lab/drill/load"
 	"kestrelsound.coop/islandline/internal/lab/drill/measure"
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
@@ -213,15 +214,18 @@ func (d *Drill) Settle(ctx context.Context) error {
 	return nil
 }
 
-// pendingExports makes a node catch up by reading through it, and then asks it.
+// currentStatus makes a node catch up by reading through it, and then asks it.
+func currentStatus(ctx context.Context, region *localnet.Region, asked *client.Client) (client.Status, error) {
+	if _, err := asked.As(region.Treasurer).Account(ctx, charter.Treasury); err != nil {
+		return client.Status{}, err
+	}
+	return asked.As(region.Operator).Status(ctx)
+}
+
 func (d *Drill) pendingExports(ctx context.Context, region *localnet.Region, node int) (pending uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	asked := region.Client().Pin(node).Once()
-	if _, err := asked.As(region.Treasurer).Account(ctx, charter.Treasury); err != nil {
-		return 0, err
-	}
-	status, err := asked.As(region.Operator).Status(ctx)
+	status, err := currentStatus(ctx, region, region.Client().Pin(node).Once())
 	for _, peer := range status.Peers {
 		if !d.Net.Regions[peer.ID-1].Absent {
 			pending += peer.Pending

@@ -15,6 +15,8 @@ var Scenarios = []Scenario{
 	{"ebb", "4,000 payments a second, while two million exports are loaded on a drive and then settled.", ebb},
 	{"market", "10,000 buyers pay one account in half a second, while the leader fails.", market},
 	{"limbo", "500,000 exports race their cancels through a split, bad boats and wrong clocks.", limbo},
+	{"rush", "Stranded exports are cancelled one to a request, 8,000 a second, while others pay.", rush},
+	{"crumbs", "A drive is loaded while its exports are being cancelled, and loses a parcel of control.", crumbs},
 	{"peak", "The highest rate that is held for a minute with p99 under 300 ms.", peak},
 	{"overload", "Three times the peak, with junk and polling, and then an ordinary load.", overload},
 	{"aged", "An ordinary load on a ledger of 20 million payments or more, with a restart, an emptied node and a blackout.", aged},

@@ -199,7 +199,8 @@ func (m *member) screen(b *boot, piece cargo.Piece) (proposals [][]byte) {
 		}
 		return nil
 	}
-	slice, _ := courier.Unpack(b.Charter(), m.region.id, m.keys.CargoSecrets(), piece.Parcel)
+	contents, _ := courier.Unpack(b.Charter(), m.region.id, m.keys.CargoSecrets(), piece.Parcel)
+	slice := contents.Slice
 	if slice == nil {
 		return nil
 	}

@@ -33,12 +33,21 @@ func (o *Orders) workOf(signed *order.Signed) int {
 		}
 	case order.PayRun:
 		work = len(body.Rows) * exportWork
-	case order.Cancel, order.Refund:
-		work = cancelWork
 	case order.AddKey, order.RevokeKey, order.ConfineKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
 		work = exportWork
 	}
+	if readsOldRows(signed) {
+		work = cancelWork
+	}
 	return min(max(work, (signed.Size()-shortOrderBytes)/bytesPerWork), requestWork)
+}
+
+func readsOldRows(signed *order.Signed) bool {
+	switch signed.Body.(type) {
+	case order.Cancel, order.Refund:
+		return true
+	}
+	return false
 }
 
 // workOnPurses is that of telling a traveller's purses of an order. It is capped, so that

@@ -84,6 +84,36 @@ func TestALonePaymentGoesAheadOfAllButAWindowOfABatch(t *testing.T) {
 	})
 }
 
+func TestAPaymentGoesAheadOfAllButAWindowOfLoneCancels(t *testing.T) {
+	local, payment := replicatest.Lone(t), treasuryPays(1, 1)
+	var cancels []*order.Signed
+	for i := range 250 {
+		cancels = append(cancels, replicatest.InTreasury(byte(i), order.Cancel{Destination: 2, Index: uint64(i)}, replicatest.Network.Regions[1].Treasurer))
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := stalledNode(t, local)
+		for _, cancel := range cancels {
+			go n.Submit(t.Context(), cancel)
+		}
+		synctest.Wait()
+		go n.Submit(t.Context(), payment...)
+		synctest.Wait()
+		if r := n.takeRequest(); r == nil || r.orders[0] != payment[0] || n.takeRequest() != nil {
+			t.Error("the payment is not alone in its queue")
+		}
+		for left := len(cancels); left > 0; synctest.Wait() {
+			sent := len(n.proposed)
+			if want := min(left, fullLoad/cancelWork); sent != want {
+				t.Fatalf("%d cancels were on their way at once, and not %d", sent, want)
+			}
+			for range sent {
+				(<-n.proposed).apply()
+			}
+			left -= sent
+		}
+	})
+}
+
 func TestWhatIsStillWaitingWhenTimeIsUpIsBusyAndHoldsNoRoom(t *testing.T) {
 	local, batch := replicatest.Lone(t), treasuryPays(400, 2)
 	synctest.Test(t, func(t *testing.T) {
