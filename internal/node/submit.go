@@ -77,6 +77,7 @@ func (n *Node) startIngress() {
 	for range max(1, schedule.Cores()/2) {
 		n.workers.Go(n.orders.Run)
 	}
+	n.workers.Go(n.orders.RunSlow)
 	n.workers.Go(n.imports.Run)
 }
 

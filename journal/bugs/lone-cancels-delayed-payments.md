@@ -14,8 +14,8 @@ A cancel weighed 48, and a request was light up to 64. So lone cancels passed no
 
 ## How it was fixed
 
-A cancel or a refund is never light. It shares the batches' window, and their place behind payments at the cores. It is [cheaper too](../cancels-at-scale.md).
+Lone cancels and refunds have their own queue. They leave it together, through the batches' window, and behind payments at the cores. A cancel is [cheaper too](../cancels-at-scale.md).
 
 ## What it cost
 
-Each lone cancel has its signature checked alone, and waits its payer's turn if batches fill the window.
+A lone cancel or refund waits its turn if batches fill the window.

@@ -8,7 +8,7 @@
 //	preverify.go  check signatures early, only for a payer under a flood of forgeries
 //	limits.go     shed orders that are over budget, or that full disks cannot take
 //	admission.go  take a place within the node's and the payer's limits
-//	queue.go      wait in the payer's line; a large request, a cancel or a refund waits in heavy.go instead
+//	queue.go      wait in the payer's line; a large request waits in heavy.go instead, and a cancel in slow.go
 //	batch.go      check signatures in a batch, propose it, and deal out the answers
 //	finish.go     complete the rare answers that need old history, or a second node
 //
@@ -23,8 +23,8 @@
 //
 // # What enters the log
 //
-// Three fair queues limit what enters the log. Single orders take turns by payer. Large requests, cancels
-// and refunds share a window by payer, and slices share one by source. Each is priced in microseconds of
+// Three fair queues limit what enters the log. Single orders take turns by payer. Large requests
+// share a window by payer, which lone cancels and refunds enter together, and slices share one by source. Each is priced in microseconds of
 // applying. Changes that many purses must be told of have a window of their own, so that no
 // revocation waits for a batch.
 //

@@ -19,16 +19,12 @@ const (
 	lightWork = 64
 )
 
-// isHeavy counts even a lone cancel or refund. Each is applied more slowly than five nodes
-// can check it, so those of many payers would pile up in the log as a batch does.
 func (o *Orders) isHeavy(orders []*order.Signed) bool {
 	work := 0
-	for _, signed := range orders {
-		if work += o.workOf(signed); work > lightWork || readsOldRows(signed) {
-			return true
-		}
+	for i := 0; i < len(orders) && work <= lightWork; i++ {
+		work += o.workOf(orders[i])
 	}
-	return false
+	return work > lightWork
 }
 
 // lane sends a request that is slow to apply the way of imports. Five full windows of

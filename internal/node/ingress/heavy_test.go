@@ -92,24 +92,36 @@ func TestAPaymentGoesAheadOfAllButAWindowOfLoneCancels(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		n := stalledNode(t, local)
+		life, end := context.WithCancel(t.Context())
+		defer end()
+		n.life = life
 		for _, cancel := range cancels {
 			go n.Submit(t.Context(), cancel)
 		}
+		synctest.Wait()
+		go n.RunSlow()
 		synctest.Wait()
 		go n.Submit(t.Context(), payment...)
 		synctest.Wait()
 		if r := n.takeRequest(); r == nil || r.orders[0] != payment[0] || n.takeRequest() != nil {
 			t.Error("the payment is not alone in its queue")
 		}
+		const perProposal = slowWork / cancelWork
 		for left := len(cancels); left > 0; synctest.Wait() {
-			sent := len(n.proposed)
-			if want := min(left, fullLoad/cancelWork); sent != want {
-				t.Fatalf("%d cancels were on their way at once, and not %d", sent, want)
+			var inLog []proposed
+			for range len(n.proposed) {
+				inLog = append(inLog, <-n.proposed)
 			}
-			for range sent {
-				(<-n.proposed).apply()
+			if want := min((left+perProposal-1)/perProposal, fullLoad/slowWork); len(inLog) != want {
+				t.Fatalf("%d proposals were on their way at once, and not %d", len(inLog), want)
 			}
-			left -= sent
+			for _, p := range inLog {
+				p.done(make([]replica.Answer, min(left, perProposal)), nil)
+				left -= min(left, perProposal)
+			}
+			if synctest.Wait(); n.admission.total.orders != left+1 {
+				t.Fatalf("%d orders are unanswered, and not %d", n.admission.total.orders, left+1)
+			}
 		}
 	})
 }
