@@ -103,6 +103,20 @@ func (e *estimate) add(v View, from *Peer, s *certificate.Slice, at uint64) {
 	}
 }
 
+// WorkOf is [Work] as the books now stand. It counts the archived slices that cancel requests
+// would reopen, and the requests that can reopen none at what they cost.
+func (v View) WorkOf(s *certificate.Slice, run certificate.Interval) uint64 {
+	if s.Stream().Kind == certificate.Exports {
+		return Work(s, run)
+	}
+	var work estimate
+	from, _ := v.Peer(s.Stream().Source)
+	for at := run.First; at < run.End; at++ {
+		work.add(v, &from, s, at)
+	}
+	return work.bite()
+}
+
 func (v View) appendBites(bites []certificate.Interval, from *Peer, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
 	if IsOneBite(s, run) {
 		return append(bites, run)

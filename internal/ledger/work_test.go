@@ -90,3 +90,21 @@ func TestPendingTotalsAreRightForListsOfEveryLengthAcrossRestarts(t *testing.T) 
 		wantPending(made - index - 1)
 	}
 }
+
+func TestCancelRequestsAreLightOnlyWhileTheyCanReopenNothing(t *testing.T) {
+	const made = 100
+	s := tell(t)
+	for index := range uint64(made) {
+		s.ada.Pay(s.cai, 1)
+		s.accepted(s.cancel(s.ada, index))
+	}
+	cancels, _ := certificate.Verify(s.Charter, s.skerry.Slice(s.holm, control, 0, made))
+	if work := s.holm.View.WorkOf(cancels, cancels.Records()); work != made {
+		t.Errorf("%d requests for exports that have not come are %d of work", made, work)
+	}
+	s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 1})
+	s.takes(s.holm, s.skerry.Slice(s.holm, exports, 0, made), nil)
+	if work, bare := s.holm.View.WorkOf(cancels, cancels.Records()), ledger.Work(cancels, cancels.Records()); work <= bare {
+		t.Errorf("with their slice to reopen they are %d of work, and %d without the books", work, bare)
+	}
+}

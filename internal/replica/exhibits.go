@@ -36,10 +36,24 @@ func (r *Replica) WithExhibitsOrLost(proposal []byte, wanted *ledger.Wanted) ([]
 
 func (r *Replica) behind(exhibits func(ledger.View, *ledger.Wanted) ledger.Exhibits, proposal []byte, wanted *ledger.Wanted) (whole []byte, err error) {
 	err = r.ViewStale(func(view ledger.View) error {
-		whole = append(wire.AppendBytes([]byte{kindExhibits}, exhibits(view, wanted).Bytes()), proposal...)
+		whole = Behind(exhibits(view, wanted), proposal)
 		return nil
 	})
 	return whole, err
+}
+
+// Behind returns a proposal behind some exhibits.
+func Behind(exhibits ledger.Exhibits, proposal []byte) []byte {
+	return append(wire.AppendBytes([]byte{kindExhibits}, exhibits.Bytes()), proposal...)
+}
+
+// Exhibits reads what was wanted, if this replica has those volumes.
+func (r *Replica) Exhibits(wanted *ledger.Wanted) (exhibits ledger.Exhibits, err error) {
+	err = r.ViewStale(func(view ledger.View) error {
+		exhibits = view.Exhibits(wanted)
+		return nil
+	})
+	return exhibits, err
 }
 
 // SplitExhibits undoes WithExhibits. The exhibits are nil if the proposal brings none.

@@ -37,6 +37,7 @@ func BenchmarkImport(b *testing.B) {
 	h := newHarbour(b)
 	cancels, exports := h.backlog(*benchImports)
 	h.take(cancels)
+	b.ReportMetric(float64(h.spent["apply"])/float64(h.controls), "ns/cancel")
 	h.spent, h.applies = map[string]time.Duration{}, nil
 	before := processorTime()
 	h.take(exports)
@@ -64,6 +65,8 @@ type harbour struct {
 	spent   map[string]time.Duration
 	applies []time.Duration
 	closes  []time.Duration
+	// controls counts the control records applied.
+	controls int
 }
 
 func newHarbour(b *testing.B) *harbour {
@@ -174,6 +177,7 @@ func (h *harbour) apply(proposal []byte) time.Duration {
 	imported, _ := results[0].([]Imported)
 	for _, slice := range imported {
 		h.check(slice.Err)
+		h.controls += slice.Counts.Control
 	}
 	took := time.Since(start)
 	h.spent["apply"] += took

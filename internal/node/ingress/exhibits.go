@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/replica"
 )
@@ -13,6 +14,18 @@ import (
 // exhibitRounds is ample: a slice may want what it is compared with, and then the evidence of
 // a fork, and meanwhile another volume may close.
 const exhibitRounds = 4
+
+// readExhibits reads the volumes in a job's turn, unless nothing is wanted. It fails with ErrBusy.
+func (b *backend) readExhibits(ctx context.Context, job schedule.Job, wanted *ledger.Wanted) (exhibits ledger.Exhibits, err error) {
+	if wanted == nil {
+		return exhibits, nil
+	}
+	shed := b.cores.Do(ctx, job, func() { exhibits, err = b.replica.Exhibits(wanted) })
+	if err := cmp.Or(shed, err); err != nil {
+		return ledger.Exhibits{}, fmt.Errorf("%w: %w", replica.ErrBusy, err)
+	}
+	return exhibits, nil
+}
 
 // proposeAgain follows a proposal's result until nothing more is wanted. The volumes
 // are read in a job's turn. It fails as consensus does, or with ErrBusy.
@@ -26,15 +39,14 @@ func (b *backend) proposeAgainAfter(ctx context.Context, job schedule.Job, propo
 		if round == exhibitRounds || err != nil {
 			return nil, cmp.Or(err, replica.ErrBusy)
 		}
-		var whole []byte
-		shed := b.cores.Do(ctx, job, func() { whole, err = b.replica.WithExhibits(proposal, replica.WantedBy(result)) })
-		if err := cmp.Or(shed, err); err != nil {
-			return nil, fmt.Errorf("%w: %w", replica.ErrBusy, err)
+		var exhibits ledger.Exhibits
+		if exhibits, err = b.readExhibits(ctx, job, replica.WantedBy(result)); err != nil {
+			return nil, err
 		}
 		if err := first(ctx); err != nil {
 			return nil, err
 		}
-		result, err = b.log.Propose(ctx, whole, consensus.Bulk)
+		result, err = b.log.Propose(ctx, replica.Behind(exhibits, proposal), consensus.Bulk)
 	}
 	return result, err
 }

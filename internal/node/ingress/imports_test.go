@@ -64,7 +64,7 @@ func TestASliceWaitsForCompanyOnlyWhileAnotherIsUnderWay(t *testing.T) {
 		offer := func(slices, wantUnderWay int) {
 			t.Helper()
 			for range slices {
-				n.importing <- queuedSlice{replica.Part{Weight: fullLoad / 2}, answers}
+				n.importing <- queuedSlice{Part: replica.Part{Weight: fullLoad / 2}, done: answers}
 			}
 			if synctest.Wait(); len(proposed) != wantUnderWay {
 				t.Fatalf("%d proposals are under way, and not %d", len(proposed), wantUnderWay)
