@@ -19,4 +19,5 @@ A restart passes over the lines that a checkpoint already counts. All of it foll
 **The price** is about 30 ns for an import (734, 725, 749 against 772, 755, 767), which is more than the bytes explain. We did not trace it.
 A region whose `volume_kib` is much below the default never sweeps, so its amendments grow until a close costs what it did.
 
-A close used to compare every balance with its history. It now compares a 32nd of them, in turn.
+**A close still compares every balance with its history.** The figures above are from when it compared a 32nd, in turn. That let up to 31 volumes be closed and sealed
+while members were shown balances that their histories did not bear out, if the sum was right. The whole comparison takes 2.8 ms, the median of seven, and closes then took 9.2 and 10.2.

@@ -77,16 +77,11 @@ func (b *books) sweepBalances(page uint64) {
 	}
 }
 
-// checkedEvery closes, each balance has been compared with its history. To compare all at one would take as long as to save them.
-const checkedEvery = 32
-
 // saveBalances follows a close.
 func (b *books) saveBalances() {
-	count, swept := b.checkpointCount(), b.ledger.Level() >= charter.GateSweptBalances
-	for number := range count {
-		if !swept || (number+len(b.labels))%min(count, checkedEvery) == 0 {
-			b.checkBalances(number)
-		}
+	b.checkBalances()
+	swept := b.ledger.Level() >= charter.GateSweptBalances
+	for number := range b.checkpointCount() {
 		if !swept {
 			b.saveCheckpoint(number)
 		} else if number < len(b.checkpoints.all) {
@@ -96,12 +91,16 @@ func (b *books) saveBalances() {
 	b.closed = append(b.closed[:0], b.checkpoints.counts...)
 }
 
-// checkBalances is for a restart's sake, which knows a balance only from its postings.
-func (b *books) checkBalances(number int) {
-	balances := b.ledger.Balances()
-	for slot := number * checkpointAccounts; slot < min((number+1)*checkpointAccounts, len(balances)); slot++ {
-		if ends := b.chainIn(slot).balance; balances[slot] != ends {
-			panic(fmt.Sprintf("slot %d holds %d, but its history ends at %d", slot, balances[slot], ends))
+// checkBalances keeps a close, and so a seal, from a balance that is not its history's. Until
+// then a restart mends one, since it knows a balance only from its postings.
+func (b *books) checkBalances() {
+	for slot, balance := range b.ledger.Balances() {
+		var ends charter.Amount
+		if slot < len(b.chains) {
+			ends = b.chains[slot].balance
+		}
+		if balance != ends {
+			panic(fmt.Sprintf("slot %d holds %d, but its history ends at %d", slot, balance, ends))
 		}
 	}
 }

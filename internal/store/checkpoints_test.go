@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -58,4 +59,23 @@ func TestAFullVolumesCloseSavesOnlyWhatItsLastPagesChanged(t *testing.T) {
 		}
 		return ""
 	})
+}
+
+func TestNoVolumeClosesWhileAnyBalanceDiffersFromItsHistory(t *testing.T) {
+	t.Parallel()
+	const checkpoints = 3
+	for number := range checkpoints {
+		u := newUpgrade(t, 1, checkpoints*checkpointAccounts-1)
+		u.activate()
+		s, slot := u.steady, number*checkpointAccounts+1
+		volumes := len(s.Volumes())
+		err := s.Apply(Position{Index: s.Applied().Index + 1}, func(l *ledger.Ledger) {
+			l.Balances()[slot]-- // The sum stays right, so no statement would tell.
+			l.Balances()[slot+1]++
+			closeVolume(l)
+		})
+		if err == nil || !strings.Contains(err.Error(), "its history ends at") {
+			t.Errorf("volume %d was closed over a wrong balance in slot %d: %v", volumes+1, slot, err)
+		}
+	}
 }
