@@ -1193,7 +1193,7 @@ A model wrote these changes, and no other has checked them yet.
 
 ## The event loop
 
-[The loop](event-loop.md) replaced the sockets that goroutines waited on, and the model that wrote it changed these. Nobody else has checked them.
+[The loop](event-loop.md) replaced the sockets that goroutines waited on, and the model that wrote it changed these. A second model read the changes, and restored tests of resets and half-closes, whose mechanisms had stayed.
 
 - `poller`'s seven tests went with those sockets. Its new ones demand that nothing is lost or strays, on each kind of source. No test now runs `nettest.TestConn`, since only fasthttp and `net/http` are given a `net.Conn`.
 - `httpd`'s tests of dials go through a real listener, where they used to hand sockets to the server. A stall is an age added to each socket. They demand what they did.
@@ -1202,7 +1202,13 @@ A model wrote these changes, and no other has checked them yet.
 ## A beat's requests
 
 `api.TestOnlyAnAccountsFirstFeedsAreToldAheadOfHandshakes` counted urgent turns, which feeds [now share](beat-of-requests.md). It also demands that all but eight feeds wait as readers.
-The test that a pass on offer is taken along only once went with that mechanism. A model wrote these changes, and no other has checked them yet.
+The test that a pass on offer is taken along only once went with that mechanism. A model wrote these changes, and a second read them.
+
+## The outside check, and a purse that forwards
+
+The judge of promise 33 did not know that from level 4 a purse which has gone home forwards what reaches it, so `hostile` failed on sound books (seed 3876389341).
+It now takes a homecoming that follows an emptying one by a single credit, if that is no load and nothing is kept. It does not demand the forwarding.
+One model wrote the change, and a second read it against `ledger/recalls.go`.
 
 ## Cancels at scale
 

@@ -29,7 +29,7 @@ func (j *judge) homecomings(purse *account) {
 		explained.fits[l] = j.requestsThatFit(l, requests)
 		var right bool
 		switch {
-		case l.Order != (order.ID{}), j.wasRetiredBy(purse, i):
+		case l.Order != (order.ID{}), j.wasRetiredBy(purse, i), j.forwards(purse, i):
 			right = l.Balance == 0
 		case restored: // A new generation asks again, with no order, and repeats older requests.
 			right = l.Balance == 0 || len(explained.fits[l]) > 0
@@ -54,6 +54,15 @@ func (j *judge) wasRetiredBy(purse *account, lines int) bool {
 	return j.Switched != 0 && purse.isPurse && purse.Summary.Anchor.IsZero() && slices.ContainsFunc(purse.lines[:lines], func(l *line) bool {
 		return l.Kind == "key_revoked" && l.Order == (order.ID{}) && l.Memo == j.FirstKeys[purse.home].String() && l.event.before > j.Switched
 	})
+}
+
+// forwards reports whether a line sends on just what a purse has been paid since it went home, as from level 4 it does.
+func (j *judge) forwards(purse *account, at int) bool {
+	if at < 2 || purse.lines[at].event.before < j.Switched {
+		return false
+	}
+	sent, paid := purse.lines[at-2], purse.lines[at-1]
+	return sent.Kind == client.KindExported && sent.other == purse.home && sent.Balance == 0 && paid.Kind != client.KindMovedIn
 }
 
 // strandedBefore sums the homecomings of earlier generations among the returns that come just before a line.
