@@ -1189,7 +1189,10 @@ A model wrote these changes, and no other has checked them yet.
 
 The tests of headroom and of the floor of 50 entries a second went with [those rules](yielding.md). Their successors demand a trickle within 150 ms of any pressure, and a pace that fits entries of any cost.
 Two demands are weaker by design: one pressed follower may now hold imports to the trickle, and that is eight entries a second where it was four.
-A model wrote these changes, and no other has checked them yet.
+
+A model wrote these changes. An independent reader, another model, found them **looser on the floor.** A node with full cores had lost its case, and a bare majority had only to let one entry in.
+No test, old or new, held the pressure for more than a few seconds. A pacer that stopped after five pressed seconds passed every test of bulk, and so did one that gave three nodes an entry a second.
+`consensus.TestNoPressureHoldsBulkBelowEightEntriesASecondHoweverLongItLasts` fails on both. It counts what a follower applies in 30 s, under six kinds of pressure. The pacer needed no change.
 
 ## The event loop
 
