@@ -65,7 +65,7 @@ The office lets a parcel go if its label reaches the end of the damage. Parcels 
 | On eight cores, as built | 16.6 s | 424 ms |
 
 The row of payments shows that those four cores could not carry the load at all, so we did not reach the tester's 85 ms with either kind of order. The drill itself took about half of them, by subtraction.
-The design that lost checked each signature alone, and made a proposal of each cancel.
+The design that lost, in 10d46141, checked each signature alone, and made a proposal of each cancel.
 
 The bulk lane was weighed by reading. It paces entries, eight a second when pressed, so a member's one cancel would wait seconds behind a flood.
 
