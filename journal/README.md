@@ -282,6 +282,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: salvage, and commits beyond a gap](reviews/salvage-and-hidden-commits.md)
 - [Review: what connections hold](reviews/siege.md)
 - [Review: the speed work](reviews/speed.md)
+- [Review: the store's formats of level 4, and the short cut for imports](reviews/store-formats.md)
 - [A review of stops and fences](reviews/stops-and-fences.md)
 - [Review: stops by forgotten loads, and vouched outages](reviews/stops-by-loads-and-vouched-outages.md)
 - [Review of outages, vouched roots, the deep audit's new checks, and shares](reviews/streams.md)
