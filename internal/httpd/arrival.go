@@ -8,11 +8,18 @@ import (
 	"kestrelsound.coop/islandline/internal/limit/fair"
 )
 
+// A loop is behind once it has accepted so many without emptying the kernel's queue: a second of a node's usual dials.
+const behindAfter = 1000
+
 // accept takes every connection, even when the server is full. Otherwise
 // a member who dials now would wait in the kernel, behind all that a stall has left there.
 func (l *loop) accept(socket poller.Socket, from netip.AddrPort) {
 	address := from.Addr().Unmap()
 	var c *conn
+	if l.unbroken++; l.unbroken > behindAfter && !l.forProxies && l.refusesAtOnce(socket) {
+		socket.Close()
+		return
+	}
 	if !l.forProxies || slices.Contains(l.proxies, address) { // Nothing is read from a stranger.
 		c = l.newConn(socket, fair.HostAt(address))
 	}
@@ -23,6 +30,17 @@ func (l *loop) accept(socket poller.Socket, from netip.AddrPort) {
 	defer c.mu.Unlock()
 	c.enter()
 	c.knock()
+}
+
+// refusesAtOnce spends the least on a dial that the door would only hold. Three in four that a stall
+// leaves in the kernel are such, and every new member waits until the loop is through with them.
+func (l *loop) refusesAtOnce(socket poller.Socket) bool {
+	n, err := socket.Peek(l.peeked[:])
+	if err != nil {
+		return false
+	}
+	tried := l.server.config.Tried(l.peeked[:n])
+	return tried != 0 && l.server.dials.refusesIfHeld(tried, socket.Age())
 }
 
 // enter makes room for a new connection. Until its turn that is sidelined, so that a backlog displaces nobody who is paying.

@@ -59,6 +59,17 @@ func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial
 	return d.door.Add(dial{c, now - waited, now}, c.host, tried, now-waited, now)
 }
 
+// refusesIfHeld leaves the closing to its caller.
+func (d *dials) refusesIfHeld(tried door.Nodes, waited time.Duration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	held := d.door.WouldHold(tried, waited)
+	if held {
+		d.refused++
+	}
+	return held
+}
+
 func (d *dials) remove(dial *door.Dial[dial]) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

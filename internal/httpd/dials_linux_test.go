@@ -79,6 +79,35 @@ func (s stalledSource) Poll() ([]poller.Event, bool) {
 
 func (s stalledSocket) Age() time.Duration { return s.Socket.Age() + s.stall }
 
+// A lainSocket has a hello that has lain in the kernel, and can only be looked at.
+type lainSocket struct {
+	poller.Socket
+	name string
+	age  time.Duration
+}
+
+func (s lainSocket) Peek(into []byte) (int, error) { return copy(into, "\x00\x10"+s.name), nil }
+func (s lainSocket) Age() time.Duration            { return s.age }
+
+func TestALoopThatIsBehindRefusesAtOnceOnlyOldSpareDials(t *testing.T) {
+	t.Parallel()
+	p := serve(t, 8, echo)
+	l := &loop{server: p.Server}
+	for socket, want := range map[lainSocket]bool{
+		{name: hedgeName, age: 2 * time.Second}: true, {name: hedgeName}: false, {name: "skerry.test", age: 9 * time.Second}: false,
+	} {
+		if l.refusesAtOnce(socket) != want {
+			t.Errorf("%+v: refused is not %t", socket, want)
+		}
+	}
+	p.dials.mu.Lock()
+	p.dials.door.SetAbsent(triedOf([]byte("\x00\x10" + hedgeName)))
+	p.dials.mu.Unlock()
+	if l.refusesAtOnce(lainSocket{name: hedgeName, age: 2 * time.Second}) || p.Usage().DialsRefused != 1 {
+		t.Errorf("once the node that it tried is absent: %+v", p.Usage())
+	}
+}
+
 // jam keeps greeters from the door, until it is ended.
 func (p pair) jam() (end func()) {
 	setCores := func(cores int) {

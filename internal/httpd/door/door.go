@@ -41,6 +41,8 @@ const (
 	// One turn in so many is kept for each line, or a liar could starve it. The first bears two absent nodes
 	// at the usual load. A crowded node wastes most of the last, which costs it a hundredth of its payments.
 	likelyTurnEvery, lateTurnEvery, spareTurnEvery = 4, 8, 64
+	// The first two are kept only while some host has more than a till's fewDials. First dials that wait bring hedges.
+	fewDials = 3
 )
 
 // Nodes is a set of a region's nodes, with a bit for each.
@@ -85,6 +87,11 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 }
 
 func (d *Door[C]) isNeeded(dial *Dial[C]) bool { return dial.tried&^d.absent == 0 }
+
+// WouldHold reports whether a dial of some age is spare, and no longer new.
+func (d *Door[C]) WouldHold(tried Nodes, age time.Duration) bool {
+	return tried&^d.absent != 0 && age > freshFor
+}
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial); {
@@ -147,10 +154,11 @@ func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 // keptFor returns the line that has first call on a turn.
 func (d *Door[C]) keptFor(turn uint) *line[C] {
 	switch {
-	case turn%likelyTurnEvery == likelyTurnEvery-1:
-		return &d.likely
 	case turn%spareTurnEvery == 0:
 		return &d.spare
+	case max(d.fresh.mostOfOneHost(), d.likely.mostOfOneHost()) <= fewDials:
+	case turn%likelyTurnEvery == likelyTurnEvery-1:
+		return &d.likely
 	case turn%lateTurnEvery == 0:
 		return &d.late
 	}

@@ -108,10 +108,21 @@ func TestAHostThatDialsWithoutEndStarvesNoLine(t *testing.T) {
 	b.SetAbsent(0b10)
 	b.add("likely", Front, 0)
 	for range spareTurnEvery {
-		b.addFromOneHost("liar")
+		b.addFromOneHost("liar", "liar")
 		b.next()
 	}
-	wantOrder(t, b.next, "liar liar liar")
+	wantOrder(t, b.next, strings.Repeat("liar ", spareTurnEvery+3))
+}
+
+func TestFirstDialsOfManyHostsAllGoBeforeTheLikelyAndTheLate(t *testing.T) {
+	b := newBench()
+	b.SetAbsent(1)
+	b.add("late", 0, 10*second)
+	b.add("likely", Front, 0)
+	for range 2 * lateTurnEvery {
+		b.add("first", 0, 0)
+	}
+	wantOrder(t, b.next, strings.Repeat("first ", 2*lateTurnEvery)+"likely late")
 }
 
 func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
