@@ -49,7 +49,7 @@ func forEachCrowd(t *testing.T, test func(*testing.T, *region, func(*phone))) {
 
 func TestMembersDoNotNoticeTwoSilentNodes(t *testing.T) {
 	forEachCrowd(t, func(t *testing.T, r *region, crowd func(*phone)) {
-		r.members(4500, 0, 25*second, crowd) // That takes three quarters of three nodes.
+		r.members(usual, 0, 25*second, crowd)
 		r.silence(5*second, never, r.nodes[1], r.nodes[3])
 		r.wantAllInTime(t)
 	})

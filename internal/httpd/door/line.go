@@ -74,12 +74,12 @@ func (l *line[C]) passOlder(moment time.Duration, to *line[C]) {
 	}
 }
 
-// surplus returns the newest dial of the host that has most, whose member has waited least.
+// surplus returns the oldest dial of the host that has most. Were it the newest, those who came just after a crush would be the ones turned away.
 func (l *line[C]) surplus() *Dial[C] {
 	if l.mostOfOneHost() > 1 {
-		return dialAt[C](l.heaviest.dials.Back())
+		return dialAt[C](l.heaviest.dials.Front())
 	}
-	return dialAt[C](l.dials.Back())
+	return l.oldest()
 }
 
 func (l *line[C]) mostOfOneHost() int {
