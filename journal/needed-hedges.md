@@ -29,7 +29,7 @@ Its nodes sat half idle at their limit on connections, and dated a hedge from it
 four seconds of thinking, the kernel's queue and the limit on connections. A payment costs 1.1 ms, of which the handshake is 0.5, so the peak is 9,100 a second.
 We divided that sum by guess, and a dial that is accepted and reset costs 20 µs. It has no imports, tills or elections, so it is kinder than a drill.
 
-Each row takes one thing away from the design. The figures are of seed 1.
+Each row takes one thing away from the design. The figures are of seed 1, with the door of 1387a6c4.
 
 | | Two silent at 4,500/s: worst window, ms | Two silent on a busy host at 3,500/s: p99 after ten seconds, ms | A stall: recovery, and last answer, s | Three times the peak: goodput, and recovery in s | Liars: worst window, ms |
 |---|---|---|---|---|---|
@@ -77,3 +77,37 @@ We built no pacing against that, since pooled orders cost only 0.22 ms.
 
 It was called every 100 ms, and knew of a silence in 300. It is now called every 20 ms, and a node that misses seven calls is absent. Only one that has missed a call is probed.
 It counts calls and not time, so a node that was itself stopped blames nobody, and after a stall of all five no hedge looks needed. A node with under 200 dials a second calls none, since it has time for every hedge.
+
+## The drills
+
+Each figure is one run with `--phones --lines 0` on 32 quiet cores of an AMD EPYC, on a fresh seed, with a few counters added to the door. They were not alternated with 0.3. All kept their promises, but for the three of `overload`.
+
+| Drill | With the model's rules (c7038449) | With the two changes below | Core-seconds withheld |
+|---|---|---|---|
+| `flood --down 2 --down-for 20s --days 6`: worst window, ms | 615, 2,700 | **259, 2,672** | 3, 9; 1, 11 |
+| The same, with `--own-handshake` | | 244 | 1 |
+| `steady --freeze 5 --stall 10s`: `recovery_s`, and last answer, s | 3.6, 12.1 | **3.0, 12.9**; and 9.2, 31.0 | 8; 2, 163 |
+| `flood --fail pause --days 6`: worst window, ms | 194 | | 49 |
+| `market`: slowest burst, s | 1.43 | | 1 |
+
+The pacer's constants changed between the columns too, so the gain with two nodes down is not the door's alone.
+
+- **Turns are kept only against a host with many dials.** In the run of 2,700 ms, the quarter that was kept for likely hedges made first dials wait 300 to 900 ms. So every phone hedged, and that line's dials doubled.
+  In the model at 4,500 a second, the mean worst window of eight runs fell from 399 ms to 312.
+- **A loop that is behind resets old spare dials at once.** After a stall, new members waited in the kernel behind 190,000 of them. It now gets through 85,000 a second, where it was 65,000.
+
+**Two nodes down is still a cliff.** For four seconds, two fifths of the taps need a new handshake, so three nodes greet 5,600 phones a second. That took 4.8 of their six cores in the good run, and 5.8 in the bad.
+In the bad one, first dials stayed under 180 ms and the likely line took the whole deficit. Most of the longer waits came with a garbage collection. With `own_handshake` those seconds took about 4.1 cores.
+That run also had a p99 of 820 ms for three seconds as the two returned, with up to 3,300 dials waiting at one node. We did not trace that.
+
+**A crush does not yet end in time.** At full size the peak was 8,500 a second and goodput 0.78, but the load ran 44 s late, so its `recovery_s` of 56 says little.
+These are of `overload --scale 0.5 --node-cores 1 --rate 3500`, where the load kept up. The peak was given, not searched for, and is likely below the true one.
+
+| When there is no room, evict | Goodput | Reads and payments answered | `recovery_s` | Scans unanswered after the crush |
+|---|---|---|---|---|
+| The newest dial | 0.96 | 0.70, 0.70 | 7.0 | 865 |
+| **The oldest** | 0.94 | 0.60, 0.61 | 12.1 | 81 |
+
+Both break the promise about reads, and we kept the one that left fewer unanswered. Our model was wrong here: its loop accepts all that has come before it greets anyone.
+The real loop shares the cores with the greeters, and a refused dial costs it about 50 µs and not 20. So it falls over a second behind, the queue stands in the kernel, and every dial arrives late.
+Greeting nobody while the loop is behind would end that, at a cost in goodput. It was not tried.
