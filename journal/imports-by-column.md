@@ -75,5 +75,28 @@ A mark only leads backwards from later lines, so old volumes can leave without t
 One profile of five nodes in a pooled flood, at 1,030 ns: verifying 27% (SHA-256 is half of that), crediting and posting 17%, looking for forks 10%, Pebble's flushes and compactions 8%, checkpoints' signatures 3%.
 The floor of 270 ns is not reached.
 
-A slice under a checkpoint that lies within a closed volume is proposed twice, and the second time alone, with its exhibit. In a flood of 12 million over 84 days those were about 495 of 1,765 entries.
-Such an exhibit is now hashed to its root twice, which is the price of hashing only headers.
+## Fewer entries
+
+The leader paces bulk entries by count, so each that is wasted is drain time. A model counted them, with a throw-away line in the replica, in
+`drill flood --scale 0.1 --days 84 --rate 50 --seed 1`: 12 million imports, which would fill 977 entries. The machine was too busy to time them.
+
+| Each on top of the last | Entries of slices | Slices that failed for want of an exhibit |
+|---|---|---|
+| Before | 1,726, 1,729 | 271, 277 |
+| Screening foresees exhibits, and a batch merges them | 1,484 (one run) | 18 |
+| Control records are weighed by the books | 1,435, 1,435 | 36, 21 |
+
+**Exhibits.** A slice under a checkpoint that lies within a closed volume failed once, and went again alone. Screening now names what it will be compared with.
+If that volume closes afterwards, the slice goes through the queue again. The entry has no new form: a flood of this size, upgraded midway from 82d4b407, kept every promise.
+An exhibit weighs as much as a slice of its size. It is hashed to its root twice, which is the price of hashing only headers, so that weight is somewhat low.
+Control records that want exhibits still go again alone, since they may want many, or call some lost.
+
+**Cancel requests.** One that can reopen nothing weighed 32 and now weighs 8. It took 6.8 µs in one run of `BenchmarkImport`, in which an entry of about 4,600 took 4.3 ms.
+The archive that a request would reopen weighed nothing, and now counts. The ledger's own bound on a slice is as it was.
+The gain is small, because a bite of 512 requests really is an entry's work.
+
+**What is left.**
+
+- About 200 entries hold only cancel requests, and some 90 of those only duplicates: two drives bring the same requests through different nodes at once. Screening each bite again was not tried, as the two would go on in step.
+- Most other entries are full by weight, with fewer than 12,288 imports. Where two drives overlap, slices are cut to what is fresh, and average about 2,800 records.
+  Each still weighs 512 for its checkpoint, claims and search for forks. By the profile above that is near its cost, so we left it.
