@@ -1184,8 +1184,9 @@ The tests of adaptive LIFO, head starts and last resorts went with [those rules]
 that a stall's backlog holds up no fresh dial and is all answered, and that neither liars nor busy hosts shut out phones behind one address. One demand is gone by design:
 a dial no longer goes first after 15 s, since that is what kept a crush from ending. The roll's test wants a silence known in 140 ms, where it allowed 400.
 The model's case of two silent nodes went from 4,500 payments a second to the promised 4,000, after it failed with 305 ms. At 4,500 it had passed by its seed: of eight runs, five failed under the rule before.
-Its case with a busy host too went from 4,000 to 3,500 when wallets began at the front door, since it then left a backlog. Both are lighter than they were.
-A model wrote these changes, and no other has checked them yet.
+Its case with a busy host too went from 4,000 to 3,500 when wallets began at the front door, since it then left a backlog. Both were lighter than they had been.
+A model wrote these changes. A second put both heavier cases back beside them, as the tests of [an open bug](bugs/two-silent-nodes-leave-no-slack.md).
+It also found that `make test` ran none of the model, since the package was built only under the race detector.
 
 ## The pacer
 

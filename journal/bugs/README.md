@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 332 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
 | Security | 98 | 5 | 2 |
-| Under load | 37 | 0 | 0 |
+| Under load | 37 | 1 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -859,6 +859,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
 
 ## Under load
+
+**Open**
+
+- [Two silent nodes leave no slack](two-silent-nodes-leave-no-slack.md)
 
 **Fixed**
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 // These run the model. With -v they print its figures, and with -shrink 1 they are of a full region.
@@ -47,9 +49,18 @@ func forEachCrowd(t *testing.T, test func(*testing.T, *region, func(*phone))) {
 	}
 }
 
-func TestMembersDoNotNoticeTwoSilentNodes(t *testing.T) {
+func TestMembersDoNotNoticeTwoSilentNodes(t *testing.T) { twoFallSilent(t, usual) }
+
+func TestMembersDoNotNoticeTwoSilentNodesWithLittleSlack(t *testing.T) {
+	if knownbug.StillFails(t, "two-silent-nodes-leave-no-slack", "the worst window is") {
+		return
+	}
+	twoFallSilent(t, 4500) // That takes three quarters of three nodes.
+}
+
+func twoFallSilent(t *testing.T, rate int) {
 	forEachCrowd(t, func(t *testing.T, r *region, crowd func(*phone)) {
-		r.members(usual, 0, 25*second, crowd)
+		r.members(rate, 0, 25*second, crowd)
 		r.silence(5*second, never, r.nodes[1], r.nodes[3])
 		r.wantAllInTime(t)
 	})
@@ -72,9 +83,20 @@ func TestMembersDoNotNoticeABusyHost(t *testing.T) {
 }
 
 func TestTwoSilentNodesOnABusyHostLeaveNoBacklog(t *testing.T) {
+	twoFallSilentOnABusyHost(t, 3500) // That takes three quarters of what is left.
+}
+
+func TestTwoSilentNodesOnABusyHostLeaveNoBacklogAtTheUsualRate(t *testing.T) {
+	if knownbug.StillFails(t, "two-silent-nodes-leave-no-slack", "(the worst window|the last ten seconds) is") {
+		return
+	}
+	twoFallSilentOnABusyHost(t, usual)
+}
+
+func twoFallSilentOnABusyHost(t *testing.T, rate int) {
 	t.Parallel()
 	r := newRegion()
-	r.members(3500, 0, 25*second) // That takes three quarters of what is left.
+	r.members(rate, 0, 25*second)
 	r.silence(5*second, never, r.nodes[1], r.nodes[3])
 	r.steal(35 * second)
 	r.run()

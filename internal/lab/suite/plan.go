@@ -47,6 +47,9 @@ var plan = []rule{
 	{pkg: "internal/httpd", race: true, cores: 2},
 	// The detector changes what a program allocates, and some of these tests weigh that.
 	{pkg: "internal/httpd", cores: 2},
+	{pkg: "internal/httpd/door", race: true, cores: 2},
+	// Its model has one goroutine, and is not built under the detector.
+	{pkg: "internal/httpd/door", cores: 2},
 	// The detector turns on Pebble's own checks, which make the fault tests 20 times slower.
 	{pkg: "internal/store", race: true, cores: 2, only: "Beside|Watch|Instant"},
 }
