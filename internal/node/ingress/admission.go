@@ -21,6 +21,9 @@ const (
 	// Heavy requests leave the last of it to members who pay one by one.
 	heavyOrdersInFlight = maxOrdersInFlight * 7 / 8
 	heavyBytesInFlight  = maxBytesInFlight * 7 / 8
+	// Lone cancels and refunds may have half of what is left, so that batches cannot keep them out, nor they a payment.
+	slowOrdersInFlight = (heavyOrdersInFlight + maxOrdersInFlight) / 2
+	slowBytesInFlight  = (heavyBytesInFlight + maxBytesInFlight) / 2
 	// One payer may take a small share of that room.
 	payerOrdersInFlight = maxOrdersInFlight / 16
 	payerBytesInFlight  = maxBytesInFlight / 8
@@ -123,6 +126,8 @@ func (a *admission) enter(signed *order.Signed, t ticket, heavy bool) bool {
 	case a.total.orders >= maxOrdersInFlight || a.total.bytes >= maxBytesInFlight:
 		return false
 	case heavy && (a.total.orders >= heavyOrdersInFlight || a.total.bytes >= heavyBytesInFlight):
+		return false
+	case readsOldRows(signed) && (a.total.orders >= slowOrdersInFlight || a.total.bytes >= slowBytesInFlight):
 		return false
 	case held.orders >= who.mostOrders() || held.bytes >= payerBytesInFlight:
 		return false

@@ -170,6 +170,28 @@ func TestBatchesLeaveRoomForALonePayment(t *testing.T) {
 	}
 }
 
+func TestBatchesLeaveRoomForALoneCancelAndCancelsForAPayment(t *testing.T) {
+	local, payment := replicatest.Lone(t), treasuryPays(1, 1)[0]
+	cancel := replicatest.InTreasury(0, order.Cancel{Destination: 2}, replicatest.Network.Regions[1].Treasurer)
+	synctest.Test(t, func(t *testing.T) {
+		n, next := stalledNode(t, local), ticket{payer: payer{account: 1}}
+		for n.admission.enter(payment, next, true) {
+			next.payer.account++
+		}
+		go n.Submit(t.Context(), cancel)
+		synctest.Wait()
+		if n.takeFrom(n.slowQueue) == nil {
+			t.Error("the cancel was turned away")
+		}
+		for n.admission.enter(cancel, next, false) {
+			next.payer.account++
+		}
+		if !n.admission.enter(payment, next, false) {
+			t.Error("the payment was turned away")
+		}
+	})
+}
+
 func TestOnlyABatchThatIsSlowToApplyTakesTheBulkLane(t *testing.T) {
 	local := replicatest.Lone(t)
 	for to, want := range map[charter.RegionID]consensus.Lane{1: consensus.Urgent, 2: consensus.Bulk} {
