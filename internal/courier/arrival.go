@@ -139,7 +139,9 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 		a.start(piece, free, func(counts ledger.Counts, err error) {
 			taken := delivered(counts)
 			taken.Early = 1 // What was left out needs no keeping: its cancel settles it.
-			report(judge(taken, err))
+			result, fault := judge(taken, err)
+			result.Credited, result.Refused = taken.Credited, taken.Refused // Runs before one that was skipped stay decided.
+			report(result, fault)
 		})
 	default:
 		a.start(piece, [][]byte{contents.Slice}, func(counts ledger.Counts, err error) {

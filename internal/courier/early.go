@@ -17,6 +17,18 @@ import (
 // earlyQuota is the bytes kept for each source. It is some three million exports.
 const earlyQuota = 64 << 20
 
+// earlyRetry is how soon a parcel is read again though nothing that it waits for has come. It may
+// wait a voyage for control that no statement counts, or for a halt to end.
+const earlyRetry = time.Minute
+
+// earlyTries has what the region held of each parcel's pair when it was last tried.
+type earlyTries map[spool.HeldSpan]earlyTry
+
+type earlyTry struct {
+	controls uint64
+	arrived  bool // its exports, by another way
+}
+
 type earlyParcels struct {
 	*spool.Spool
 	// stirred has a token if there is cause to look at them besides a change of the ledger.
@@ -80,17 +92,22 @@ func (a *arrival) retakeOwnEarly(done func(cargo.Delivery)) {
 
 // watchEarly takes early parcels as their control comes, by whatever way and through whichever node.
 func (c *Courier) watchEarly() {
+	tries, retry := earlyTries{}, time.NewTicker(earlyRetry)
+	defer retry.Stop()
 	for {
 		var changed <-chan struct{}
 		var again <-chan time.Time
 		if c.early.Bytes() > 0 && c.early.unloads.Load() == 0 {
-			if changed = c.node.Changed(); c.takeAllEarly(c.ctx) != nil {
+			if changed = c.node.Changed(); c.takeAllEarly(c.ctx, tries) != nil {
+				clear(tries)
 				again = time.After(time.Second)
 			}
 		}
 		select {
 		case <-changed:
 		case <-again:
+		case <-retry.C:
+			clear(tries)
 		case <-c.early.stirred:
 		case <-c.ctx.Done():
 		}
@@ -102,7 +119,7 @@ func (c *Courier) watchEarly() {
 
 // takeAllEarly passes over a source while any control that it is known to have written is missing.
 // That may be in the delivery under way, and cancel more of these exports than their label names.
-func (c *Courier) takeAllEarly(ctx context.Context) error {
+func (c *Courier) takeAllEarly(ctx context.Context, tries earlyTries) error {
 	arrival := c.newArrival(ctx, byDrive)
 	c.early.NoteCharter(c.node.Charter())
 	for _, stream := range c.early.Streams() {
@@ -115,7 +132,14 @@ func (c *Courier) takeAllEarly(ctx context.Context) error {
 			arrival.fail(err)
 		}
 		hasAllControl := from.Received.Covers(from.Written)
-		arrival.takeEarly(stream, func(held spool.HeldSpan) bool { return hasAllControl || received.Covers(held.Records) }, func(cargo.Delivery) {})
+		arrival.takeEarly(stream, func(held spool.HeldSpan) bool {
+			now := earlyTry{from.Received.Count(), received.Covers(held.Records)}
+			if last, tried := tries[held]; tried && last == now || !hasAllControl && !now.arrived {
+				return false
+			}
+			tries[held] = now
+			return true
+		}, func(cargo.Delivery) {})
 	}
 	return arrival.finish()
 }

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/node/ingress"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -136,7 +139,7 @@ func TestAnEarlyParcelOutlastsARestartAndWaitsForAllTheControlThatIsKnown(t *tes
 	// The statement counts a second cancel, which the parcel does not name.
 	mustUnload(t, away.couriers[2], ofRank(rankNotice, second), ofRank(rankControl, first))
 	nodetest.CatchUp(t, away.Nodes[1])
-	check(t, away.couriers[1].takeAllEarly(nodetest.Patience(t)))
+	check(t, away.couriers[1].takeAllEarly(nodetest.Patience(t), earlyTries{}))
 	if paid := away.balance() - purse; paid != 0 {
 		t.Fatalf("%d were paid while a cancel was coming", paid)
 	}
@@ -145,4 +148,66 @@ func TestAnEarlyParcelOutlastsARestartAndWaitsForAllTheControlThatIsKnown(t *tes
 	if paid := away.balance() - purse; paid != 1 {
 		t.Errorf("of three exports two were cancelled, and %d were paid", paid)
 	}
+}
+
+// A fencedNode takes no cargo, and counts what it is offered.
+type fencedNode struct {
+	Node
+	offers *atomic.Int64
+}
+
+func (n fencedNode) Import(context.Context, []byte) (ledger.Counts, error) {
+	n.offers.Add(1)
+	return ledger.Counts{}, ledger.ErrFenced
+}
+
+func TestAnEarlyParcelIsNotTriedAgainUntilMoreOfItsPairHasCome(t *testing.T) {
+	home, away := pairAtLevel(t, charter.Level3)
+	var offers atomic.Int64
+	away.reopenCouriers(func(n Node) Node {
+		if n.ID() == 1 {
+			return fencedNode{patient(n), &offers}
+		}
+		return patient(n)
+	})
+	keeper, tries := away.couriers[1], earlyTries{}
+	keeper.early.unloads.Add(1) // It leaves the looking to this test.
+	home.export(away.ID, 3, noMemo)
+	home.cancel(away, 0)
+	mustUnload(t, keeper, ofRank(rankExports, home.load()))
+	for cancels := range int64(2) {
+		mustUnload(t, away.couriers[2], ofRank(rankControl, home.load()))
+		nodetest.CatchUp(t, away.Nodes[1])
+		for range 3 {
+			check(t, keeper.takeAllEarly(nodetest.Patience(t), tries))
+		}
+		if got := offers.Load(); got != cancels+1 {
+			t.Fatalf("after %d parcels of control, it had been tried %d times", cancels+1, got)
+		}
+		home.cancel(away, uint64(cancels+1))
+	}
+}
+
+// A fillingNode has room for one slice.
+type fillingNode struct {
+	Node
+	full *atomic.Bool
+}
+
+func (n fillingNode) Import(ctx context.Context, slice []byte) (ledger.Counts, error) {
+	if n.full.Swap(true) {
+		return ledger.Counts{}, ingress.ErrDiskFull
+	}
+	return n.Node.Import(ctx, slice)
+}
+
+func TestAnUnloadCountsTheRunsThatWerePaidBeforeOneWasSkipped(t *testing.T) {
+	home, away := pair(t)
+	away.reopenCouriers(func(n Node) Node { return fillingNode{patient(n), new(atomic.Bool)} })
+	home.export(away.ID, 4, noMemo)
+	home.cancel(away, 2)
+	if got := mustUnload(t, away.couriers[1], ofRank(rankExports, home.load())); got.Credited != 2 || got.OverQuota != 1 || got.Parcels != 0 {
+		t.Errorf("with room for the first run: %+v", got)
+	}
+	away.awaitBalance(purse + 2)
 }
