@@ -80,3 +80,18 @@ A cancel names the root at its export. That took a scan of up to 31 rows, and th
 
 `go test ./internal/store -run xxx -bench ScatteredCancels -benchtime 80000x`, alternately: 69.9 and 57.9 µs before, 34.5 and 30.6 after. Its 200,000 exports all fit.
 After a restart, or in a backlog of millions, most cancels cost what they did. So a cancel still weighs 48.
+
+## A second reading
+
+Another model read these changes, and tried them with the commands of the manual on three regions of real nodes. Each run had 9,000 exports, and 200 to 2,000 cancels.
+Control was removed or damaged, the drive went through a third region, a leader was killed, and old drives were unloaded again. At levels 3 and 4 every balance ended right, and the audit was exact.
+
+It found three faults by reading. None had been released.
+
+| Fault | Fix |
+|---|---|
+| Fourteen payers' batches could fill all the room that a lone cancel or refund might take, so it was answered busy | They may take half of the room that batches leave |
+| A kept parcel was read from disk five times a second, for as long as it waited for a late cancel or a halt | It is tried when more of its pair has come, and once a minute |
+| If one run of a marked parcel was skipped, the unload did not count those that had been paid | It does |
+
+A parcel's runs are imported one after another. With every other export of a parcel marked, an unload took 17.7 s, in one run that included a leader's death. We left that as it is.

@@ -1223,4 +1223,6 @@ One model wrote the change, and a second read it against `ledger/recalls.go`.
 - Four tests of damaged or skipped control demanded that nothing is paid, not even the export that nobody cancelled. It now is, if its parcel was loaded with the cancel.
   They keep every demand, but load the exports before the cancel, so that no label helps. `api.TestDamagedControlHoldsOnlyTheExportThatItsOwnLoadMarked` plays their old order.
 
-A model wrote these changes, and no other has checked them yet.
+A model wrote these changes, and another checked them. The courier's test is as strict as the one that it replaced, and the four keep their assertions.
+But their old order was played only with a damaged file. `api.TestNoMishapOfControlFreesAnExportThatItsOwnLoadMarked` restores the rest:
+control that is skipped or called forged, an emptied file, and loads by the destination or for another region. It passed as the code stood.

@@ -182,6 +182,31 @@ func TestDamagedControlHoldsOnlyTheExportThatItsOwnLoadMarked(t *testing.T) {
 	away.expectPaid(1, "with the cancel loaded again")
 }
 
+// The office may hand such a parcel over, so its marks are all that keeps the cancelled export out.
+func TestNoMishapOfControlFreesAnExportThatItsOwnLoadMarked(t *testing.T) {
+	home, away := startTwo(t)
+	var reason atomic.Pointer[error]
+	away.interpose(func(n courier.Node) courier.Node { return fussyNode{n, &reason} })
+	s := home.loadACancel(away.ID)
+	for _, why := range []error{
+		ledger.ErrNotVouched, ledger.ErrAwaitsStatement, ledger.ErrAwaitsGap, ledger.ErrFenced, ingress.ErrDiskFull, ingress.ErrPeerOverBudget,
+	} {
+		reason.Store(&why)
+		away.unload(s)
+		away.expectPaid(0, fmt.Sprintf("with control skipped for %q", why))
+	}
+	reason.Store(&certificate.ErrUnknownSigner)
+	away.unload(s)
+	away.expectPaid(1, "with control called forged")
+
+	reason.Store(nil)
+	writeFile(t, s.controlFile(t), nil)
+	away.load(s)
+	home.loadSome(s, cargo.Wanted{To: []charter.RegionID{3}}, drive.Logbook{})
+	away.unload(s)
+	away.expectPaid(1, "with the file emptied, after the destination's load and one for another region")
+}
+
 func TestJunkAmongADrivesControlHoldsNoExportBack(t *testing.T) {
 	home, away := startTwo(t)
 	s := home.loadACancel(away.ID)
