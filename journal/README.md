@@ -287,6 +287,7 @@ The fixes of the correctness round were each given to a reader who had not writt
 - [Review: stops by forgotten loads, and vouched outages](reviews/stops-by-loads-and-vouched-outages.md)
 - [Review of outages, vouched roots, the deep audit's new checks, and shares](reviews/streams.md)
 - [Review: what a stranger or a member can do at a node's ports](reviews/the-doors.md)
+- [Review: the new front, on real nodes](reviews/the-front.md)
 - [Review: thefts from purses, and their remedies](reviews/thefts-from-purses.md)
 - [Trails, gaps in logs, and marks that are left behind](reviews/trails-gaps-and-left-marks.md)
 - [Review: upgrades, and nodes that disagree](reviews/upgrades.md)

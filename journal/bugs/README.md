@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
-| Wrong answers | 332 | 1 | 2 |
+| Wrong answers | 333 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
-| Security | 98 | 5 | 2 |
+| Security | 99 | 5 | 2 |
 | Under load | 37 | 1 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
 
@@ -528,6 +528,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
+- [The loop read some requests differently](the-loop-read-some-requests-differently.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
@@ -776,6 +777,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A forgotten purse kept its keys, if its successor's first load was refused](a-forgotten-purse-outlived-a-successor-whose-load-was-refused.md)
 - [A freeze that a restore forgot is lost, if a thief then states it again](a-freeze-that-a-thief-restated-is-forgotten.md)
+- [A hoarder of connections had other hosts' hedges reset](a-hoarder-had-others-hedges-reset.md)
 - [A peer's lost volume hid a revocation](a-lost-volume-hid-a-revocation.md)
 - [A member's purses multiplied his budget](a-members-purses-multiplied-his-budget.md)
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
