@@ -3,6 +3,26 @@
 [docs/performance.md](../docs/performance.md) has one commit's figures. This entry has the runs behind those, and the figures that they replaced.
 Each section was measured on machines of its own, so compare only within one.
 
+## The runs of fac72900
+
+[The manual](../docs/performance.md#the-flood-with-phones) has the figures of `flood --phones --lines 0`. These are its six runs, in order, on one 32-core AMD EPYC machine that had 40 GiB of its memory touched first.
+Each commit ran its own drill, with no warm-up. No run had an election, and none was left out.
+
+| Commit | Seed | The load's own lateness at p99, ms | The backup's lag at p99, ms | Cores that a node used, of two |
+|---|---|---|---|---|
+| 82d4b407 | 819016477835 | 3.3 | 225 | 1.54 to 1.65 |
+| fac72900 | 56089769646 | 3.5 | 181 | 1.23 to 1.42 |
+| 82d4b407 | 987344402634 | 3.4 | 244 | 1.55 to 1.66 |
+| fac72900 | 266485770965 | 3.4 | 194 | 1.22 to 1.41 |
+| 82d4b407 | 805960152907 | 3.3 | 208 | 1.43 to 1.57 |
+| fac72900 | 462032624601 | 3.4 | 180 | 1.23 to 1.39 |
+
+*Withheld* is the steal time in `/proc/stat` over a whole run, its set-up and check included, since the earlier drill does not report it.
+The drill of fac72900 draws account numbers, and the earlier one does not. That favours 82d4b407, whose [imports cost more](imports-by-column.md) on drawn numbers.
+
+**The members' wait and the import both miss their targets,** though the nodes had about a third of their cores to spare. In all six runs the first two fifths of the drive took over half of the import.
+We traced no run. The likely limit is [the pacer](yielding.md#the-constants), whose constants had not been run at full size before.
+
 ## What the fixes of 0.3.0 cost
 
 [The manual](../docs/performance.md) has the figures. Each row had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
@@ -349,6 +369,13 @@ With its commits grouped, as ours are, it made a third or a quarter as many.
 | 4e1fa479 | 988594240063 | 227 | 137 | 117 | 2.00 | 1 |
 | 82d4b407 | 870599608165 | 243 | 108 | 106 | 1.99 | 0 |
 | 4e1fa479 | 251926219387 | 272 | 200 | 110 | 1.98 | 2 |
+
+| In the same order | 4e1fa479 | 82d4b407 |
+|---|---|---|
+| p99 over the whole flood, ms | 175, 190, 193 | 214, 171, 179 |
+| Its median, ms | 52, 56, 54 | 60, 54, 54 |
+| A node's memory, MiB | 1,492, 1,486, 1,488 | 1,489, 1,488, 1,467 |
+| Withheld | 1, 5, 2 | 7, 4, 3 |
 
 The first run was the machine's first, so the lower median is no gain. A certificate now carries four more bytes. No fault was injected, and the elections were not traced.
 
