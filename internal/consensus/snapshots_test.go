@@ -245,3 +245,29 @@ func straddleASnapshot(t *testing.T) {
 		t.Fatalf("its lines are %q", lines)
 	}
 }
+
+func TestALeaderTakesProposalsAfterASnapshotOvertookOne(t *testing.T) {
+	for _, lane := range []Lane{Urgent, Bulk} {
+		r := newRegion(t, 1)
+		leader, donor, _, _, _ := r.settle()
+		term := leader.core.term
+		leader.extraApplyMs = 30
+		overtaken := leader.offer("overtaken", lane)
+		r.await("another node to apply it", func() bool { return donor.has("overtaken") })
+		if leader.has("overtaken") {
+			t.Fatal("the leader applied it first")
+		}
+		state := donor.diary.snapshot()
+		restored, err := leader.applier.Restore(state.AppliedState, leader.diary.installer(state))
+		r.check(err)
+		leader.step(func(c *Core) { c.Restored(restored) })
+		leader.extraApplyMs = 0
+
+		r.run(2 * resendTicks[Bulk] * TickInterval.Milliseconds())
+		later := donor.offer("later", Urgent)
+		r.run(1000)
+		if !overtaken.ok() || !overtaken.resent || !later.ok() || leader.core.term != term {
+			t.Errorf("in lane %d the overtaken proposal got %+v, and a later one %+v:\n%s", lane, overtaken, later, r)
+		}
+	}
+}

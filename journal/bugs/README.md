@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
 | Wrong answers | 333 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 163 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
 | Security | 99 | 5 | 2 |
 | Under load | 37 | 1 | 0 |
 | Checks that excused too much | 31 | 0 | 0 |
@@ -579,6 +579,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
 - [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
