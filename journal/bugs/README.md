@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 186 | 2 | 6 |
-| Wrong answers | 333 | 1 | 2 |
+| Wrong answers | 334 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
 | Security | 99 | 5 | 2 |
 | Under load | 37 | 1 | 0 |
@@ -232,6 +232,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A rule read rows that awaited the flush, and replicas differed](a-rule-read-rows-that-awaited-the-flush.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [Partial and cancelled returns were called whole](partial-and-cancelled-returns-were-called-whole.md)
 - [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
