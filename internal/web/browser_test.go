@@ -64,7 +64,8 @@ func zoneOfNoon() string { return fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hou
 type tab struct {
 	*testing.T
 	driver
-	ctx context.Context // Chromium's, for what only it is asked to do
+	ctx   context.Context // Chromium's, for what only it is asked to do
+	crash *crashNote
 }
 
 // A driver is all that a story needs of a browser.
@@ -127,8 +128,9 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 	t.Cleanup(cancel)
 	// A deadline on a tab's first call would end the tab with it.
 	defer time.AfterFunc(patience, cancel).Stop()
-	b := tab{t, chromium{}, ctx}
+	b := tab{t, chromium{}, ctx, new(crashNote)}
 	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(360, 740)))
+	b.watchForCrash()
 	// With a debugger attached, Chromium stops an outgoing service worker even if it has just been asked for a page, which then never comes.
 	must(chromedp.Call(ctx, target.SetAutoAttach, target.SetAutoAttachParams{AutoAttach: false}))(t)
 	b.beforeEachPage(`addEventListener("securitypolicyviolation", (e) => { throw new Error("blocked " + e.blockedURI) })`)
@@ -216,7 +218,7 @@ func (b tab) await(format string, operands ...any) string {
 			return found
 		}
 		if ctx.Err() != nil {
-			b.Fatalf("never true: %s\n%v\nThe page says:\n%s\nIt asked for:\n%s", script, err, b.text(), b.read(pageRequests))
+			b.Fatalf("never true: %s\n%v\n%s", script, err, b.describe())
 		}
 	}
 }

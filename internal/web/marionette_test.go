@@ -57,7 +57,7 @@ func (w *world) newFirefox(t *testing.T) tab {
 	t.Cleanup(func() { m.conn.Close() })
 	check(t, m.ask(ctx, "NewSession", object{"acceptInsecureCerts": false}, nil))
 	check(t, m.ask(ctx, "SetWindowRect", object{"width": 360, "height": 740}, nil))
-	phone := tab{t, m, context.Background()}
+	phone := tab{t, m, context.Background(), new(crashNote)}
 	phone.await(`return innerWidth === 360`)
 	return phone
 }

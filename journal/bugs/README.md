@@ -12,7 +12,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
 | Security | 99 | 5 | 2 |
 | Under load | 37 | 1 | 0 |
-| Checks that excused too much | 31 | 0 | 0 |
+| Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -918,6 +918,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A doctored backup was refused for the wrong reason](a-doctored-backup-was-refused-for-the-wrong-reason.md)
 - [A kept log's test no longer saw a shared file reused](a-kept-logs-test-no-longer-reused-a-shared-file.md)
 - [A refund hid whether a charge found its purse](a-refund-hid-whether-a-charge-found-its-purse.md)
+- [A tab that answered nothing was reported as an empty page](a-silent-tab-was-reported-as-an-empty-page.md)
 - [A small budget hid whether a node knew that it was stale](a-small-budget-hid-whether-a-node-knew-it-was-stale.md)
 - [A test had one minute in which to fill a node](a-test-had-one-minute-to-fill-a-node.md)
 - [A test's reload hung as the edition changed](a-tests-reload-hung-as-the-edition-changed.md)

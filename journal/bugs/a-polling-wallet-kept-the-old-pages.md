@@ -22,6 +22,7 @@ A tab that is crashed on purpose also leaves a script unanswered. A failed insta
 
 With the route, no tab crashed in about 60 first visits to real nodes, or in 357 activations on an empty page that kept sending and aborting requests to two origins.
 That is too few to clear the route of a failure that came once in hundreds of enrolments. Nothing shows that it was the cause, either.
+A tab has since [fallen silent without the route](a-silent-tab-was-reported-as-an-empty-page.md).
 
 ## Known issue
 
