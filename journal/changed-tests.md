@@ -1226,3 +1226,8 @@ One model wrote the change, and a second read it against `ledger/recalls.go`.
 A model wrote these changes, and another checked them. The courier's test is as strict as the one that it replaced, and the four keep their assertions.
 But their old order was played only with a damaged file. `api.TestNoMishapOfControlFreesAnExportThatItsOwnLoadMarked` restores the rest:
 control that is skipped or called forged, an emptied file, and loads by the destination or for another region. It passed as the code stood.
+
+## An approval that the treasury cannot afford
+
+`api.TestOfTwoApprovalsWithFundsForOneTheSecondGoesOnWaiting` failed once on a busy machine. One attempt got no answer and another got `cannot`, so the client said `unknown`, as it must.
+The test now sends the same bytes again while the answer is unknown, and demands `cannot` of the first definite one. A model wrote this change, and no other has checked it yet.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -129,7 +130,13 @@ func TestOfTwoApprovalsWithFundsForOneTheSecondGoesOnWaiting(t *testing.T) {
 	}
 	// Both officers have read that nothing is in the way.
 	must(r.client.Submit(r.ctx, approvals[0]))(t)
-	refused(r.client.Submit(r.ctx, approvals[1]))(t, client.CodeCannot)
+	// "Not now" speaks for one attempt only, so a client that has lost another's answer must call the order unknown.
+	var err error
+	nodetest.Eventually(t, "a definite answer to the second approval", func(context.Context) bool {
+		_, err = r.client.Submit(r.ctx, approvals[1])
+		return client.CodeOf(err) != client.CodeUnknown
+	})
+	refused(0, err)(t, client.CodeCannot)
 	if second := r.newestProposal(t); second.State != client.ProposalWaiting || second.Obstacle == "" {
 		t.Errorf("the second is %s, with the obstacle %q", second.State, second.Obstacle)
 	}
