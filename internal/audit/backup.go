@@ -14,7 +14,7 @@ import (
 // Backup runs the deep audit on a backup, which it unpacks into an empty directory.
 // It fails on one that a restore would not take, and on one that lacks a volume, which it still describes.
 func Backup(ctx context.Context, founding *charter.Charter, backup io.Reader, dir string, signed ...*certificate.Statement) (report DeepReport, err error) {
-	info, err := ReadBackup(founding, backup, dir, func(books Books, lacks []uint64) (err error) {
+	info, err := ReadBackup(founding, backup, dir, func(books *store.View, lacks []uint64) (err error) {
 		if len(lacks) > 0 {
 			return fmt.Errorf("the backup lacks volume %d of its history", lacks[0])
 		}
@@ -27,7 +27,7 @@ func Backup(ctx context.Context, founding *charter.Charter, backup io.Reader, di
 
 // ReadBackup unpacks a backup into an empty directory, and lends its books, with the volumes that they lack.
 // It fails on one that a restore would not take.
-func ReadBackup(founding *charter.Charter, backup io.Reader, dir string, read func(books Books, lacks []uint64) error) (_ store.SnapshotInfo, err error) {
+func ReadBackup(founding *charter.Charter, backup io.Reader, dir string, read func(books *store.View, lacks []uint64) error) (_ store.SnapshotInfo, err error) {
 	unpacked, info, err := store.Unpack(store.Config{Dir: dir, Charter: founding}, backup)
 	if err != nil {
 		return store.SnapshotInfo{}, err

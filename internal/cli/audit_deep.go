@@ -73,12 +73,7 @@ func unvouched(deep audit.DeepReport) bool { return deep.Statement == 0 }
 // Each is held to the statement that was fetched before it, so that one node cannot
 // hand over old books, or others. If one fails, it returns the reports on those before it.
 func (s *session) auditOperated(stated []audit.Region) (reports []audit.DeepReport, err error) {
-	var signed []*certificate.Statement
-	for _, region := range stated {
-		if !region.Missing {
-			signed = append(signed, region.Statement)
-		}
-	}
+	signed := statementsOf(stated)
 	operated, err := s.keys.Officers(keyring.Operator)
 	if err == nil && len(operated) == 0 {
 		err = failure.Usagef("a deep audit needs an operator's key").Hinting("or ask an operator for a backup, and name it with --backup")
@@ -99,16 +94,38 @@ func (s *session) auditRegion(operated *keyring.Actor, signed []*certificate.Sta
 		return report, err
 	}
 	defer os.RemoveAll(scratch)
-	backup, err := os.Create(filepath.Join(scratch, "backup"))
+	books, err := fetchBooks(s, operated, scratch)
 	if err != nil {
 		return report, err
 	}
-	defer backup.Close()
-	length, err := fetchHistory(backup, operated.Region.Name, func() (io.ReadCloser, error) { return s.streams.Download(operated.Backup) })
-	if err != nil {
-		return report, err
+	defer books.Close()
+	return audit.Backup(s.Ctx, s.Papers.Founding, books, filepath.Join(scratch, "store"), signed...)
+}
+
+func statementsOf(stated []audit.Region) (signed []*certificate.Statement) {
+	for _, region := range stated {
+		if !region.Missing {
+			signed = append(signed, region.Statement)
+		}
 	}
-	return audit.Backup(s.Ctx, s.Papers.Founding, io.NewSectionReader(backup, 0, length), filepath.Join(scratch, "store"), signed...)
+	return signed
+}
+
+// fetchBooks returns a fresh copy of a region's books, which it keeps in a scratch directory.
+func fetchBooks(s *session, operated *keyring.Actor, scratch string) (*os.File, error) {
+	file, err := os.Create(filepath.Join(scratch, "backup"))
+	if err != nil {
+		return nil, err
+	}
+	length, err := fetchHistory(file, operated.Region.Name, func() (io.ReadCloser, error) { return s.streams.Download(operated.Backup) })
+	if err == nil {
+		err = file.Truncate(length) // An attempt that broke off may have been longer.
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 // historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.

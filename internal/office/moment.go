@@ -45,6 +45,15 @@ func startOfDay(date time.Time, zone *time.Location) time.Time {
 	}))
 }
 
+// In returns the same date in another zone. A time has its own offset.
+func (m Moment) In(zone *time.Location) Moment {
+	if m.IsDay {
+		date := time.Date(m.Start.Year(), m.Start.Month(), m.Start.Day(), 0, 0, 0, 0, time.UTC)
+		m.Start, m.end = startOfDay(date, zone), startOfDay(date.AddDate(0, 0, 1), zone)
+	}
+	return m
+}
+
 // After returns the first millisecond after a period that the moment ends, or zero.
 func (m Moment) After() charter.Time {
 	switch {

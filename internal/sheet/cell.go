@@ -1,6 +1,10 @@
 package sheet
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+	"unicode"
+)
 
 // Defuse keeps a spreadsheet from running a stranger's memo as a formula. Some
 // split rows at semicolons, so what follows one is defused as well.
@@ -12,4 +16,24 @@ func Defuse(memo string) string {
 		}
 	}
 	return strings.Join(cells, ";")
+}
+
+// A spreadsheet makes 7 of "007", a date of "1/2" or "March 3", and a truth value of "True".
+var (
+	looksLikeValue    = regexp.MustCompile(`(?i)^([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*)+$`)
+	looksLikeConstant = regexp.MustCompile(`(?i)^\s*(true|false|#n/a|#[a-z/0]+[!?])\s*$`)
+)
+
+// TextCell returns a cell of one line that a spreadsheet takes for text, whatever the text is.
+func TextCell(text string) string {
+	text = Defuse(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, text))
+	if strings.ContainsAny(text, "0123456789") && looksLikeValue.MatchString(text) || looksLikeConstant.MatchString(text) {
+		return "'" + text
+	}
+	return text
 }

@@ -31,7 +31,7 @@ var floors = [][]string{
 	{"internal/courier", "internal/payroll", "internal/desk"},
 	{"internal/node"},
 	{"internal/replica"},
-	{"internal/recovery"},
+	{"internal/recovery", "internal/report"},
 	{"internal/audit", "internal/backup"},
 	{"internal/store"},
 	{"internal/consensus"},

@@ -26,6 +26,8 @@ type Books struct {
 	history  map[charter.AccountID][]int
 	scans    int
 	closed   int // so many events lie in closed volumes
+
+	keptAfter []int // how many events came before each slice of the archive
 }
 
 type row struct{ key, value string }
@@ -180,6 +182,7 @@ func (b *Books) Archive(number uint64, raw []byte) {
 		panic("ledgertest: the archive's numbers skip")
 	}
 	b.Kept = append(b.Kept, slices.Clone(raw))
+	b.keptAfter = append(b.keptAfter, len(b.Events))
 }
 
 // shelf is a table that no ledger names.
@@ -240,7 +243,7 @@ func (b *Books) Clone() *Books {
 	clone := &Books{
 		Events: slices.Clone(b.Events), Kept: slices.Clone(b.Kept),
 		rows: slices.Clone(b.rows), receipts: maps.Clone(b.receipts), history: maps.Clone(b.history),
-		closed: b.closed,
+		closed: b.closed, keptAfter: slices.Clone(b.keptAfter),
 	}
 	for account, lines := range clone.history {
 		clone.history[account] = slices.Clip(lines)

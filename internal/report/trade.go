@@ -1,0 +1,110 @@
+package report
+
+import (
+	"sort"
+
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Trade is what crossed to and from one other region. Its Opening and Closing are the net
+// position: all that has ever come from there, less all that has gone there and not returned.
+// Corrected is the trade that the trustees booked after a restore or a theft.
+type Trade struct {
+	Peer charter.RegionID
+	Flows
+	// Sent is all that has ever gone there and not returned, and Amended is the corrections' part in the position.
+	Sent, Amended charter.Amount
+	// Pending is the value of the exports whose outcome this region had not heard.
+	Pending Ages
+}
+
+// Got is all that has ever come from there.
+func (t Trade) Got() charter.Amount { return t.Closing() + t.Sent }
+
+// ageLimits part a day's link from a week's boat, a long split, and what is overdue in any case.
+var ageLimits = [...]charter.Time{dayMs, 7 * dayMs, 30 * dayMs, 90 * dayMs}
+
+var ageColumns = []string{"under_1_day", "1_to_7_days", "7_to_30_days", "30_to_90_days", "over_90_days"}
+
+// Ages has a sum for each band of age, the newest first.
+type Ages [len(ageLimits) + 1]charter.Amount
+
+// Sum adds up the bands.
+func (a Ages) Sum() (sum charter.Amount) {
+	for _, value := range a {
+		sum += value
+	}
+	return sum
+}
+
+func (a Ages) cells() (cells []any) {
+	for _, value := range a {
+		cells = append(cells, value)
+	}
+	return cells
+}
+
+type peer struct {
+	Trade
+	exported, returned certificate.Intervals
+}
+
+func (p *peer) follow(line *ledger.Posting) {
+	export := certificate.Interval{First: line.Index, End: line.Index + 1}
+	switch line.Kind {
+	case ledger.Exported:
+		p.exported.Add(export)
+	case ledger.Returned:
+		p.returned.Add(export)
+	default:
+		return
+	}
+	p.Sent -= line.Amount
+}
+
+// takeCorrection counts trade that a restore forgot, or a thief forged. Its lines name no other region.
+func (r *reader) takeCorrection(at charter.Time, c order.ExportCorrection) {
+	other := r.peers[c.Peer]
+	if other == nil || c.Remedy.AmendsPurse() {
+		return
+	}
+	export := ledger.CorrectedExport{Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index, Mark: c.Mark}
+	change := changeOfPosition(c, r.remedies[export])
+	r.remedies[export] = c.Remedy
+	other.Amended += change
+	if export.Outward {
+		other.Sent -= change
+	}
+	if at < r.From {
+		other.Opening += change
+	} else {
+		other.Corrected += change
+	}
+}
+
+// changeOfPosition needs the export's last remedy, since a refund that level 1 has voided still counts as credited.
+func changeOfPosition(c order.ExportCorrection, last order.Remedy) charter.Amount {
+	switch {
+	case c.Remedy == order.VoidRefund && !last.TakesBack(), c.Remedy == order.CreditPayee && last == order.VoidRefund:
+		return 0
+	case c.Remedy == order.VoidRefund, c.Remedy == order.CreditPayee:
+		return c.Amount
+	}
+	return -c.Amount
+}
+
+// agePending sorts the exports that had neither come back by the period's end, nor been heard to have arrived.
+func (r *reader) agePending(to *peer) {
+	for run := range to.exported.All() {
+		for export := range r.view.ExportsAmong(to.Peer, run) {
+			if to.returned.Contains(export.Index) || export.State == ledger.Delivered && r.settledInTime(&export) {
+				continue
+			}
+			age := r.Until - 1 - export.Made
+			to.Pending[sort.Search(len(ageLimits), func(band int) bool { return age < ageLimits[band] })] += export.Record.Amount
+		}
+	}
+}
