@@ -7,6 +7,7 @@ import { member, statement } from "/console/desk-member.js";
 import { recover, secondRegistrar } from "/console/desk-recovery.js";
 import { desk, deskBadge, record } from "/console/desk.js";
 import { askBack, giveBack } from "/console/mistakes.js";
+import { reports, treasuryReport } from "/console/reports.js";
 import { treasury } from "/console/treasury.js";
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
@@ -28,6 +29,7 @@ const sections = [
   { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
   { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
   { title: "Registrars' record", role: "approver", screens: { record } },
+  { title: "Reports", role: "overseer", screens: { reports, "treasury-report": treasuryReport } },
 ];
 
 const keyNames = { overseer: "an operator's or a treasurer's", treasurer: "a treasurer's", registrar: "a registrar's", approver: "a treasurer's or a registrar's" };
