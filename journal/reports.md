@@ -1,8 +1,6 @@
 # Reports
 
-> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
-
-> **Since this was written:** statements cut the history where reports do, and a delivery has a place in it.
+> The first design, below, was taken out before any release had it. Commit 3ab0f487 has its code. [The last section](#the-second-design) has today's.
 
 ## The problem
 
@@ -68,3 +66,22 @@ A large ledger, and the console's report, were not timed in this way.
 
 The reports were also made at about 2,300 of the clean deep audits in the tests of `audit`, `lab/level1` and `migrate`. Of those books, 93 had had debts, and one was migrated.
 Every closing balance, debt and pending sum matched the ledger's own.
+
+## The second design
+
+A model that tried the first design as a new user found no member numbers, journal, ageing or network total, and that the backup key had to leave its safe each month on 40 islands.
+
+| Where the books come from | Verdict |
+|---|---|
+| A second key that opens backups, for reports only | It would read all that the first does, so it is the same risk with more to lose. Not built |
+| A route that adds up on a node | As above: a pass over all history beside payments. Not built |
+| **The copy that an operator already fetches for `audit --deep`** | No new right, route or key. It is held to a statement signed just before it. A backup still works |
+
+- **The report watches the audit's own pass,** and asks it for the debts and the loss at the period's two ends. That replaced a list of every change of debt, and one of three passes.
+- **The network's sum is nearly an identity,** since each region's trial balance closes. What can fail is each pair: what is in flight must be at least nothing, and at most what its source has pending. So that is what the verdict rests on.
+  Two regions' clocks may differ, so a payment that crosses in the period's last moment can show as a fault. It is named, with that cause.
+- **The ledger no longer keeps where time went back,** which the first design did so that statements could cut where reports do. That cost a comparison for each line, a proposal and a row, for a case that needs three wrong clocks.
+  A report finds the steps by itself, and warns if it moved a line. An idle region's false delivery counts as pending until its next event. The tests of those two cases went with the rows.
+
+`BenchmarkAYear -payments 1000000`, once each on four cores of a busy machine: 26.6 s and 0.93 GiB, or 32.8 s with all 2.5 million postings. In the second, the report's own work was 11 of 66 core-seconds, and the rest the audit's.
+Time still grows with the whole history. A region of 100 million payments would take most of an hour.

@@ -167,6 +167,7 @@ func (c auditCommand) gather(s *session, result *auditResult) (notices [][]byte,
 	}
 	officer := s.keys.AnyOfficer()
 	ctx := s.Patience()
+	defer s.Working("Asking for statements")()
 	held := make([]client.Notices, len(asked))
 	failures := make([]error, len(asked))
 	result.statuses = make([]client.Status, len(asked))

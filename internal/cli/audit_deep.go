@@ -31,7 +31,9 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 		return err
 	}
 	defer os.RemoveAll(scratch)
+	finish := s.Working("Auditing")
 	report, err := audit.Backup(s.Ctx, s.Papers.Founding, bufio.NewReaderSize(snapshot, 1<<20), scratch)
+	finish()
 	if err != nil && len(report.Snapshot.Lacks) == 0 {
 		return err
 	}
@@ -99,6 +101,7 @@ func (s *session) auditRegion(operated *keyring.Actor, signed []*certificate.Sta
 		return report, err
 	}
 	defer books.Close()
+	defer s.Working("Auditing " + operated.Region.Name)()
 	return audit.Backup(s.Ctx, s.Papers.Founding, books, filepath.Join(scratch, "store"), signed...)
 }
 
@@ -117,6 +120,7 @@ func fetchBooks(s *session, operated *keyring.Actor, scratch string) (*os.File, 
 	if err != nil {
 		return nil, err
 	}
+	defer s.Working("Copying the books of " + operated.Region.Name)()
 	length, err := fetchHistory(file, operated.Region.Name, func() (io.ReadCloser, error) { return s.streams.Download(operated.Backup) })
 	if err == nil {
 		err = file.Truncate(length) // An attempt that broke off may have been longer.

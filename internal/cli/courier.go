@@ -3,10 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"sync"
-
-	"github.com/vbauerster/mpb/v8"
-	"github.com/vbauerster/mpb/v8/decor"
 
 	"kestrelsound.coop/islandline/internal/courier/drive"
 	"kestrelsound.coop/islandline/internal/office/failure"
@@ -50,22 +46,6 @@ func (s *session) blank(opened *drive.Drive, where driveArgument) string {
 // notADrive is said of a path that [office.Office.OnOwnDisk] has found out.
 func notADrive(path, command string) string {
 	return fmt.Sprintf("%s is on this computer's own disk or in its memory. If you meant a drive, mount it and %s again.", path, command)
-}
-
-// progressBar draws on a terminal, and on nothing else. Call finish before
-// printing anything more.
-func (s *session) progressBar(doing string) (progress drive.Progress, finish func()) {
-	if s.JSON {
-		return nil, func() {}
-	}
-	bars := mpb.New(mpb.WithOutput(s.Stderr), mpb.WithWidth(48))
-	bar := bars.AddBar(0, mpb.PrependDecorators(decor.Name(doing+" "), decor.Percentage(decor.WC{W: 5})),
-		mpb.AppendDecorators(decor.AverageETA(decor.ET_STYLE_GO), decor.Name(" left")))
-	progress = func(done, total uint64) {
-		bar.SetTotal(int64(total), false)
-		bar.SetCurrent(int64(done))
-	}
-	return progress, sync.OnceFunc(func() { bar.Abort(true); bars.Wait() })
 }
 
 // interrupted explains a load or an unload that did not finish.

@@ -16,7 +16,7 @@ func (c inspectCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	progress, finish := s.progressBar("Reading")
+	progress, finish := s.Progress("Reading")
 	contents := opened.Inspect(progress)
 	finish()
 	if opened.Blank() {

@@ -48,7 +48,7 @@ func (c loadCommand) Run(s *session) error {
 	if c.New {
 		leftOut = before
 	}
-	progress, finish := s.progressBar("Loading")
+	progress, finish := s.Progress("Loading")
 	loaded, err := opened.LoadNew(s.Ctx, officer.Region.ID, patientHarbour{officer.Client, s.Timeout}, wanted, leftOut, progress)
 	finish()
 	// What is on this computer's own disk, or on a failing drive, will not sail.

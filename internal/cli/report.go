@@ -132,6 +132,9 @@ func (c reportRegionCommand) write(s *session, request report.Request, dir strin
 		return nil, err
 	}
 	defer books.Close()
+	var finish func()
+	request.Progress, finish = s.Progress("Auditing and adding up")
+	defer finish()
 	return report.Make(s.Ctx, s.Papers.Founding, bufio.NewReaderSize(books, 1<<20), filepath.Join(scratch, "store"), request, dir, c.Postings)
 }
 

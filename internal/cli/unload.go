@@ -28,7 +28,7 @@ func (c unloadCommand) Run(s *session) error {
 	if opened.Blank() {
 		return failure.Newf("%s", s.blank(opened, c.Drive))
 	}
-	progress, finish := s.progressBar("Unloading")
+	progress, finish := s.Progress("Unloading")
 	delivery, err := opened.Unload(s.Ctx, officer.Region.ID, patientHarbour{officer, s.Timeout}, progress)
 	finish()
 	if err != nil {
