@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/report"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 type reportCommand struct {
@@ -60,7 +63,7 @@ func (f reportFlags) fill(write func(dir string) error) error {
 	if err := write(dir); err != nil {
 		return err
 	}
-	return os.Rename(dir, out)
+	return durable.Rename(vfs.Default, dir, out)
 }
 
 func (c reportRegionCommand) Run(s *session) error {
