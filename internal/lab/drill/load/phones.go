@@ -9,6 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
+	"kestrelsound.coop/islandline/internal/sale"
 )
 
 // Phones makes each of a spec's payments from a phone of its own, and half of them to
@@ -75,6 +76,13 @@ func (d *dealer) sell(c *record.Content, till record.Account) {
 	c.Memo = record.SaleMemo(d.random)
 	if c.Payer == till {
 		c.Payer = d.neighbour(till)
+	}
+}
+
+// nameSale gives a sale the id of the wallet's first try, so that ledgers look it up and remember it.
+func (d *dealer) nameSale(c *record.Content) {
+	if reference, isSale := c.Memo.Reference(); isSale {
+		c.ID = sale.Sale{To: c.Payee, Amount: c.Amount, Reference: reference}.ID(d.charter, c.Payer, 0)
 	}
 }
 

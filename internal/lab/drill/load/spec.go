@@ -143,6 +143,7 @@ func (d *dealer) payment(n int) record.Content {
 	if d.chance(d.Memos) {
 		c.Memo = record.Memo(1 + d.random.Uint32N(1e6))
 	}
+	d.nameSale(&c)
 	return c
 }
 

@@ -9,6 +9,8 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
+	"kestrelsound.coop/islandline/internal/sale"
+	"kestrelsound.coop/islandline/order"
 )
 
 const members = 1000
@@ -94,5 +96,29 @@ func TestEachFlawIsTheOnlyThingWrongWithItsOrder(t *testing.T) {
 		if got := [3]bool{signed.Verify() == nil, byPayer, signed.CheckFor(c.charter.Network, 1) == nil}; got != want {
 			t.Errorf("a %vpayment: genuine, the payer's, for here = %v", flaw, got)
 		}
+	}
+}
+
+func TestAPhonePaysASaleUnderTheIDThatTheWalletWould(t *testing.T) {
+	c, spec := crowd(t), usual
+	spec.Phones = new(Phones)
+	dealer, sales := c.newDealer(spec), 0
+	for n := range 200 {
+		p := dealer.payment(n)
+		var want order.ID
+		if reference := sale.NamedBy(p.Memo.Text()); reference != "" {
+			scanned := sale.Sale{To: p.Payee, Amount: p.Amount}
+			if err := scanned.Reference.UnmarshalText([]byte(reference)); err != nil {
+				t.Fatal(err)
+			}
+			want = scanned.ID(c.charter, p.Payer, 0)
+			sales++
+		}
+		if p.ID.Sale() != want.Sale() || want.Sale() != 0 && p.ID != want {
+			t.Errorf("the payment with the memo %q has the id %v, want %v", p.Memo.Text(), p.ID, want)
+		}
+	}
+	if sales < 50 {
+		t.Errorf("only %d of 200 payments are sales", sales)
 	}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -25,6 +26,12 @@ var wares = []string{"", "Bread", "Two coffees", "Ferry ticket", "Groceries", "D
 // SaleMemo returns the memo of a new sale.
 func SaleMemo(random *rand.Rand) Memo {
 	return firstSale + Memo(random.Uint32N(uint32(strange-firstSale)))
+}
+
+// Reference returns that of the sale which a memo names.
+func (m Memo) Reference() (reference [4]byte, isSale bool) {
+	binary.BigEndian.PutUint32(reference[:], uint32(m))
+	return reference, m >= firstSale && m != strange
 }
 
 // Text returns what a memo stands for.
