@@ -137,6 +137,8 @@ type caller struct {
 	// inCompany is set while it shares a goroutine with others. That holds its turn for it, and must
 	// not be kept waiting: see errWouldWait.
 	inCompany bool
+	// lent is the turn that its company holds for it alone, and from which it may stand aside.
+	lent *schedule.Turn
 
 	// since is from before the request read anything, and hasRead is set while what it read awaits a second.
 	since   node.Standing

@@ -39,11 +39,13 @@ func (m *members) viewEach(ctx context.Context, calls []*call) {
 	}
 	var mu sync.Mutex
 	var done []*call
-	m.server.cores.DoEach(ctx, jobs, func(i int, err error) {
+	m.server.cores.DoEach(ctx, jobs, func(i int, turn *schedule.Turn, err error) {
 		c := calls[i]
+		c.lent = turn
 		if c.err = errBusy; err == nil && c.client.Flow() != httpd.Gone {
 			c.err = m.server.survive(func() error { return m.viewOne(c) })
 		}
+		c.lent = nil
 		mu.Lock()
 		defer mu.Unlock()
 		done = append(done, c)

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/store"
 )
 
 // routeConcurrency is how many requests one limiter lets run at once. Limiters are for the rare routes
@@ -45,6 +47,14 @@ func (s *Server) work(ctx context.Context, compute func() error) (err error) {
 		defer leaveCore(ctx)
 	}
 	return compute()
+}
+
+// offCore has a view wait for the disk without the caller's turn at a core.
+func offCore(ctx context.Context, view *store.View) {
+	who := callerOf(ctx)
+	if turn := cmp.Or(who.core, who.lent); turn != nil {
+		view.WaitBy(turn.Aside(ctx))
+	}
 }
 
 // leaveCore gives back a kept turn, if there is one. It must come before any wait.

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -48,8 +50,9 @@ func Behind(exhibits ledger.Exhibits, proposal []byte) []byte {
 }
 
 // Exhibits reads what was wanted, if this replica has those volumes.
-func (r *Replica) Exhibits(wanted *ledger.Wanted) (exhibits ledger.Exhibits, err error) {
-	err = r.ViewStale(func(view ledger.View) error {
+func (r *Replica) Exhibits(wanted *ledger.Wanted, aside pagecache.Aside) (exhibits ledger.Exhibits, err error) {
+	err = r.View(func(view *store.View) error {
+		view.WaitBy(aside)
 		exhibits = view.Exhibits(wanted)
 		return nil
 	})

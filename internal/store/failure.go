@@ -25,6 +25,8 @@ var (
 	ErrForeign = errors.New("this belongs to another network or region")
 	// ErrBadSnapshot means that a snapshot is damaged or incomplete.
 	ErrBadSnapshot = errors.New("the snapshot is damaged")
+	// ErrAbandoned ends a view whose wait for the disk has failed: see [View.WaitBy].
+	ErrAbandoned = errors.New("the read was given up")
 	// ErrClosed is the error of every call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -69,7 +71,7 @@ func corrupt(format string, args ...any) {
 func diagnose(err error) error {
 	var refusal syscall.Errno
 	switch {
-	case errors.Is(err, volume.ErrOutOfReach):
+	case errors.Is(err, volume.ErrOutOfReach), errors.Is(err, ErrAbandoned):
 		return err
 	case isBadSector(err):
 		return corruption{err}

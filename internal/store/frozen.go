@@ -8,6 +8,7 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/idindex"
 	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 )
 
 // frozenBooks are the books at one commit. The chains and the index of ids
@@ -19,6 +20,10 @@ type frozenBooks struct {
 	frozen *frozenRows
 	ids    *idindex.Version // the files that the rows name
 
+	// volumes are the reader's pages, and aside is how they and all else wait for the disk.
+	volumes *volume.Reader
+	aside   pagecache.Aside
+
 	knownAccount charter.AccountID
 	knownChain   *chain
 	view         ledger.View // which may know some rows from memory
@@ -27,14 +32,14 @@ type frozenBooks struct {
 // freeze runs look, if it is given, under the lock at the same instant.
 func (s *Store) freeze(look func(*books)) (f *frozenBooks, err error) {
 	stopped := s.Read(func(*ledger.Ledger) {
-		f = &frozenBooks{store: s}
+		f = &frozenBooks{store: s, volumes: s.disk.shelf.Reader()}
 		if f.frozen, err = freezeRows(s.disk.db); err != nil {
 			return
 		}
 		head := *s.books.head
 		head.history.open = slices.Clone(head.history.open)
 		f.reader = reader{
-			rows: f.frozen, head: &head, labels: s.books.labels, pages: s.disk.shelf.Reader(),
+			rows: f.frozen, head: &head, labels: s.books.labels, pages: f.volumes,
 			keysOf: f.keys, chainOf: f.chain, pageOf: f.lookUp,
 		}
 		f.ids = s.books.ids.Pin()
@@ -55,8 +60,8 @@ func (f *frozenBooks) close() {
 	f.store.users.Done()
 }
 
-// guard returns why read unwound, and stops the store unless that was Damage or
-// a volume out of reach.
+// guard returns why read unwound, and stops the store unless that was Damage,
+// a volume out of reach, or ErrAbandoned.
 // Other panics are the caller's own.
 func (f *frozenBooks) guard(read func() error) (err error) {
 	defer func() {
@@ -65,7 +70,7 @@ func (f *frozenBooks) guard(read func() error) (err error) {
 		case failure, ledger.Broken:
 			err = explain(cause)
 			switch {
-			case errors.Is(err, volume.ErrOutOfReach):
+			case errors.Is(err, volume.ErrOutOfReach), errors.Is(err, ErrAbandoned):
 			case isDamage(err):
 				err = f.store.disk.noteDamage(err)
 			default:

@@ -143,7 +143,7 @@ func (f *frozenBooks) lookUp(account charter.AccountID, id order.ID, n int) uint
 	defer now.close()
 	if page == 0 {
 		var err error
-		page, err = now.ids.Find(key)
+		page, err = now.ids.FindAside(key, f.aside)
 		must(err)
 	}
 	if uint64(page) > f.head.history.number {

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 )
 
 // A View is the whole ledger at one commit, and holds up nothing. It answers
@@ -56,6 +58,18 @@ func (f *frozenBooks) show(read func(*View) error) error {
 	defer f.close()
 	f.view.Reader = f
 	return f.guard(func() error { return read(&View{f.view, f}) })
+}
+
+// WaitBy has the view wait aside for any history or id that is not in memory. If that fails, the
+// view ends with ErrAbandoned. Rows are read as ever: they are few, and a start has read them.
+func (v *View) WaitBy(aside pagecache.Aside) {
+	v.books.aside = func(wait func()) error {
+		if err := aside(wait); err != nil {
+			return fmt.Errorf("%w: %v", ErrAbandoned, err)
+		}
+		return nil
+	}
+	v.books.volumes.Aside = v.books.aside
 }
 
 // Applied returns the position of the view's commit.

@@ -28,6 +28,8 @@
 // Reads and the classes below them may together hold only half of the cores. An order that has
 // waited too long is shed, and twenty times sooner once its queue has stood for a second.
 //
+// A job that must wait for the disk stands [Turn.Aside] meanwhile.
+//
 // A class shares its time equally among waiting hosts, and then among a host's keys. Reads whose
 // pass is not yet checked count as one key. What a beat's requests do together in the first two
 // classes takes one turn.

@@ -10,23 +10,50 @@ import (
 // So they are served as fairly as by a goroutine each, and one that is kept waiting delays no other.
 // If a job gets no turn, work is given the error of Acquire instead.
 //
-// Turns that come together run side by side. Whenever a goroutine has worked and has no next turn, it calls
-// idle, which must not wait.
-func (t *Turns) DoEach(ctx context.Context, jobs []Job, work func(job int, err error), idle func()) {
-	turns, ready := t.joinAll(jobs)
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
-	for range turns {
-		turn := t.nextOf(ctx, turns, ready)
-		if turn.granted && len(ready) > 0 {
-			helpers.Go(func() {
-				turn.run(ctx, work)
-				idle()
+// Turns that come together run side by side, and so do the others with one that stands [Turn.Aside].
+// Whenever a goroutine has worked and has no next turn, it calls idle, which must not wait.
+func (t *Turns) DoEach(ctx context.Context, jobs []Job, work func(job int, turn *Turn, err error), idle func()) {
+	e := &each{ctx: ctx, from: t, work: work, idle: idle, left: len(jobs)}
+	e.turns, e.ready = t.joinAll(jobs)
+	defer e.helpers.Wait()
+	e.serve()
+}
+
+// An each is one call of DoEach. One goroutine at a time serves it.
+type each struct {
+	ctx     context.Context
+	from    *Turns
+	work    func(job int, turn *Turn, err error)
+	idle    func()
+	turns   []Turn
+	ready   chan *Turn
+	left    int
+	helpers sync.WaitGroup
+}
+
+func (e *each) serve() {
+	handOn := func() {
+		e.idle() // Those that are done do not wait for the disk.
+		e.helpers.Go(e.serve)
+	}
+	for e.left > 0 {
+		e.left--
+		turn := e.from.nextOf(e.ctx, e.turns, e.ready)
+		if turn.granted && len(e.ready) > 0 {
+			e.helpers.Go(func() {
+				turn.run(e.ctx, e.work)
+				e.idle()
 			})
 			continue
 		}
-		if turn.run(ctx, work); len(ready) == 0 {
-			idle()
+		turn.handOn = handOn
+		turn.run(e.ctx, e.work)
+		if turn.stoodAside {
+			e.idle()
+			return
+		}
+		if len(e.ready) == 0 {
+			e.idle()
 		}
 	}
 }
@@ -64,12 +91,12 @@ func (t *Turns) nextOf(ctx context.Context, turns []Turn, ready chan *Turn) *Tur
 	return <-ready
 }
 
-func (turn *Turn) run(ctx context.Context, work func(job int, err error)) {
+func (turn *Turn) run(ctx context.Context, work func(job int, turn *Turn, err error)) {
 	err := ctx.Err()
 	if turn.granted {
 		defer turn.Release()
 	} else if err == nil {
 		err = ErrShed
 	}
-	work(turn.place, err)
+	work(turn.place, turn, err)
 }

@@ -22,7 +22,7 @@ func TestAJobIsNotKeptWaitingByOneThatWasQueuedWithIt(t *testing.T) {
 		began := time.Now()
 		var worked []int
 		var idledAt []time.Duration
-		turns.DoEach(t.Context(), []Job{hoarder, member}, func(job int, err error) {
+		turns.DoEach(t.Context(), []Job{hoarder, member}, func(job int, _ *Turn, err error) {
 			if worked = append(worked, job); err != nil {
 				t.Error(err)
 			}
@@ -37,8 +37,8 @@ func TestAJobIsNotKeptWaitingByOneThatWasQueuedWithIt(t *testing.T) {
 func TestJobsThatAreQueuedTogetherUseAllTheRoomAndNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		NewTurns(3).DoEach(t.Context(), make([]Job, 3), func(int, error) { <-time.After(time.Second) }, func() {})
-		NewTurns(1).DoEach(t.Context(), make([]Job, 3), func(int, error) { <-time.After(time.Minute) }, func() {})
+		NewTurns(3).DoEach(t.Context(), make([]Job, 3), func(int, *Turn, error) { <-time.After(time.Second) }, func() {})
+		NewTurns(1).DoEach(t.Context(), make([]Job, 3), func(int, *Turn, error) { <-time.After(time.Minute) }, func() {})
 		if took := time.Since(began); took != time.Second+3*time.Minute {
 			t.Errorf("they took %v", took)
 		}
@@ -52,7 +52,7 @@ func TestJobsThatGetNoTurnAreEachToldSoAndHoldNothing(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		told := make([]error, 3)
-		turns.DoEach(ctx, make([]Job, 3), func(job int, err error) { told[job] = err }, func() {})
+		turns.DoEach(ctx, make([]Job, 3), func(job int, _ *Turn, err error) { told[job] = err }, func() {})
 		held.Release()
 		if slices.ContainsFunc(told, func(err error) bool { return !errors.Is(err, context.DeadlineExceeded) }) {
 			t.Errorf("they were told %v", told)

@@ -17,6 +17,7 @@ type Turns struct {
 
 	mu        sync.Mutex
 	scheduler *Scheduler
+	atDisk    *Turns // made when first needed
 }
 
 // A Turn lasts until Release.
@@ -28,6 +29,11 @@ type Turn struct {
 	// One of DoEach is sent to ready once it is answered, and has its job's place.
 	ready chan *Turn
 	place int
+	// handOn, if set, has another goroutine serve the rest of those.
+	handOn func()
+	// One that has stood aside goes on as the turn resumed, if it got that.
+	stoodAside bool
+	resumed    *Turn
 }
 
 // NewTurns returns Turns with so much room.
@@ -80,6 +86,12 @@ func (t *Turns) Do(ctx context.Context, job Job, work func()) error {
 
 // Release ends the turn. It must be called once.
 func (turn *Turn) Release() {
+	if turn.stoodAside {
+		if turn.resumed != nil {
+			turn.resumed.Release()
+		}
+		return
+	}
 	t := turn.turns
 	t.mu.Lock()
 	defer t.mu.Unlock()

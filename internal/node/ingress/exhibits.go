@@ -20,8 +20,12 @@ func (b *backend) readExhibits(ctx context.Context, job schedule.Job, wanted *le
 	if wanted == nil {
 		return exhibits, nil
 	}
-	shed := b.cores.Do(ctx, job, func() { exhibits, err = b.replica.Exhibits(wanted) })
-	if err := cmp.Or(shed, err); err != nil {
+	turn, err := b.cores.Acquire(ctx, job)
+	if err == nil {
+		defer turn.Release()
+		exhibits, err = b.replica.Exhibits(wanted, turn.Aside(ctx))
+	}
+	if err != nil {
 		return ledger.Exhibits{}, fmt.Errorf("%w: %w", replica.ErrBusy, err)
 	}
 	return exhibits, nil

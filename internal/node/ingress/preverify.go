@@ -81,6 +81,7 @@ func (o *Orders) preverifyInTurn(ctx context.Context, signed *order.Signed, t ti
 	fence := o.replica.Fence() // The view is no older, so it holds all from before that restore.
 	generation := o.replica.Charter().Region(o.replica.Region()).Generation
 	failed := o.replica.Store.View(func(view *store.View) error {
+		view.WaitBy(turn.Aside(ctx))
 		if t.lapsed != nil && signed.Account != charter.Treasury && !view.EverHeld(signed) {
 			answer.Err = t.lapsed
 			return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 )
 
 // The body of a run's file is blocks, each ending in a CRC-32C that also covers its
@@ -115,7 +116,7 @@ var errUncached = errors.New("the block is not in the page cache")
 
 // readCached is read, if that needs no waiting.
 func (f *blockFile) readCached(number int, block []byte) ([]byte, error) {
-	if readWithoutWaiting(f.file, block, f.offset(number)) && f.sound(number, block) {
+	if pagecache.Read(f.file, block, f.offset(number)) && f.sound(number, block) {
 		return block[:f.payloadBytes()], nil
 	}
 	_ = f.file.Prefetch(f.offset(number), int64(len(block))) // It is only a hint.

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 )
 
 // A Version is the runs of every shard at one moment. They stay readable until it
@@ -47,6 +48,16 @@ func (v *Version) Release() {
 
 // Find returns a key's page, or zero if no run holds it.
 func (v *Version) Find(key Key) (Page, error) { return v.find(key, (*blockFile).read, nil) }
+
+// FindAside is Find, and waits aside for each block that is not in memory.
+func (v *Version) FindAside(key Key, aside pagecache.Aside) (Page, error) {
+	return v.find(key, func(f *blockFile, number int, block []byte) ([]byte, error) {
+		if err := aside.Fetch(f.file, f.offset(number)); err != nil {
+			return nil, err
+		}
+		return f.read(number, block)
+	}, nil)
+}
 
 // find reads into block, unless that is nil.
 func (v *Version) find(key Key, read reading, block []byte) (Page, error) {

@@ -8,10 +8,15 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/sys/pagecache"
 )
 
 // A Reader reads pages for one goroutine. It keeps one file open, whatever the number of volumes.
 type Reader struct {
+	// Aside, if set, is how it waits for the disk. Read returns its errors.
+	Aside pagecache.Aside
+
 	shelf  *Shelf
 	volume uint64
 	file   vfs.File
@@ -49,7 +54,11 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 		return nil, err
 	}
 	count := min(end-first, uint64(len(buffer)/PageBytes))
-	read, err := r.file.ReadAt(buffer[:count*PageBytes], int64(first-previous.End)*PageBytes)
+	offset := int64(first-previous.End) * PageBytes
+	if err := r.Aside.Fetch(r.file, offset); err != nil {
+		return nil, err
+	}
+	read, err := r.file.ReadAt(buffer[:count*PageBytes], offset)
 	if errors.Is(err, syscall.EIO) {
 		return nil, fmt.Errorf("%w: %w", Damaged{volume, first}, err)
 	}
