@@ -23,6 +23,9 @@ func (l *Ledger) Exists(account charter.AccountID) bool {
 // Slot returns how many accounts the books held before one that exists.
 func (l *Ledger) Slot(account charter.AccountID) int { return l.accounts.slot(account) }
 
+// AccountIn returns the number of the account in a slot that has one.
+func (l *Ledger) AccountIn(slot int) charter.AccountID { return l.accounts.names.slots.numbers[slot] }
+
 // Slot returns where the books would hold an account. If its number was given in order,
 // that slot may be empty, or another account's.
 func (v View) Slot(account charter.AccountID) (slot int, found bool) {

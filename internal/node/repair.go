@@ -19,6 +19,8 @@ func (n *Node) startRepair() {
 	n.workers.Go(func() { n.scrubber.ScrubHistory(n.life) })
 	n.workers.Go(func() { n.scrubber.Patch(n.life, region.Peers) })
 	n.workers.Go(func() { n.repairs.Run(n.life) })
+	hasRoom := func() bool { return n.config.FreeSpace().Level() == consensus.Ample }
+	n.workers.Go(func() { repair.RenewScreenfuls(n.life, n.Store, n.runner.Demand, hasRoom, n.log) })
 }
 
 // Copying is nil unless the node is fetching a copy of the ledger.

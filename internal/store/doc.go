@@ -44,6 +44,8 @@
 // A line's cause is in its own page, so one read gives all of a line, and it needs no other volume than its own.
 // To find one by number or date takes the account's index, which lies in that volume and later ones.
 //
+// Each account's newest lines in closed volumes are also copied to a file of the node's own (screenful.go).
+//
 // Level 4 brought short lines, marks, amendments, causes in every page and the hashing of headers alone.
 // Each can be told from what came before it by its own bytes, so reading never asks for the level, and
 // a volume may hold both kinds.

@@ -25,6 +25,7 @@ type frozenBooks struct {
 	aside   pagecache.Aside
 
 	knownAccount charter.AccountID
+	knownSlot    int
 	knownChain   *chain
 	view         ledger.View // which may know some rows from memory
 }
@@ -102,7 +103,7 @@ func (f *frozenBooks) chain(account charter.AccountID) (c chain) {
 	if f.knownChain != nil && f.knownAccount == account {
 		return *f.knownChain
 	}
-	now := f.present(func(b *books) { c = b.chain(account) })
+	now := f.present(func(b *books) { c, f.knownSlot = b.chainAndSlot(account) })
 	defer now.close()
 	for end := f.head.history.end(); c.last >= end; {
 		later := now.linkAt(c.last, account)

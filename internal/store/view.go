@@ -38,16 +38,17 @@ func (s *Store) ViewAccount(account charter.AccountID, read func(*View) error) e
 // viewAccount runs look under the lock, at the view's instant.
 func (s *Store) viewAccount(account charter.AccountID, look func(*books), read func(*View) error) error {
 	var end chain
+	var slot int
 	var view ledger.View
 	books, err := s.freeze(func(b *books) {
-		end = b.chain(account)
+		end, slot = b.chainAndSlot(account)
 		view = b.ledger.ViewFor(account)
 		look(b)
 	})
 	if err != nil {
 		return err
 	}
-	books.knownAccount = account
+	books.knownAccount, books.knownSlot = account, slot
 	books.knownChain = &end
 	books.view = view
 	return books.show(read)
@@ -93,8 +94,8 @@ func (v *View) Before(account charter.AccountID, seq uint64, limit int) (page []
 	if limit <= 0 {
 		return nil
 	}
-	for posting := range v.books.backFrom(account, seq-1) {
-		if page = append(page, posting); len(page) == limit {
+	for found := range v.books.linesBack(account, seq-1, v.books.ownScreenful) {
+		if page = append(page, found.Posting); len(page) == limit {
 			break
 		}
 	}

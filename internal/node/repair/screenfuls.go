@@ -1,0 +1,56 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// lull is how long no volume must have closed. In a flood they close every few seconds, and the work would be wasted.
+const lull = 15 * time.Second
+
+// restFor is how many times as long as a step took the next waits. A step's time includes its reads, so this spares the disk too.
+var restFor = [...]time.Duration{flow.Idle: 0, flow.Calm: 9, flow.Pressed: 99}
+
+// A ScreenfulStore is a [store.Store].
+type ScreenfulStore interface {
+	Volumes() []volume.Label
+	RenewScreenfuls(step int) (more bool, err error)
+}
+
+// RenewScreenfuls follows each closed volume with a pass over all accounts, until ctx ends. It makes none while the
+// disk lacks room, or while all closed history is so short that it stays in memory. See journal/screenfuls.md.
+func RenewScreenfuls(ctx context.Context, books ScreenfulStore, demand func() flow.Demand, hasRoom func() bool, log *slog.Logger) {
+	var seen, renewed volume.Label
+	// A pass that was cut short is finished first, or the last accounts might never be reached.
+	var begun volume.Label
+	step := 0
+	for sleep(ctx, lull) {
+		last := volume.Last(books.Volumes())
+		quiet := last == seen
+		if seen = last; !quiet || last.End*volume.PageBytes < store.VolumeBytes || !hasRoom() {
+			continue
+		}
+		var failed error
+		for renewed != last && volume.Last(books.Volumes()) == last && ctx.Err() == nil {
+			if step == 0 {
+				begun = last
+			}
+			began := time.Now()
+			more, err := books.RenewScreenfuls(step)
+			if step++; !more {
+				step, renewed = 0, begun
+			}
+			failed = cmp.Or(failed, err)
+			sleep(ctx, time.Since(began)*restFor[demand()])
+		}
+		if failed != nil && ctx.Err() == nil {
+			log.Warn("some home screens will be slower to read", "error", failed)
+		}
+	}
+}

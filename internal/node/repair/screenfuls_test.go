@@ -1,0 +1,67 @@
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelsound.coop/islandline/internal/consensus/flow"
+	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
+)
+
+// shelfOfThree takes three steps to renew, and closes a volume of some length at each of some times.
+type shelfOfThree struct {
+	began  time.Time
+	closes []time.Duration
+	pages  uint64
+	steps  []int
+}
+
+func (s *shelfOfThree) Volumes() (labels []volume.Label) {
+	for _, at := range s.closes {
+		if last := volume.Last(labels); at <= time.Since(s.began) {
+			labels = append(labels, last.Next(last.End+s.pages, volume.Hash{}))
+		}
+	}
+	return labels
+}
+
+func (s *shelfOfThree) RenewScreenfuls(step int) (bool, error) {
+	s.steps = append(s.steps, step)
+	<-time.After(time.Second)
+	return step < 2, nil
+}
+
+func TestScreenfulsAreRenewedOnceInEachLull(t *testing.T) {
+	const full = store.VolumeBytes / volume.PageBytes
+	var flood []time.Duration
+	for at := time.Duration(0); at < time.Hour; at += lull / 2 {
+		flood = append(flood, at)
+	}
+	for name, c := range map[string]struct {
+		closes  []time.Duration
+		pages   uint64
+		hasRoom bool
+		want    []int
+	}{
+		"two volumes":     {[]time.Duration{0, 10 * time.Minute}, full, true, []int{0, 1, 2, 0, 1, 2}},
+		"cut short":       {[]time.Duration{0, 2*lull + 5*time.Second}, full, true, []int{0, 1, 2, 0, 1, 2}},
+		"a flood":         {flood, full, true, nil},
+		"a short history": {[]time.Duration{0}, full / 2, true, nil},
+		"a full disk":     {[]time.Duration{0}, full, false, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			shelf := &shelfOfThree{began: time.Now(), closes: c.closes, pages: c.pages}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour-time.Second)
+			defer cancel()
+			RenewScreenfuls(ctx, shelf, func() flow.Demand { return flow.Calm }, func() bool { return c.hasRoom }, slog.New(slog.DiscardHandler))
+			if !slices.Equal(shelf.steps, c.want) {
+				t.Errorf("with %s the steps were %v", name, shelf.steps)
+			}
+		})
+	}
+}
