@@ -96,6 +96,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The archive](archive.md) | Old volumes leave a node once it has read three copies back, and the deep audit carries on from a seal |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
 | [A cold start in old age](cold-start.md) | What a node reads after a power cut, and bounding it: summaries of old ids, and outlines of the log |
+| [Old age at full size](age-at-full-size.md) | A trace of 81 million payments on five machines; reads that stand aside, and a home screen in one read |
 | [An old region's flood](old-regions.md) | Waits for the disk that held a core: home screens, and the scrub |
 
 ## One party must not stop a region

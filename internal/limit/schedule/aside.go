@@ -1,16 +1,24 @@
 package schedule
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
-// diskWaiters may wait for the disk at once. Each asks for a page, so on a disk that does
-// 4,000 operations a second they put 4 ms before a sync of the log.
-const diskWaiters = 16
+const (
+	// diskWaiters may wait for the disk at once. Each asks for a page, so on a disk that does
+	// 4,000 operations a second they put 4 ms before a sync of the log.
+	diskWaiters = 16
+	// waitCost is the processor time of a cold page and its two switches, as measured on a virtual machine.
+	// It is spent outside the turn, and charged all the same, or long reads would get several times their share.
+	waitCost = 50 * time.Microsecond
+)
 
 // Aside returns a function that gives the turn up, runs a wait for the disk, and takes the turn again
 // in the same sender's name. Its errors are those of Acquire. The turn must be released either way.
 func (turn *Turn) Aside(ctx context.Context) func(wait func()) error {
 	return func(wait func()) (err error) {
-		turn.Release()
+		turn.release(waitCost)
 		turn.stoodAside, turn.resumed = true, nil
 		if handOn := turn.handOn; handOn != nil {
 			turn.handOn = nil

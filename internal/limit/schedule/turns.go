@@ -85,10 +85,13 @@ func (t *Turns) Do(ctx context.Context, job Job, work func()) error {
 }
 
 // Release ends the turn. It must be called once.
-func (turn *Turn) Release() {
+func (turn *Turn) Release() { turn.release(0) }
+
+// release charges the turn as if it had been so much longer.
+func (turn *Turn) release(extra time.Duration) {
 	if turn.stoodAside {
 		if turn.resumed != nil {
-			turn.resumed.Release()
+			turn.resumed.release(extra)
 		}
 		return
 	}
@@ -96,7 +99,7 @@ func (turn *Turn) Release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Since(t.began)
-	t.scheduler.Done(&turn.job, now)
+	t.scheduler.Done(&turn.job, now+extra)
 	t.dispatch(now)
 }
 

@@ -24,7 +24,7 @@ type ScreenfulStore interface {
 }
 
 // RenewScreenfuls follows each closed volume with a pass over all accounts, until ctx ends. It makes none while the
-// disk lacks room, or while all closed history is so short that it stays in memory. See journal/screenfuls.md.
+// disk lacks room, or while all closed history is so short that it stays in memory. See journal/age-at-full-size.md.
 func RenewScreenfuls(ctx context.Context, books ScreenfulStore, demand func() flow.Demand, hasRoom func() bool, log *slog.Logger) {
 	var seen, renewed volume.Label
 	// A pass that was cut short is finished first, or the last accounts might never be reached.
