@@ -64,3 +64,26 @@ The rows of an order were first sorted by payee, as the old ids needed. The outs
 The reason why a proposal cannot be approved first gave the treasury's balance, which a registrar may not see.
 A row that was refunded, paid again and then sent back asked its question a second time.
 A model acting as a tester then found [five gaps](bugs/named-runs-first-had-five-gaps.md) on real nodes.
+
+## 300,000 rows
+
+A model that tried 0.3 as a new user waited 106 s for a proposal of 300,000 rows, and 52 s for a preview, on twelve busy cores. It was shown every row, and had 42 proposals to approve.
+The command asked about each payee by itself, sixteen at a time, and each answer waited for a quorum.
+
+| Option | Verdict |
+|---|---|
+| Ask with `recent`, and more at once | No new route, but 300,000 requests are half a minute of a region's peak |
+| A page of payees for anyone | A stranger could try a thousand drawn account numbers at once |
+| **A page of payees for treasurers and registrars** | They may list the names anyway. A member's payroll asks as before |
+
+One run each, with the demo's ten nodes and the command on four cores that other work shared:
+
+| | Seconds |
+|---|---|
+| Preview, before anything is paid | 8.5 |
+| `--propose --yes`, in 37 proposals | 9.1 |
+| Preview, while they wait | 22.5 |
+| `approval approve --run` | 33 |
+| Preview, once paid | 17.8 |
+
+What is left is flat: a quarter is reading the file, a fifth printing the rows, and a third decoding 600 pages of the run and the history.

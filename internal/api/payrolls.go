@@ -25,6 +25,8 @@ import (
 const (
 	// maxPayrollBytes has room for 100,000 rows of 80 bytes.
 	maxPayrollBytes = 8 << 20
+	// maxPayeeListBytes has room for a page of numbers, each on a line of its own.
+	maxPayeeListBytes = 32 * client.MaxPage
 	// payrollTimeout is for a year of a busy treasury's history.
 	payrollTimeout = 2 * time.Minute
 	// lookupsInATurn take about a millisecond.
@@ -53,6 +55,8 @@ type PayrollPart struct {
 
 func (s *Server) addPayrollRoutes() {
 	serve(s, s.reading("/v1/accounts/{address}/run", "run", "List what one of an account's payrolls has sent"), s.getRun)
+
+	serve(s, route{pattern: "POST /v1/payees", name: "payees", summary: "Confirm up to 1,000 accounts before a payroll. It changes nothing", access: approver, maxBody: maxPayeeListBytes}, s.listPayees)
 
 	// A file is read in one piece, which is too long for a turn at a core. So a node plans one at a time.
 	planning := schedule.NewTurns(1)
@@ -94,6 +98,13 @@ func (s *Server) getRun(ctx context.Context, in *runQuery) (page client.RunPage,
 	})
 	page.Now = s.node.Now()
 	return page, err
+}
+
+func (s *Server) listPayees(ctx context.Context, in *struct{ Body client.PayeeList }) ([]client.Payee, error) {
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	return treasuryBooks{Server: s}.Payees(ctx, in.Body.Accounts)
 }
 
 func (s *Server) previewPayroll(ctx context.Context, w http.ResponseWriter, r *http.Request, planning *schedule.Turns) error {

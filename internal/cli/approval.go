@@ -16,7 +16,7 @@ import (
 type approvalCommand struct {
 	List    listProposalsCommand `cmd:"" help:"List the last seven days' proposals."`
 	Show    showProposalCommand  `cmd:"" help:"Show one, with its payees' names."`
-	Approve approveCommand       `cmd:"" help:"Add your signature to one, which pays it."`
+	Approve approveCommand       `cmd:"" help:"Add your signature to one, or to all of a payroll's, which pays it."`
 	Decline declineCommand       `cmd:"" help:"Refuse one for good, or withdraw your own."`
 }
 
@@ -54,7 +54,7 @@ func (c showProposalCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	text, err := s.describeProposal(officer.Region, proposal)
+	text, err := describeProposal(s, officer.Region, proposal, false)
 	if err != nil {
 		return err
 	}
@@ -83,97 +83,69 @@ func (c showProposalCommand) readWaiting(s *session) (*keyring.Actor, client.Pro
 	return officer, proposal, drafts, err
 }
 
-// describeProposal takes payees and amounts from the bytes that are to be signed. Only names and states are the node's word.
-func (s *session) describeProposal(region *charter.Region, proposal client.Proposal) (*describe.Page, error) {
-	var p describe.Page
-	var payments int
-	var total charter.Amount
-	p.Line("Proposal %d, %q, by the treasurer %s, at %s:", proposal.Number, proposal.Title, proposal.By, describe.When(proposal.Made))
-	for _, proposed := range proposal.Orders {
-		draft, err := order.Parse(proposed.Order)
-		if err != nil {
-			return nil, err
-		}
-		if draft.CheckFor(s.Charter.Network, region.ID) != nil || draft.Account != charter.Treasury || !draft.ID.IsDraft() || order.Commits(draft.Body) == 0 {
-			return nil, failure.Newf("the proposal holds an order that is no spending of this treasury's. Tell the trustees")
-		}
-		names, remarks := map[string]string{}, map[string]string{}
-		for _, payment := range proposed.Payments {
-			if names[payment.To] = payment.Name; payment.Closed {
-				remarks[payment.To] = "its account is closed"
-			}
-		}
-		row := func(to string, amount charter.Amount, note string) {
-			payments++
-			p.Line("  %s\t%s\t%15s\t%s\t%s %s", to, describe.OneLine(names[to]), s.Charter.Currency.Number(amount), note, proposed.State, remarks[to])
-		}
-		for _, payment := range order.PaymentsOf(draft.Body, region.ID) {
-			row(s.Charter.FormatAddress(payment.To), payment.Amount, fmt.Sprintf("%q", payment.Memo))
-		}
-		switch body := draft.Body.(type) {
-		case order.Pay:
-			if body.DeliverBy != 0 {
-				p.Line("It comes back unless it arrives by %s.", describe.When(body.DeliverBy))
-			}
-		case order.Refund:
-			for to := range names {
-				row(to, body.Amount, fmt.Sprintf("a refund of line %d, %q", body.Posting, body.Memo))
-			}
-		case order.Standing:
-			row(s.RegionName(body.Region)+"'s treasury", body.Cap, fmt.Sprintf("at most, in top-ups to %s whenever it is below %s", s.Money(body.High), s.Money(body.Low)))
-		}
-		if proposed.Refusal != "" {
-			p.Line("None of that was paid: %s.", proposed.Refusal)
-		}
-		total += order.Commits(draft.Body)
-	}
-	p.Line("That is %s, of %s in all.", describe.Count(payments, "payment"), s.Money(total))
-	if proposal.State == client.ProposalUnknown {
-		p.Line("The region has since been restored. If it had been approved, its payees in other regions have the money: ask them.")
-	}
-	return &p, nil
-}
-
 type approveCommand struct {
-	Which showProposalCommand `embed:""`
-	Yes   bool                `short:"y" help:"Do not ask."`
+	Number uint64 `arg:"" optional:"" help:"As the list gives it."`
+	Name   string `name:"run" placeholder:"NAME" help:"In place of a number: every proposal of this payroll that waits."`
+	Yes    bool   `short:"y" help:"Do not ask."`
 }
 
 func (c approveCommand) Run(s *session) error {
-	officer, proposal, drafts, err := c.Which.readWaiting(s)
+	switch {
+	case (c.Number == 0) == (c.Name == ""):
+		return failure.Usagef("give a proposal's number, or --run").Hinting(`"islandline approval list" shows them`)
+	case c.Name != "":
+		return c.approveRun(s)
+	}
+	officer, proposal, drafts, err := showProposalCommand{c.Number}.readWaiting(s)
 	if err != nil {
 		return err
 	}
-	if drafts[0].Signers[0].Key == officer.Key.Public() {
-		return failure.Usagef("the key %s made this proposal, so another officer must approve it. Nothing was paid.", officer.Key.Name).Hinting("--as names another key")
-	}
-	if err := checkApprovable(proposal); err != nil {
+	if err := cmp.Or(checkNotOwn(officer, drafts), checkApprovable(proposal)); err != nil {
 		return err
 	}
-	text, err := s.describeProposal(officer.Region, proposal)
+	text, err := describeProposal(s, officer.Region, proposal, true)
 	if err != nil {
 		return err
 	}
-	var total charter.Amount
-	for _, draft := range drafts {
-		total += order.Commits(draft.Body)
-	}
+	total := commits(drafts)
 	if !c.Yes && !s.confirm(fmt.Sprintf("%sApprove %s from the treasury of %s, as %s?", text, s.Money(total), officer.Region.Name, officer.Key.Name)) {
 		return failure.Newf("not approved. Nothing was paid.")
 	}
 	if !c.Yes { // The question may have stood for long.
-		_, now, _, err := c.Which.readWaiting(s)
-		if err := cmp.Or(err, checkApprovable(now)); err != nil {
+		if err := stillApprovable(s, c.Number); err != nil {
 			return err
 		}
 	}
-	for _, draft := range drafts {
-		draft.Countersign(officer.Key.Secret)
-	}
-	if err := s.decide(officer, proposal, drafts, ""); err != nil {
+	if err := countersign(s, officer, proposal, drafts); err != nil {
 		return err
 	}
 	return s.report(fields{"proposal": proposal.Number, "total": total}, "Approved %s.", s.Money(total))
+}
+
+func commits(drafts []*order.Signed) (total charter.Amount) {
+	for _, draft := range drafts {
+		total += order.Commits(draft.Body)
+	}
+	return total
+}
+
+func checkNotOwn(officer *keyring.Actor, drafts []*order.Signed) error {
+	if drafts[0].Signers[0].Key == officer.Key.Public() {
+		return failure.Usagef("the key %s made this proposal, so another officer must approve it. Nothing was paid.", officer.Key.Name).Hinting("--as names another key")
+	}
+	return nil
+}
+
+func stillApprovable(s *session, number uint64) error {
+	_, now, _, err := showProposalCommand{number}.readWaiting(s)
+	return cmp.Or(err, checkApprovable(now))
+}
+
+func countersign(s *session, officer *keyring.Actor, proposal client.Proposal, drafts []*order.Signed) error {
+	for _, draft := range drafts {
+		draft.Countersign(officer.Key.Secret)
+	}
+	return s.decide(officer, proposal, drafts, "")
 }
 
 // checkApprovable keeps an approval from being sent to a refusal, which may be final.
@@ -193,7 +165,7 @@ type declineCommand struct {
 func (c declineCommand) Run(s *session) error {
 	officer, proposal, drafts, err := c.Which.readWaiting(s)
 	if err == nil {
-		_, err = s.describeProposal(officer.Region, proposal) // It makes sure that one signature cannot pay them.
+		_, err = proposedPayments(s, officer.Region, proposal) // It makes sure that one signature cannot pay them.
 	}
 	if err == nil {
 		err = s.decide(officer, proposal, drafts, client.CodeNeedsApproval)

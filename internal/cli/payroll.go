@@ -124,6 +124,7 @@ func (r *payrollRun) plan() (payroll.Plan, error) {
 	}
 	var plan payroll.Plan
 	var err error
+	defer s.Working("Comparing the rows with the ledger")()
 	if from.Others, err = r.books.Others(); err == nil {
 		plan, err = r.Plan(s.Ctx, r.books, from)
 	}
@@ -204,8 +205,7 @@ func (r *payrollRun) confirm(shown payroll.Plan) (payroll.Plan, error) {
 	if r.Spend.Propose {
 		verb = "Propose"
 	}
-	due := r.rowsThat(func(row payroll.Row) bool { return row.State.IsDue() })
-	question := fmt.Sprintf("%s%s%s %s from %s, of %s in all?", r.list(due, len(due)), r.summary(), verb, describe.Count(shown.Payments, "payment"), s.keys.AddressOf(r.payer), s.Money(shown.Total))
+	question := fmt.Sprintf("%s%s%s %s from %s, of %s in all?", r.digestOfDue(), r.summary(), verb, describe.Count(shown.Payments, "payment"), s.keys.AddressOf(r.payer), s.Money(shown.Total))
 	if !s.confirm(question) {
 		return shown, failure.Newf("the payroll was not confirmed. Nothing was paid.").Hinting("a script can add --yes")
 	}

@@ -102,12 +102,16 @@ func (r *payrollRun) send(plan payroll.Plan) error {
 	if len(r.whole) == 1 {
 		return r.sendWhole(plan.Parts[0])
 	}
-	for _, part := range plan.Parts {
+	advance, finish := r.s.Progress("Paying")
+	defer finish()
+	for i, part := range plan.Parts {
+		advance(uint64(i), uint64(len(plan.Parts)))
 		if err := r.s.outbox.SendPart(r.payer, part); err != nil {
 			return err
 		}
 		r.paid.add(part, r.payer.Region.ID)
 	}
+	finish()
 	return r.s.report(fields{"payments": r.paid.payments, "total": r.paid.total, "exports": r.paid.abroad}, "%s", r.paid.text(r.s))
 }
 

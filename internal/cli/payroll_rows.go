@@ -65,11 +65,27 @@ func (r *payrollRun) roomAbroad() []string {
 func (r *payrollRun) list(rows []payroll.Row, most int) *describe.Page {
 	var p describe.Page
 	for _, row := range rows[:min(len(rows), most)] {
-		p.Line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.Charter.Currency.Number(row.Amount), describe.OneLine(row.Memo), r.stateOf(row))
+		r.show(&p, row)
 	}
 	if len(rows) > most {
 		p.Line("  and %d more, up to line %d, which --preview shows", len(rows)-most, rows[len(rows)-1].Line)
 	}
+	return &p
+}
+
+func (r *payrollRun) show(p *describe.Page, row payroll.Row) {
+	p.Line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.Charter.Currency.Number(row.Amount), describe.OneLine(row.Memo), r.stateOf(row))
+}
+
+func (r *payrollRun) digestOfDue() *describe.Page {
+	var due []shownPayment
+	for at := range r.Rows {
+		if row := &r.Rows[at]; row.State.IsDue() {
+			due = append(due, shownPayment{row.To(), row.Amount, func(p *describe.Page) { r.show(p, *row) }})
+		}
+	}
+	var p describe.Page
+	digest(r.s, &p, due, "--preview shows all")
 	return &p
 }
 

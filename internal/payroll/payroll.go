@@ -49,6 +49,9 @@ type Row struct {
 	payment
 }
 
+// To returns the payee.
+func (r Row) To() charter.Address { return r.to }
+
 // A SimilarPayment was made or proposed, and may have been a row before its file was edited.
 type SimilarPayment struct {
 	Amount charter.Amount `json:"amount"`
@@ -96,6 +99,9 @@ func CheckName(run string) error {
 	}
 	return order.CheckText("name of the run", fold(run))
 }
+
+// FoldName returns a run's name as its orders spell it.
+func FoldName(run string) string { return fold(run) }
 
 // mostFaults is how many of a file's faulty rows are named.
 const mostFaults = 20

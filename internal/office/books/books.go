@@ -3,6 +3,7 @@ package books
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -119,14 +120,27 @@ func (b Books) Waiting(context.Context) ([]*order.Signed, error) {
 }
 
 func (b Books) Payees(ctx context.Context, accounts []charter.AccountID) ([]client.Payee, error) {
-	return askEach(ctx, b.office.Timeout, accounts, b.Asker.Payee)
+	if b.payer.AccountID == charter.Treasury {
+		pages, err := askEach(ctx, b.office.Timeout, pagesAtOnce, slices.Collect(slices.Chunk(accounts, client.MaxPage)), b.Asker.Payees)
+		// A node of the last release has no such route, and a key that only reads the treasury may not use it.
+		if payees := slices.Concat(pages...); len(payees) == len(accounts) || err != nil && client.CodeOf(err) != client.CodeForbidden {
+			return payees, err
+		}
+	}
+	return askEach(ctx, b.office.Timeout, payeesAtOnce, accounts, b.Asker.Payee)
 }
 
+// So many questions are in flight at once.
+const (
+	pagesAtOnce  = 4
+	payeesAtOnce = 16
+)
+
 // askEach leaves an answer zero if it is not found.
-func askEach[Key, Answer any](ctx context.Context, timeout time.Duration, keys []Key, ask func(context.Context, Key) (Answer, error)) ([]Answer, error) {
+func askEach[Key, Answer any](ctx context.Context, timeout time.Duration, atOnce int, keys []Key, ask func(context.Context, Key) (Answer, error)) ([]Answer, error) {
 	answers := make([]Answer, len(keys))
 	asking, ctx := errgroup.WithContext(ctx)
-	asking.SetLimit(16)
+	asking.SetLimit(atOnce)
 	for i, key := range keys {
 		asking.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)

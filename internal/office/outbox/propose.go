@@ -162,7 +162,10 @@ func repeats(o order.Order, draft *order.Signed) bool {
 
 // Propose makes a proposal of each of a payroll's orders, so that each is approved or declined whole.
 func (b *Outbox) Propose(by *keyring.Actor, title string, bodies []order.Body) (total charter.Amount, _ error) {
+	advance, finish := b.Progress("Proposing")
+	defer finish()
 	for i, body := range bodies {
+		advance(uint64(i), uint64(len(bodies)))
 		proposal := order.Propose{Title: strings.ToValidUTF8(fmt.Sprintf("%.30s", describe.OneLine(title)), "")}
 		if len(bodies) > 1 {
 			proposal.Title += fmt.Sprintf(" (%d of %d)", i+1, len(bodies))
