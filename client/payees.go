@@ -8,7 +8,7 @@ import (
 
 // A PayeeList names accounts of the region that is asked.
 type PayeeList struct {
-	Accounts []charter.AccountID `json:"accounts" maxItems:"1000" doc:"Their numbers, as in the middle of an address"`
+	Accounts []charter.AccountID `json:"accounts,omitempty" maxItems:"1000" doc:"Their numbers, as in the middle of an address"`
 }
 
 // Payees is [Client.Payee] for a treasurer or a registrar, and for up to [MaxPage] accounts. It gives no addresses.

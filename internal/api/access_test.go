@@ -57,7 +57,7 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		if strings.Contains(route, "/v1/registry") {
 			owner = r.officers.Registrars[0]
 		}
-		approves := strings.Contains(route, "/v1/proposals") || route == "GET /v1/notes" || route == "POST /v1/rolls"
+		approves := strings.Contains(route, "/v1/proposals") || route == "GET /v1/notes" || route == "POST /v1/rolls" || route == "POST /v1/payees"
 		if approves || route == "POST /v1/payrolls" {
 			owner, other = r.officers.Treasurer, owner
 		}
