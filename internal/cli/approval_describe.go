@@ -81,4 +81,3 @@ func proposedPayments(s *session, region *charter.Region, proposal client.Propos
 	}
 	return payments, nil
 }
-
