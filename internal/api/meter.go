@@ -51,6 +51,7 @@ func newMeter(s *Server) *meter {
 	m.registry.MustRegister(m.latency, answers, statusCollector{s},
 		collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(collectorTime)),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(s.node.Timing().Collectors...)
 	return m
 }
 
@@ -124,5 +125,5 @@ func p99(then, now *dto.Histogram) (bound float64) {
 	return bound
 }
 
-// collectorTime selects the processor time that garbage collection has taken.
-var collectorTime = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/cpu/classes/gc/total:`)}
+// collectorTime selects the processor time that garbage collection has taken, and goroutines' waits for a thread.
+var collectorTime = collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile(`^/(cpu/classes/gc/total|sched/latencies):`)}

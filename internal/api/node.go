@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/sys/timing"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -103,6 +104,7 @@ type monitor interface {
 	Status() node.Status
 	Consensus() consensus.Status
 	Counts() node.Counts
+	Timing() *timing.Meter
 	Copying() *repair.Progress
 	FenceStatus() *client.Fence
 	Clock() charter.Time

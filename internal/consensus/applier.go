@@ -23,6 +23,7 @@ type Job struct {
 	end     appliedState // but for its stamp
 	stamp   *clock.Stamp // the newest among the entries, if any has one
 	flush   bool
+	bulk    bool // it has a bulk entry
 	// relabel, if set, is the whole job: the cluster ID that the Machine's applied state is to name.
 	relabel ClusterID
 }

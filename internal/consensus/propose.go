@@ -58,12 +58,13 @@ type proposal struct {
 func (p proposal) cost() int { return len(p.data) + proposalOverheadBytes }
 
 type batch struct {
-	number    uint64
-	data      []byte
-	proposals []proposal
-	sentAt    int64
-	resendAt  int64
-	copies    int // sent so far. Each enters the log at most once.
+	number     uint64
+	data       []byte
+	proposals  []proposal
+	sentAt     int64
+	resendAt   int64
+	copies     int   // sent so far. Each enters the log at most once.
+	stageBegan int64 // by the steady clock
 }
 
 // An outbox holds one lane's unanswered proposals.
@@ -114,7 +115,7 @@ func (c *Core) sendProposals() {
 				n, size = n+1, size+len(box.waiting[n].data)
 			}
 			box.number++
-			b := &batch{number: box.number, proposals: box.waiting[:n:n], sentAt: c.now}
+			b := &batch{number: box.number, proposals: box.waiting[:n:n], sentAt: c.now, stageBegan: c.config.Steady()}
 			b.data = encodeBatch(batchID{c.self.boot, b.number}, b.proposals, size)
 			box.waiting, box.sent = box.waiting[n:], append(box.sent, b)
 		}
@@ -168,9 +169,13 @@ func (c *Core) tickProposals() {
 	}
 }
 
+func (o *outbox) find(number uint64) (place int, found bool) {
+	return slices.BinarySearchFunc(o.sent, number, func(b *batch, n uint64) int { return cmp.Compare(b.number, n) })
+}
+
 // take removes a batch and returns it, or nil if it was answered.
 func (o *outbox) take(number uint64) *batch {
-	i, found := slices.BinarySearchFunc(o.sent, number, func(b *batch, n uint64) int { return cmp.Compare(b.number, n) })
+	i, found := o.find(number)
 	if !found {
 		return nil
 	}

@@ -6,10 +6,14 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
+	"kestrelsound.coop/islandline/internal/sys/timing"
 )
 
 // HasMembers reports whether the node has lately served any.
 func (n *Node) HasMembers() bool { return n.runner.Demand() != flow.Idle }
+
+// Timing returns what measures where the node's time goes.
+func (n *Node) Timing() *timing.Meter { return n.timing }
 
 // processor tells consensus how members fare, so that the background makes way as soon as they queue.
 func (n *Node) processor() consensus.Processor {

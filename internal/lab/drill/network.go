@@ -96,6 +96,7 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 	for _, node := range d.Net.Nodes() {
 		node.Binary = d.Old
 	}
+	d.profiler.metered = d.profiler.metered || d.Where != ""
 	fsync, err := measure.Fsync(d.work)
 	if err := errors.Join(err, d.pin(), d.profiler.prepare(d.Profile, d.Net.Nodes())); err != nil {
 		return err

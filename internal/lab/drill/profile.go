@@ -169,7 +169,7 @@ func (m monitor) save(file, path string) error {
 	return os.WriteFile(file, content, 0o644)
 }
 
-// metrics returns those that have no labels.
+// metrics returns each series by its name and labels, as they are written.
 func (m monitor) metrics() (map[string]float64, error) {
 	text, err := m.get("/metrics")
 	values := map[string]float64{}

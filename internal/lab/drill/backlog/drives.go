@@ -19,6 +19,8 @@ const damageChance = 0.01
 type Drive struct {
 	Dir   string
 	Bytes int
+	// ControlBytes of those are unloaded first.
+	ControlBytes int
 }
 
 // A parcel says what to cut and seal.
@@ -137,6 +139,9 @@ func (b *Backlog) write(drive *Drive, name string, parcels []parcel, random *ran
 	for _, p := range parcels {
 		frames[p.kind] = append(frames[p.kind], p.frame)
 		drive.Bytes += len(p.frame)
+		if p.kind == certificate.Controls {
+			drive.ControlBytes += len(p.frame)
+		}
 	}
 	drive.Dir = filepath.Join(b.plan.Dir, name)
 	dir := filepath.Join(drive.Dir, "islandline", b.plan.Network.Charter.Network.String()[:8], fmt.Sprintf("to-%03d", b.plan.Destination))

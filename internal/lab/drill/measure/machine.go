@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	sampleEvery = 250 * time.Millisecond
+	// SampleEvery is how often a Watch reads each process.
+	SampleEvery = 250 * time.Millisecond
 	// restPerProcess keeps the sampling of a thousand to about a twentieth of a core.
 	restPerProcess = 2 * time.Millisecond
 )
@@ -30,7 +31,7 @@ type Watch struct {
 
 	mu      sync.Mutex
 	samples []sample
-	seen    map[int]float64 // processor seconds of each pid, when last sampled
+	seen    map[int]Use // of each pid, when last sampled
 }
 
 type sample struct {
@@ -42,19 +43,20 @@ type sample struct {
 
 // A Use is what one process took of the machine.
 type Use struct {
-	CoreSeconds float64
+	// KernelSeconds are among its CoreSeconds.
+	CoreSeconds, KernelSeconds float64
 	// PeakRSS is the most memory that it had held by then, in bytes.
 	PeakRSS uint64
 }
 
 // NewWatch starts watching. Each function returns the ids of processes that are counted as one.
 func NewWatch(pids ...func() []int) *Watch {
-	w := &Watch{pids: pids, stop: make(chan struct{}), seen: map[int]float64{}}
+	w := &Watch{pids: pids, stop: make(chan struct{}), seen: map[int]Use{}}
 	go func() {
 		for {
 			w.sample()
 			select {
-			case <-time.After(max(sampleEvery, time.Duration(len(pids))*restPerProcess)):
+			case <-time.After(max(SampleEvery, time.Duration(len(pids))*restPerProcess)):
 			case <-w.stop:
 				return
 			}
@@ -90,9 +92,11 @@ func (w *Watch) addUse(use *Use, pid int) {
 	stat, err1 := process.Stat()
 	status, err2 := process.NewStatus()
 	if errors.Join(err1, err2) == nil {
-		use.CoreSeconds += stat.CPUTime() - w.seen[pid]
+		now := Use{CoreSeconds: stat.CPUTime(), KernelSeconds: procfs.ProcStat{STime: stat.STime}.CPUTime()}
+		use.CoreSeconds += now.CoreSeconds - w.seen[pid].CoreSeconds
+		use.KernelSeconds += now.KernelSeconds - w.seen[pid].KernelSeconds
 		use.PeakRSS = max(use.PeakRSS, status.VmHWM)
-		w.seen[pid] = stat.CPUTime()
+		w.seen[pid] = now
 	}
 }
 
@@ -126,11 +130,20 @@ func (w *Watch) Withheld(from, until record.Time) float64 {
 
 // Cores returns how many cores each process kept busy between two times.
 func (w *Watch) Cores(from, until record.Time) []float64 {
+	return w.rates(from, until, func(u Use) float64 { return u.CoreSeconds })
+}
+
+// KernelCores returns how many of those were in the kernel.
+func (w *Watch) KernelCores(from, until record.Time) []float64 {
+	return w.rates(from, until, func(u Use) float64 { return u.KernelSeconds })
+}
+
+func (w *Watch) rates(from, until record.Time, seconds func(Use) float64) []float64 {
 	first, last := w.around(from, until)
 	cores := make([]float64, len(w.pids))
 	for i := range cores {
 		if last.at > first.at {
-			cores[i] = (last.uses[i].CoreSeconds - first.uses[i].CoreSeconds) / last.at.Sub(first.at).Seconds()
+			cores[i] = (seconds(last.uses[i]) - seconds(first.uses[i])) / last.at.Sub(first.at).Seconds()
 		}
 	}
 	return cores
