@@ -1,0 +1,100 @@
+# Where the time goes
+
+**The question for a whole 32-core machine:** a full-size flood with phones takes 84 to 90 s on nodes that are a third idle. What do imports wait for, and what do the slowest payments?
+
+`drill flood --phones --lines 0 --where FILE` writes the tables below, from each node's `/metrics`. All runs are of 30 million certificates and 4,000 payments a second, on five nodes of two cores.
+
+## How to read them
+
+- **The limit.** Imports can have the cores that members leave, which are measured in the last second before the flood. The least time is the imports' processor time over those cores.
+  It is given at what an import cost in the run, and at 270 ns. That floor is a model's estimate from a trial: 46 ns of SHA-256, 20 to post, 20 to open a parcel, 42 to copy to disks and peers, 45 for tills, and the rest in small parts.
+  Disk and network are far from their limits: a node writes about 100 bytes for each import.
+  A cost is all that the nodes used beyond their members' share, so it includes what the host withheld from a running thread, and what members' work loses to a full core's other thread.
+- **Phases.** A node has a phase when it answers a confirmed read after it. Of five nodes, 90% is the last. Both drives are unloaded side by side, and each row counts from the row above.
+- **The leader's bulk** is sampled at each tick: it has none queued, or that waits for the pace, for earlier entries to be applied, or for a pressed node.
+- **A payment.** The first three rows are of the same payments. The others are each stage's own median and p99, so they do not add up.
+
+## Before: 9bd19451, with phones
+
+A 32-core AMD EPYC virtual machine, whose **host withheld 304 core-seconds**. So this run was slower than [the published ones](published-figures.md#the-runs-of-fac72900), and one stall of the host made its worst window 1,304 ms. It kept every promise.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 117.0 | 1.26 | 2569 | 60.9 | 6.4 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 4.70 | 4.70 | 2 | 505 | 0 | 3 / 83 / 5 / 8 |
+| second drive | 94.88 | 94.91 | 4 | 2348 | 23850862 | 4 / 41 / 11 / 45 |
+| first drive | 115.36 | 115.36 | 4 | 693 | 5718081 | 1 / 54 / 11 / 35 |
+| spares | 116.20 | 116.21 | 1 | 23 | 130752 | 33 / 33 / 0 / 33 |
+| outcomes | 116.99 | 117.02 | 2 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 53 | 20 | 27 | 17 | 13 | 5 | 16 | 5 | 4 |
+| 2 | 49 | 18 | 33 | 17 | 13 | 5 | 10 | 2 | 3 |
+| 3 | 49 | 18 | 32 | 17 | 13 | 5 | 11 | 3 | 3 |
+| 4 | 50 | 18 | 32 | 17 | 13 | 5 | 12 | 3 | 3 |
+| 5, leader | 53 | 20 | 27 | 18 | 12 | 5 | 13 | 4 | 4 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 56.4 | 912.8 |
+| Of that: dial, handshake and scan | 15.5 | 27.1 |
+| Tap to receipt | 40.9 | 885.7 |
+| At the node: from the order to its answer | 34.9 | 655.7 |
+| Of that: proposed until committed | 20.2 | 81.8 |
+| Committed until applied | 1.1 | 14.4 |
+| Applied until seconded | 1.5 | 24.9 |
+| One write of the log | 1.5 | 19.9 |
+| Applying one bulk entry | 4.3 | 12.3 |
+| A goroutine's wait for a thread | 0.0 | 10.2 |
+
+- **There is no tail of nodes.** The last has each phase within 30 ms of the third, and it is a different one each time. They apply one log, and the leader's window waits for a majority.
+- **Nodes compute for half of their cores' time, and send for a sixth.** In profiles of a shorter run, calls on sockets took 23% of the processor time, and calls on files 4%.
+- **The rest is waiting for the pacer,** which yields for over two fifths of the time. It yields mostly because members wait, while the cores are seldom full.
+- **Members wait for a thread, and not for a core.** A crowded node has two threads for Go. In an execution trace, a quarter of a thread's time went in system calls on files, which keep it.
+  The goroutines of consensus then queue behind the phones' for 10 to 13 ms at p99, at each of a round's steps. Orders that miss their round wait 20 ms more.
+
+On a quieter machine (7 core-seconds withheld), in a flood of 32 days whose pace was changed every three seconds, the slowest 1% took 150 ms: 87 to scan and 62 to pay.
+Their order's p99 was 59 ms to commit, 12 to be applied and 17 to be seconded.
+
+## Before: 9bd19451, pooled
+
+The same machine, a few minutes later, with 10 core-seconds withheld. This run was profiled, and not checked.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 30.2 | 1.55 | 932 | 18.0 | 5.2 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 3.21 | 3.21 | 1 | 453 | 0 | 2 / 92 / 6 / 0 |
+| second drive | 24.21 | 24.21 | 3 | 2371 | 23949262 | 1 / 14 / 72 / 12 |
+| first drive | 29.24 | 29.24 | 4 | 720 | 5629313 | 15 / 15 / 61 / 9 |
+| spares | 29.55 | 29.55 | 4 | 26 | 121780 | 67 / 0 / 33 / 0 |
+| outcomes | 30.23 | 30.23 | 1 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 52 | 16 | 32 | 29 | 44 | 7 | 0 | 1 | 1 |
+| 2, leader | 57 | 19 | 24 | 34 | 50 | 10 | 0 | 2 | 2 |
+| 3 | 51 | 16 | 33 | 30 | 45 | 7 | 0 | 1 | 1 |
+| 4 | 50 | 16 | 34 | 29 | 45 | 7 | 0 | 0 | 1 |
+| 5 | 52 | 14 | 34 | 29 | 43 | 7 | 0 | 0 | 1 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 16.4 | 79.5 |
+| Of that: dial, handshake and scan | 0.2 | 5.8 |
+| Tap to receipt | 16.3 | 73.7 |
+| At the node: from the order to its answer | 15.5 | 47.9 |
+| Of that: proposed until committed | 9.9 | 28.7 |
+| Committed until applied | 0.9 | 11.7 |
+| Applied until seconded | 0.6 | 7.8 |
+| One write of the log | 1.9 | 8.5 |
+| Applying one bulk entry | 3.5 | 11.9 |
+| A goroutine's wait for a thread | 0.0 | 8.6 |
+
+Here the pacer hardly matters. Bulk waits behind the window of two entries, while the applier is idle half of the time.
