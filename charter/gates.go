@@ -21,6 +21,9 @@ const (
 	// GateProposalsWait leaves a proposal undecided if the treasury cannot afford its approval.
 	GateProposalsWait = Level4
 
+	// GateMandates lets a member give a mandate, and its payee collect under it.
+	GateMandates = Level4
+
 	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
 	GateStoredMeaning = Level4
 

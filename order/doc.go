@@ -34,7 +34,7 @@
 //     id.
 //   - An order's digest is the first 16 bytes of the SHA-256 of its content, with the generation
 //     and `seen` left out.
-//   - From level 4, kinds 9, 10, 12 and 40, and a freeze, may have a `seen`, which must not be all
+//   - From level 4, kinds 9, 10, 12, 18 and 40, and a freeze, may have a `seen`, which must not be all
 //     zeros. See "Late orders" in docs/api.md.
 //
 // testdata/vectors.json holds orders that must be accepted, and others that must be refused.
@@ -67,6 +67,11 @@
 //   - 15, confine_key: `key:[32]`, signed by that key. From level 3. See "Daily limits" in docs/api.md.
 //   - 16, refund, dated: as refund, and then `received:time`, which must not be 0. It is refused
 //     unless that is the time of the line. From level 3.
+//   - 18, give_mandate: `payee:u32 name:text cap:amount every:u8`. A name has 1 to 40 bytes. `every` is 1 to 5: a day, a
+//     week, a month, a quarter or a year. From level 4, as are the next two. See "Mandates" in docs/api.md.
+//   - 19, end_mandate: `payee:u32 name:text`.
+//   - 20, collect: `name:text every:u8 period:u32 list(payer:u32 amount)`. Periods follow the calendar in UTC, with weeks
+//     from Monday, and period 0 holds 1 January 1970.
 //
 // These open and look after accounts:
 //

@@ -49,6 +49,9 @@ var (
 		order.Note{Errand: order.Inheritance, Account: 4, Text: "Ona", Draft: []byte{1, 2}},
 		order.PayRun{Run: "may", Follows: 2, Rows: []order.RunRow{{To: payment.To, Before: 3, Amount: 4, Memo: "wages"}}},
 		order.ConfineKey{Key: alice.Key()},
+		order.GiveMandate{Payee: 4, Name: "rent", Cap: 900, Every: order.Month},
+		order.EndMandate{Payee: 4, Name: "rent"},
+		order.Collect{Name: "rent", Period: order.Period{Every: order.Month, Number: 684}, Rows: []order.Charge{{From: 5, Amount: 800}}},
 	}
 )
 

@@ -10,7 +10,7 @@ func Protects(body Body) bool {
 		return body.Daily != 0
 	case GrantLimit:
 		return body.Daily != 0
-	case Standing:
+	case Standing, GiveMandate:
 		return true
 	case Note:
 		return body.Withdraws()
@@ -18,11 +18,11 @@ func Protects(body Body) bool {
 	return OnlyProtects(body)
 }
 
-// OnlyProtects reports whether an order that [Protects] cannot be the raising of a limit
-// or an allowance. Such a one may be signed afresh if a restore has forgotten it.
+// OnlyProtects reports whether an order that [Protects] cannot be the raising of a limit,
+// an allowance or a mandate. Such a one may be signed afresh if a restore has forgotten it.
 func OnlyProtects(body Body) bool {
 	switch body := body.(type) {
-	case RevokeKey, Recover, Withdraw, EndStanding, Close:
+	case RevokeKey, Recover, Withdraw, EndStanding, EndMandate, Close:
 		return true
 	case Freeze:
 		return body.Frozen

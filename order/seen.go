@@ -9,10 +9,10 @@ import (
 )
 
 // A Setting is something about an account that each order overwrites: its daily limit, its standing allowance
-// in one region, or its freeze. An order that arrives late would undo a newer one. So it may name
+// in one region, its mandates, or its freeze. An order that arrives late would undo a newer one. So it may name
 // the setting as its signer saw it, and is refused if that has changed: a compare-and-set.
 type Setting struct {
-	Kind    Kind // KindSetLimit, KindStanding or KindFreeze
+	Kind    Kind // KindSetLimit, KindStanding, KindGiveMandate or KindFreeze
 	Account charter.AccountID
 	Region  charter.RegionID // of an allowance
 }
@@ -30,6 +30,8 @@ func (o *Order) Setting() (Setting, bool) {
 		return Setting{KindStanding, o.Account, body.Region}, true
 	case SendHome: // A recall ends the allowance too.
 		return Setting{KindStanding, o.Account, body.Region}, body.Region != o.Region
+	case GiveMandate, EndMandate:
+		return Setting{Kind: KindGiveMandate, Account: o.Account}, true
 	case Freeze:
 		return Setting{Kind: KindFreeze, Account: body.Account}, true
 	}
@@ -37,10 +39,10 @@ func (o *Order) Setting() (Setting, bool) {
 }
 
 // MayName reports whether the order may have a [Seen]. A thaw may not, since it names its freeze
-// by [Freeze.Replaces]. Nor may a recall, which like a revocation is better late than never.
+// by [Freeze.Replaces]. Nor may a recall or the end of a mandate, which like a revocation are better late than never.
 func (o *Order) MayName() bool {
 	switch body := o.Body.(type) {
-	case SetLimit, GrantLimit, Standing, EndStanding:
+	case SetLimit, GrantLimit, Standing, EndStanding, GiveMandate:
 		return true
 	case Freeze:
 		return body.Frozen
@@ -116,7 +118,7 @@ func (o *Order) readTerms(r *wire.Reader, named bool) {
 
 func (o *Order) checkSeen() error {
 	if !o.Seen.IsZero() && !o.MayName() {
-		return fmt.Errorf("%w: only an order about a limit or an allowance, or a freeze, names what its signer saw", ErrMalformed)
+		return fmt.Errorf("%w: only an order about a limit or an allowance, a mandate or a freeze, names what its signer saw", ErrMalformed)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type Posting struct {
 	// caused it is the treasury, under which officers' orders are kept.
 	Counterparty charter.Address
 	// Order is the id of the order behind the line: the payer's, at both ends of
-	// a local payment. It is zero if the cause came from another region.
+	// a local payment, and the payee's of a collection. It is zero if the cause came from another region.
 	Order order.ID
 	// Index is the export's, if the counterparty is in another region. For a
 	// local RefundSent it is the Seq of the payment refunded, and for a purse's
@@ -68,6 +68,7 @@ const (
 	MovedIn // the holder's own money: a purse's load, a top-up, or a purse come home
 	LimitSet
 	Inspected // a registrar asked for its history
+	Collected // by a local payee, under a mandate
 )
 
 var postingKinds = [...]string{
@@ -75,6 +76,7 @@ var postingKinds = [...]string{
 	Returned: "returned", RefundSent: "refund_sent", RefundReceived: "refund_received", Corrected: "corrected",
 	KeyAdded: "key_added", KeyRevoked: "key_revoked", Recovered: "recovered",
 	Frozen: "frozen", Thawed: "thawed", Closed: "closed", MovedIn: "moved_in", LimitSet: "limit_set", Inspected: "inspected",
+	Collected: "collected",
 }
 
 // String returns the kind's stable name.

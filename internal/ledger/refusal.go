@@ -52,6 +52,11 @@ const (
 	AlreadyMember
 	NeedsLimit
 	NeedsTime
+	NoMandate
+	OverMandate
+	AlreadyCollected
+	WrongPeriod
+	TooManyMandates
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -100,6 +105,11 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyMember:      {"already_member", "one of those keys has opened an account of that name already; run the command again for the others"},
 	NeedsLimit:         {"needs_limit", "that key may pay only while the account has a daily limit"},
 	NeedsTime:          {"needs_time", "a refund must give the time of its line, since a rollback gives a line's number to another payment"},
+	NoMandate:          {"no_mandate", "there is no such mandate, or it has ended"},
+	OverMandate:        {"over_mandate", "that is more than the mandate allows"},
+	AlreadyCollected:   {"already_collected", "that period has been collected"},
+	WrongPeriod:        {"wrong_period", "that is not the mandate's present period"},
+	TooManyMandates:    {"too_many_mandates", "an account keeps 32 mandates, and one that has ended counts until the last period that it collected is over"},
 }
 
 // Refusals lists every refusal.
