@@ -22,7 +22,7 @@ type gloss struct {
 // plainGloss is what a posting alone tells.
 func plainGloss(currency charter.Currency, here charter.RegionID, p *ledger.Posting) (g gloss) {
 	switch p.Kind {
-	case ledger.Paid, ledger.Received, ledger.Imported:
+	case ledger.Paid, ledger.Collected, ledger.Received, ledger.Imported:
 		g.Purpose = client.PurposePayment
 	case ledger.RefundSent:
 		g.Purpose, g.refunds = client.PurposeRefund, p.Index

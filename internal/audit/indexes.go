@@ -39,6 +39,7 @@ func (d *deep) checkIndexes() {
 	demand(d.refundsStand(), "refunds")
 	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
 	demand(d.runsStand(), "payrolls' runs")
+	demand(d.mandatesStand(), "mandates")
 	demand(d.casesStand(), "cases")
 	demand(d.salesStand(), "sales")
 	demand(d.ownPursesStand(), "payments between one member's purses")

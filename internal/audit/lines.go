@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -82,10 +83,14 @@ func explained(line ledger.Posting, m ledger.Meaning) ledger.Posting {
 
 // explainRows has each payment that an order's payees received count the later rows that are like it.
 func explainRows(lines []ledger.Posting) {
-	later := map[order.Share]uint64{}
+	type equalRow struct {
+		from, to charter.AccountID
+		amount   charter.Amount
+	}
+	later := map[equalRow]uint64{}
 	for i := range slices.Backward(lines) {
 		if line := &lines[i]; line.Kind == ledger.Received {
-			row := order.Share{To: line.Account, Amount: line.Amount}
+			row := equalRow{line.Counterparty.Account, line.Account, line.Amount}
 			line.Explain(ledger.Meaning{Later: later[row]})
 			later[row]++
 		}
@@ -94,7 +99,7 @@ func explainRows(lines []ledger.Posting) {
 
 // checkExplained holds that every line which can has kept its meaning, once one has or an order was decided at level 4.
 func (d *deep) checkExplained(p *ledger.Posting) {
-	can := ledger.Paid <= p.Kind && p.Kind <= ledger.RefundReceived || p.Kind == ledger.MovedIn
+	can := ledger.Paid <= p.Kind && p.Kind <= ledger.RefundReceived || p.Kind == ledger.MovedIn || p.Kind == ledger.Collected
 	if d.explaining && can && !p.Explained {
 		d.find(UnorderedEntry, "%s has lost its meaning", describe(p))
 	}

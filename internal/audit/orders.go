@@ -81,6 +81,8 @@ func (d *deep) strangers(signed *order.Signed, receipt ledger.Receipt) int {
 		return lines
 	}
 	switch body := signed.Body.(type) {
+	case order.Collect:
+		return max(lines-2*int(receipt.Number), 0)
 	case order.PayRun:
 		return max(lines-d.linesOf(body), 0)
 	case order.Pay, order.Refund, order.LoadPurse, order.SendHome:
@@ -162,6 +164,12 @@ func (d *deep) rule(r *ruling, signers []charter.Key) {
 		d.sendHome(r, body)
 	case order.Standing:
 		d.beginAllowance(r, body)
+	case order.GiveMandate:
+		d.giveMandate(r, body, signers)
+	case order.EndMandate:
+		d.endMandate(r, body)
+	case order.Collect:
+		d.collect(r, body)
 	case order.EndStanding:
 		d.forbid(r, d.allowances[allowanceKey{r.Account, body.Region}] == nil, "there was no such allowance")
 		delete(d.allowances, allowanceKey{r.Account, body.Region})

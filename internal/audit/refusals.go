@@ -22,6 +22,9 @@ func (d *deep) checkRefusal(r *ruling) {
 // deserves knows the reasons that stop a member's money. It does not know those that turn on when
 // cargo or an amendment came, which the history does not say, nor the rest of the officers'.
 func (d *deep) deserves(r *ruling) (deserved, known bool) {
+	if kind := r.Body.Kind(); (kind == order.KindCollect || kind == order.KindEndMandate) && r.receipt.Refusal != ledger.Expired {
+		return d.deservesForMandate(r)
+	}
 	switch r.receipt.Refusal {
 	case ledger.Expired:
 		passed := d.hasExpired(r)
@@ -46,7 +49,7 @@ func (d *deep) deserves(r *ruling) (deserved, known bool) {
 		return r.by.frozen, r.by.frozen || r.by.purse == nil
 	case ledger.UnknownPayee:
 		payees := d.payees(r.Body)
-		unknown := slices.Contains(payees, nil)
+		unknown := slices.Contains(payees, nil) || r.Body.Kind() == order.KindGiveMandate && payees[0] == r.by
 		return unknown, unknown || !slices.ContainsFunc(payees, func(a *account) bool { return a.purse != nil }) // Cargo opens a purse.
 	case ledger.PayeeClosed:
 		return slices.ContainsFunc(d.payees(r.Body), func(a *account) bool { return a != nil && a.closed }), true
@@ -90,6 +93,8 @@ func (d *deep) payees(body order.Body) (payees []*account) {
 		if body.To.Region == d.report.Region {
 			payees = append(payees, d.account(body.To.Account))
 		}
+	case order.GiveMandate:
+		payees = append(payees, d.account(body.Payee))
 	case order.PayMany:
 		for _, share := range body.Shares {
 			payees = append(payees, d.account(share.To))

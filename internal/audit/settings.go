@@ -48,7 +48,7 @@ func (d *deep) checkNotLate(r *ruling) {
 func (d *deep) noteSettings(r *ruling) {
 	switch refusal := r.receipt.Refusal; {
 	case !d.past4:
-	case r.Outdates() && (refusal == ledger.Accepted || refusal == ledger.NoStanding || refusal == ledger.NoPurse):
+	case r.Outdates() && (refusal == ledger.Accepted || refusal == ledger.NoStanding || refusal == ledger.NoPurse || refusal == ledger.NoMandate):
 		d.settings.seen[d.settingOf(r)] = r.SeenAfter(r.receipt.Time)
 	case refusal == ledger.UnknownKey:
 		if revoke, is := r.Body.(order.RevokeKey); is {

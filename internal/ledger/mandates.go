@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -48,32 +50,76 @@ import (
 // than one which it has forgotten, or one of a mandate that made room before it was first given, is AlreadyCollected too.
 // Only a clock that has gone back can bring that about.
 
-const (
-	// MaxMandates is several times a household's rent, dues, water, power and school.
-	MaxMandates = 32
-	// KeptCollections is a year of months.
-	KeptCollections = 12
-)
-
-// A Mandate is one that is live, or has ended and not yet made room.
-type Mandate struct {
-	Payer, Payee charter.AccountID
-	Name         string
-	Cap          charter.Amount
-	Every        order.Interval
-	Given        charter.Time
-	Ended        bool           // by an order, or with its key
-	Total        charter.Amount // all that it has collected
-	Taken        []Collection   // the latest, in the order of taking
+func (l *Ledger) giveMandate(signed *order.Signed, give order.GiveMandate) Refusal {
+	payer := l.accounts.get(signed.Account)
+	if refusal := l.mayGiveMandate(payer, give.Payee); refusal != Accepted {
+		return refusal
+	}
+	m, known := l.view.mandate(payer.ID, give.Payee, give.Name)
+	if !known {
+		var room bool
+		if m, room = l.newMandate(payer.ID, give); !room {
+			return TooManyMandates
+		}
+	}
+	signers := signed.Keys()
+	m.giver = signers[slices.IndexFunc(signers, payer.manages)]
+	m.Cap, m.Every, m.Given, m.Ended = give.Cap, give.Every, l.now, false
+	l.putMandate(&m)
+	return Accepted
 }
 
-// A Collection is one period's.
-type Collection struct {
-	Period order.Period
-	Amount charter.Amount
-	Time   charter.Time
-	Order  order.ID // the payee's
+func (l *Ledger) mayGiveMandate(payer *Account, payee charter.AccountID) Refusal {
+	switch {
+	case payer.ID == charter.Treasury:
+		return NotForTreasury // One treasurer could get round the second's approval.
+	case payer.Visitor():
+		return NotForVisitors
+	case payer.Frozen:
+		return AccountFrozen
+	case payer.Closed:
+		return AccountClosed
+	case payee == payer.ID:
+		return UnknownPayee
+	}
+	if refusal := l.mayBePaid(payee); refusal != Accepted {
+		return refusal
+	}
+	if l.accounts.get(payee).Visitor() {
+		return NotForVisitors
+	}
+	return Accepted
 }
 
-// Mandates returns those that an account has given.
-func (v View) Mandates(payer charter.AccountID) []Mandate { return nil }
+// newMandate adds one to the payer's list, if there is room or it can make some.
+func (l *Ledger) newMandate(payer charter.AccountID, give order.GiveMandate) (m Mandate, room bool) {
+	given := l.view.mandateList(payer)
+	if len(given.names) == MaxMandates {
+		kept := l.view.Mandates(payer)
+		spare := slices.IndexFunc(kept, func(m Mandate) bool { return m.Ended && m.collectedUntil() <= l.now })
+		if spare < 0 {
+			return m, false
+		}
+		given.forgotten = max(given.forgotten, kept[spare].collectedUntil())
+		given.names = slices.Delete(given.names, spare, spare+1)
+		l.books.Delete(mandateTable, kept[spare].key())
+	}
+	given.names = append(given.names, mandateName{give.Payee, give.Name})
+	l.put(mandateListTable, key(uint64(payer)), &given)
+	return Mandate{Payer: payer, Payee: give.Payee, Name: give.Name, forgotten: given.forgotten}, true
+}
+
+func (l *Ledger) endMandate(payer charter.AccountID, end order.EndMandate) Refusal {
+	m, live := l.view.liveMandate(payer, end)
+	if !live {
+		return NoMandate
+	}
+	m.Ended = true
+	l.putMandate(&m)
+	return Accepted
+}
+
+func (v View) liveMandate(payer charter.AccountID, end order.EndMandate) (m Mandate, live bool) {
+	m, found := v.mandate(payer, end.Payee, end.Name)
+	return m, found && !m.Ended
+}

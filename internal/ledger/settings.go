@@ -56,7 +56,7 @@ func (l *Ledger) noteDecided(o *order.Order, refusal Refusal) {
 			l.putCount(lastOrderTable, barKey(order.KindInvite, charter.Treasury, body.Invitation), 1)
 		}
 	default:
-		if o.Outdates() && (refusal == Accepted || refusal == NoStanding || refusal == NoPurse) {
+		if o.Outdates() && (refusal == Accepted || refusal == NoStanding || refusal == NoPurse || refusal == NoMandate) {
 			setting, _ := o.Setting()
 			l.put(lastOrderTable, l.view.settingKey(setting), new(lastOrder(o.SeenAfter(l.now))))
 		}

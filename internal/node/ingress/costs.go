@@ -33,6 +33,10 @@ func (o *Orders) workOf(signed *order.Signed) int {
 		}
 	case order.PayRun:
 		work = len(body.Rows) * exportWork
+	case order.Collect:
+		work = len(body.Rows) * exportWork
+	case order.GiveMandate, order.EndMandate:
+		work = cancelWork
 	case order.AddKey, order.RevokeKey, order.ConfineKey, order.LoadPurse, order.SendHome, order.Standing, order.EndStanding, order.SetLimit:
 		work = exportWork
 	}

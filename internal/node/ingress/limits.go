@@ -109,7 +109,7 @@ func (o *Orders) shedIfFull(ctx context.Context, orders []*order.Signed, answers
 // canWaitForRoom is false for the orders that stop a thief, and those of officers and trustees.
 func canWaitForRoom(signed *order.Signed) bool {
 	switch signed.Body.(type) {
-	case order.RevokeKey, order.EndStanding:
+	case order.RevokeKey, order.EndStanding, order.EndMandate:
 		return false
 	case order.Enrol:
 		return true

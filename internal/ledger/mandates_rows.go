@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"iter"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/order"
+)
+
+const (
+	mandateTable     Table = 130 // payee, name, payer: a [Mandate]. So one file's rows lie together
+	mandateListTable Table = 131 // payer: a [mandateList]
+)
+
+const (
+	// MaxMandates is several times a household's rent, dues, water, power and school.
+	MaxMandates = 32
+	// KeptCollections is a year of months.
+	KeptCollections = 12
+)
+
+// A Mandate is one that is live, or has ended and not yet made room.
+type Mandate struct {
+	Payer, Payee charter.AccountID
+	Name         string
+	Cap          charter.Amount
+	Every        order.Interval
+	Given        charter.Time
+	Ended        bool           // by an order, or with its key
+	Total        charter.Amount // all that it has collected
+	Taken        []Collection   // the latest, in the order of taking
+	// Missed is the last row that the payer could not meet, unless one has been taken since. Why is Accepted if there is none.
+	Missed Collection
+	Why    Refusal
+
+	giver     charter.Key
+	forgotten charter.Time // a period that ends no later may have been collected
+}
+
+// A Collection is one period's.
+type Collection struct {
+	Period order.Period
+	Amount charter.Amount
+	Time   charter.Time
+	Order  order.ID // the payee's
+}
+
+func (m *Mandate) code(c *coder) {
+	number(c, &m.Payer, &m.Payee)
+	c.text(&m.Name)
+	number(c, &m.Cap, &m.Total)
+	number(c, &m.Every)
+	number(c, &m.Given, &m.forgotten)
+	c.flag(&m.Ended)
+	c.fixed(m.giver[:])
+	list(c, &m.Taken, func(taken *Collection) { taken.code(c) })
+	if c.more(m.Why != Accepted) {
+		number(c, &m.Why)
+		m.Missed.code(c)
+	}
+}
+
+func (t *Collection) code(c *coder) {
+	number(c, &t.Period.Every)
+	number(c, &t.Period.Number)
+	number(c, &t.Amount)
+	number(c, &t.Time)
+	c.fixed(t.Order[:])
+}
+
+// A mandateList names an account's mandates, oldest first.
+type mandateList struct {
+	names     []mandateName
+	forgotten charter.Time // the end of the latest period that was collected by one which has made room
+}
+
+type mandateName struct {
+	payee charter.AccountID
+	name  string
+}
+
+func (given *mandateList) code(c *coder) {
+	number(c, &given.forgotten)
+	list(c, &given.names, func(n *mandateName) {
+		number(c, &n.payee)
+		c.text(&n.name)
+	})
+}
+
+// mandatesKey ends a name with a zero, which no text has.
+func mandatesKey(payee charter.AccountID, name string) []byte {
+	return append(append(key(uint64(payee)), name...), 0)
+}
+
+func (m *Mandate) key() []byte { return appendKey(mandatesKey(m.Payee, m.Name), uint64(m.Payer)) }
+
+func (l *Ledger) putMandate(m *Mandate) { l.put(mandateTable, m.key(), m) }
+
+func (v View) mandateList(payer charter.AccountID) (given mandateList) {
+	v.get(mandateListTable, key(uint64(payer)), &given)
+	return given
+}
+
+func (v View) mandate(payer, payee charter.AccountID, name string) (Mandate, bool) {
+	m := Mandate{Payer: payer, Payee: payee, Name: name}
+	if !v.get(mandateTable, m.key(), &m) {
+		return Mandate{}, false
+	}
+	return v.followingItsKey(m), true
+}
+
+// followingItsKey spares a revocation any work: the mandate is found to have ended when it is next read. A revoked key never returns.
+func (v View) followingItsKey(m Mandate) Mandate {
+	if !m.Ended {
+		payer, _ := v.Account(m.Payer)
+		m.Ended = !payer.spends(m.giver)
+	}
+	return m
+}
+
+// Mandates returns those that an account has given, oldest first.
+func (v View) Mandates(payer charter.AccountID) (all []Mandate) {
+	for _, named := range v.mandateList(payer).names {
+		m, _ := v.mandate(payer, named.payee, named.name)
+		all = append(all, m)
+	}
+	return all
+}
+
+// MandatesTo yields a payee's mandates of one name, by payer, from some payer on.
+func (v View) MandatesTo(payee charter.AccountID, name string, from charter.AccountID) iter.Seq[Mandate] {
+	prefix := mandatesKey(payee, name)
+	return func(yield func(Mandate) bool) {
+		for m := range rows[Mandate](v, mandateTable, appendKey(mandatesKey(payee, name), uint64(from)), after(prefix)) {
+			if !yield(v.followingItsKey(m)) {
+				return
+			}
+		}
+	}
+}
+
+// MandateRows counts the rows of both tables, so that an audit can tell that none was added.
+func (v View) MandateRows() (rows int) {
+	for _, table := range []Table{mandateTable, mandateListTable} {
+		for range v.Scan(table, nil, nil) {
+			rows++
+		}
+	}
+	return rows
+}
