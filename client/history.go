@@ -19,12 +19,12 @@ type Line struct {
 	Seq          uint64         `json:"seq" doc:"1, 2, 3 and so on in commit order, the same on every node"`
 	History      string         `json:"history,omitempty" doc:"Names the history that seq counts in, once the region has been restored or restarted. Send it with any seq"`
 	Time         charter.Time   `json:"time"`
-	Kind         string         `json:"kind" enum:"issued,paid,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,limit_set,inspected,recovered,frozen,thawed,closed"`
+	Kind         string         `json:"kind" enum:"issued,paid,collected,received,exported,imported,moved_in,returned,refund_sent,refund_received,corrected,key_added,key_revoked,limit_set,inspected,recovered,frozen,thawed,closed"`
 	Amount       charter.Amount `json:"amount" doc:"Negative if it left the account, and zero for an event such as a new key"`
 	Balance      charter.Amount `json:"balance" doc:"After this line"`
 	Counterparty string         `json:"counterparty,omitempty"`
 	Name         string         `json:"name,omitempty" doc:"The counterparty's, if it is in this region and the money came from it"`
-	Order        order.ID       `json:"order,omitzero" required:"false" doc:"On both sides of a local payment, the payer's id"`
+	Order        order.ID       `json:"order,omitzero" required:"false" doc:"On both sides of a local payment, the payer's id. Of a collection, the payee's"`
 	Export       *ExportID      `json:"export,omitempty" doc:"The same at both ends of a payment between regions"`
 	Refunds      uint64         `json:"refunds,omitempty" doc:"On a refund that was sent, or has come back, the line that it refunds"`
 	Memo         string         `json:"memo,omitempty"`
@@ -35,6 +35,7 @@ type Line struct {
 const (
 	KindIssued         = "issued"
 	KindPaid           = "paid"
+	KindCollected      = "collected" // by a payee, under a mandate
 	KindReceived       = "received"
 	KindExported       = "exported"
 	KindImported       = "imported"

@@ -39,6 +39,8 @@ type Receipt struct {
 	Opened   string         `json:"opened,omitempty" doc:"The first of the accounts opened, whose numbers are consecutive"`
 	Replayed bool           `json:"replayed,omitempty" doc:"The order had been decided before"`
 
+	Collected uint16 `json:"collected,omitempty" doc:"How many rows a collect took. The answer to a batch leaves it out"`
+
 	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender showed no pass that may know the balance, so none is given. The account's own pass can read the whole receipt"`
 }
 
@@ -62,7 +64,7 @@ func (r Receipt) MarshalJSON() ([]byte, error) {
 // gives the receipt if it has one, and otherwise CodeBeforeRestore: an earlier attempt may have
 // been carried out and forgotten. See [Client.InGeneration].
 //
-// An order about a limit, an allowance or a freeze names what the region held when this Client first sent it: see [Client.Seen].
+// An order about a limit, an allowance or a freeze, or one that gives a mandate, names what the region held when this Client first sent it: see [Client.Seen].
 func (c *Client) Send(ctx context.Context, account charter.AccountID, id order.ID, body order.Body, cosigners ...*charter.Secret) (Receipt, error) {
 	if c.signer != nil {
 		cosigners = append([]*charter.Secret{c.signer.secret}, cosigners...)

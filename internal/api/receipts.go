@@ -147,6 +147,8 @@ func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt
 	}
 	if kind := signed.Body.Kind(); kind == order.KindOpen || kind == order.KindEnrol {
 		receipt.Opened = s.address(charter.AccountID(r.Number))
+	} else if kind == order.KindCollect {
+		receipt.Collected = uint16(r.Number)
 	}
 	destination, err := s.destination(signed)
 	if destination != signed.Region {

@@ -33,6 +33,7 @@ func (s *Server) addRoutes() {
 	s.addExportRoutes()
 	s.addProposalRoutes()
 	s.addPayrollRoutes()
+	s.addMandateRoutes()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

@@ -15,7 +15,7 @@ func (s *Server) addSubjectRoutes() {
 	serve(s, s.reading("/v1/registry/{address}", "registry", "Read, as a registrar, how an account stands, and the orders that a recovery or a thaw must replace"), s.getRegistry)
 	serve(s, s.reading("/v1/registry/invitations", "invitations", "List, as a registrar, the invitations and what each has opened"), s.getInvitations)
 	serve(s, s.reading("/v1/registry/members", "members", "List, as a registrar, the accounts that were opened here"), s.getMembers)
-	serve(s, s.reading("/v1/seen/{address}/{setting}", "seen", "Find the version that an order about a limit, an allowance or a freeze should name"), s.getSeen)
+	serve(s, s.reading("/v1/seen/{address}/{setting}", "seen", "Find the version that an order about a limit, an allowance, a mandate or a freeze should name"), s.getSeen)
 	serve(s, route{pattern: "GET /v1/caps/{source}", name: "lastCap", summary: "Find the order that a new cap must replace",
 		reads: true}, s.getLastCap)
 	serve(s, route{pattern: "GET /v1/reconciliation", name: "lastReconciliation", summary: "Find the order that a new reconciliation must follow",
@@ -41,12 +41,12 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 }
 
 // settings are named for the kinds of order that set them.
-var settings = map[string]order.Kind{"set_limit": order.KindSetLimit, "standing": order.KindStanding, "freeze": order.KindFreeze}
+var settings = map[string]order.Kind{"set_limit": order.KindSetLimit, "standing": order.KindStanding, "give_mandate": order.KindGiveMandate, "freeze": order.KindFreeze}
 
 // getSeen answers the account's own keys, and the registrars, who set limits and freezes unasked.
 func (s *Server) getSeen(ctx context.Context, in *struct {
 	AddressParam
-	Setting string           `path:"setting" enum:"set_limit,standing,freeze"`
+	Setting string           `path:"setting" enum:"set_limit,standing,give_mandate,freeze"`
 	Region  charter.RegionID `query:"region" doc:"For an allowance, the id of the region that holds it"`
 }) (out client.SettingVersion, err error) {
 	id, err := s.localAccount(in.Address)

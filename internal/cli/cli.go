@@ -64,6 +64,8 @@ type commands struct {
 	Refund    refundCommand    `cmd:"" group:"Members" help:"Return all or part of a payment received."`
 	Mistake   mistakeCommand   `cmd:"" group:"Members" help:"Ask for a mistaken payment back, or return one."`
 	Payroll   payrollCommand   `cmd:"" group:"Members" help:"Pay the rows of a spreadsheet, in any regions, each once."`
+	Mandate   mandateCommand   `cmd:"" group:"Members" help:"Let a payee collect rent, dues or fees from your account, or end that."`
+	Collect   collectCommand   `cmd:"" group:"Members" help:"Collect the rows of a spreadsheet under their mandates, each once in a period."`
 	Limit     limitCommand     `cmd:"" group:"Members" help:"Set the most that may leave your account in a day."`
 	Purse     purseCommand     `cmd:"" group:"Members" help:"Keep money in another region, to spend there during a split."`
 	Standing  standingCommand  `cmd:"" group:"Members" help:"Let another region top up your purse or its treasury."`

@@ -106,16 +106,15 @@ func (v View) mandate(payer, payee charter.AccountID, name string) (Mandate, boo
 	if !v.get(mandateTable, m.key(), &m) {
 		return Mandate{}, false
 	}
-	return v.followingItsKey(m), true
+	v.followKey(&m)
+	return m, true
 }
 
-// followingItsKey spares a revocation any work: the mandate is found to have ended when it is next read. A revoked key never returns.
-func (v View) followingItsKey(m Mandate) Mandate {
-	if !m.Ended {
-		payer, _ := v.Account(m.Payer)
-		m.Ended = !payer.spends(m.giver)
-	}
-	return m
+// followKey spares a revocation any work: the mandate is found to have ended whenever it is read. A revoked key never returns.
+func (v View) followKey(m *Mandate) (payer Account) {
+	payer, _ = v.Account(m.Payer)
+	m.Ended = m.Ended || !payer.spends(m.giver)
+	return payer
 }
 
 // Mandates returns those that an account has given, oldest first.
@@ -127,16 +126,28 @@ func (v View) Mandates(payer charter.AccountID) (all []Mandate) {
 	return all
 }
 
-// MandatesTo yields a payee's mandates of one name, by payer, from some payer on.
-func (v View) MandatesTo(payee charter.AccountID, name string, from charter.AccountID) iter.Seq[Mandate] {
-	prefix := mandatesKey(payee, name)
-	return func(yield func(Mandate) bool) {
-		for m := range rows[Mandate](v, mandateTable, appendKey(mandatesKey(payee, name), uint64(from)), after(prefix)) {
-			if !yield(v.followingItsKey(m)) {
+// MandatesTo yields a payee's mandates of one name, each with its payer's name. They come by payer, from some payer on.
+func (v View) MandatesTo(payee charter.AccountID, name string, from charter.AccountID) iter.Seq2[Mandate, string] {
+	return func(yield func(Mandate, string) bool) {
+		for m := range rows[Mandate](v, mandateTable, appendKey(mandatesKey(payee, name), uint64(from)), after(mandatesKey(payee, name))) {
+			if payer := v.followKey(&m); !yield(m, payer.Name) {
 				return
 			}
 		}
 	}
+}
+
+// MandateNames returns the first so many names that a payee's mandates have.
+func (v View) MandateNames(payee charter.AccountID, most int) (names []string) {
+	all := key(uint64(payee))
+	for from := all; len(names) < most; {
+		m, found := first(rows[Mandate](v, mandateTable, from, after(all)))
+		if !found {
+			break
+		}
+		names, from = append(names, m.Name), after(mandatesKey(payee, m.Name))
+	}
+	return names
 }
 
 // MandateRows counts the rows of both tables, so that an audit can tell that none was added.

@@ -193,7 +193,7 @@ func (s Statement) entry(line client.Line, taken map[string]int) entry {
 }
 
 func isLocalPayment(line client.Line) bool {
-	return line.Export == nil && slices.Contains([]string{client.KindPaid, client.KindReceived, client.KindRefundSent, client.KindRefundReceived}, line.Kind)
+	return line.Export == nil && slices.Contains([]string{client.KindPaid, client.KindCollected, client.KindReceived, client.KindRefundSent, client.KindRefundReceived}, line.Kind)
 }
 
 // nameOf is what both parties' statements have for a local payment, and no other has, though payers choose their orders' ids.

@@ -48,6 +48,12 @@ func (w *Describer) Order(o order.Order) string {
 			local(o.Account), w.RegionName(body.Region), w.Money(body.High), w.Money(body.Low), w.Money(body.Cap))
 	case order.EndStanding:
 		return fmt.Sprintf("%s ends its standing allowance in %s.", local(o.Account), w.RegionName(body.Region))
+	case order.GiveMandate:
+		return fmt.Sprintf("%s lets %s collect up to %s a %s, for %q.", local(o.Account), local(body.Payee), w.Money(body.Cap), body.Every, body.Name)
+	case order.EndMandate:
+		return fmt.Sprintf("%s ends its mandate to %s for %q.", local(o.Account), local(body.Payee), body.Name)
+	case order.Collect:
+		return fmt.Sprintf("%s collects %q, in %s.", local(o.Account), body.Memo(), Count(len(body.Rows), "row"))
 	case order.SendHome:
 		return fmt.Sprintf("%s sends home the purse in %s.", local(o.Account), w.RegionName(body.Region))
 	case order.Cancel:

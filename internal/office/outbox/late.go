@@ -108,11 +108,20 @@ func (b *Outbox) callOff(signed *order.Signed, harm string) (client.Receipt, err
 	return receipt, f
 }
 
-// overwrites reports whether an order is about the limit, allowance or freeze that an earlier one sets. A recall does more than set.
+// overwrites reports whether an order is about the limit, allowance, mandate or freeze that an earlier one sets. A recall does more than set.
 func overwrites(later, earlier *order.Signed) bool {
 	was, sets := earlier.Setting()
 	now, _ := later.Setting()
-	return sets && later.Region == earlier.Region && now == was && earlier.Body.Kind() != order.KindSendHome
+	return sets && later.Region == earlier.Region && now == was && mandateOf(later.Body) == mandateOf(earlier.Body) && earlier.Body.Kind() != order.KindSendHome
+}
+
+// mandateOf tells apart an account's mandates, which share one setting. It is zero for any other order.
+func mandateOf(body order.Body) order.EndMandate {
+	if give, is := body.(order.GiveMandate); is {
+		return order.EndMandate{Payee: give.Payee, Name: give.Name}
+	}
+	end, _ := body.(order.EndMandate)
+	return end
 }
 
 // takesPlaceOf reports whether an order that has been carried out leaves no reason to give an earlier one

@@ -96,7 +96,12 @@ func (b *Outbox) signPart(by *keyring.Actor, id order.ID, body order.Body, life 
 
 // SendPart sends an order that is kept in no outbox.
 func (b *Outbox) SendPart(by *keyring.Actor, body order.Body) error {
-	signed, err := b.signPart(by, order.NewID(), body, partLife)
+	return b.SendPartUnder(by, order.NewID(), body)
+}
+
+// SendPartUnder is SendPart under a new id that the caller has made.
+func (b *Outbox) SendPartUnder(by *keyring.Actor, id order.ID, body order.Body) error {
+	signed, err := b.signPart(by, id, body, partLife)
 	if err == nil {
 		_, err = by.Submit(b.Patience(), signed)
 	}
