@@ -172,12 +172,14 @@ func (s *stage) end(ts *testscript.TestScript, patterns []string, signal os.Sign
 	return err
 }
 
-// clocks DURATION HOME… sets the clocks of stopped nodes wrong by so much. The word
-// 1970 sets them to that.
+// clocks DURATION HOME… sets the clocks of stopped nodes wrong by so much. A date, or the
+// word 1970, sets them to that.
 func clocks(ts *testscript.TestScript, _ bool, args []string) {
 	skew, err := time.ParseDuration(args[0])
 	if args[0] == "1970" {
 		skew, err = time.Until(time.Unix(0, 0)), nil
+	} else if date, notDate := time.Parse(time.DateOnly, args[0]); notDate == nil {
+		skew, err = time.Until(date), nil
 	}
 	ts.Check(err)
 	for _, dir := range homes(ts, args[1:]) {

@@ -32,6 +32,7 @@ func (r *region) judgeOrders(view *store.View) {
 			r.fail("P5: in r%d, account %d has %d lines and should have %d", r.id, account.id, len(lines), account.lines)
 		}
 		r.judgeDates(view, lines)
+		r.judgeCollections(lines)
 		for _, line := range lines {
 			debited[line.Order] -= min(line.Amount, 0)
 		}

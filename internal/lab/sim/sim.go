@@ -110,6 +110,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.settings = w.chooseSettings()
 	w.planTills(seed)
 	w.planLimits(seed)
+	w.planMandates(seed)
 	w.planUpgrade(seed)
 	w.tell("seed %d: %+v", seed, w.settings)
 	w.planVolumes(seed)

@@ -27,7 +27,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		all = append(all, 1000+seed)
 	}
 	for seed := range uint64(8) {
-		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed, firstWithLimits+4*seed)
+		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed, firstWithLimits+4*seed, firstWithMandates+4*seed)
 	}
 	fresh := seeds.Fresh(t.Name())
 	for range *freshSeeds {
@@ -77,6 +77,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
 		"follower took a base", "follower crashed in a write", "follower crashed at every step", "follower outrun by the log",
 		"follower's log replayed", "follower contradicted",
+		"order give_mandate", "order end_mandate", "order collect",
 		"level activated", "level switched in the storm",
 		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",

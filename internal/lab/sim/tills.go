@@ -24,13 +24,15 @@ func (w *world) planTills(seed uint64) {
 
 const paySale = "sale"
 
-// wishNamed keeps sales and limits out of the table, from which every seed draws.
+// wishNamed keeps sales, limits and mandates out of the table, from which every seed draws.
 func wishNamed(name string) func(wisher) {
 	switch name {
 	case paySale:
 		return wisher.paySale
 	case setLimit:
 		return wisher.setLimit
+	case useMandates:
+		return wisher.useMandates
 	case relayPayment:
 		return wisher.relayPayment
 	}

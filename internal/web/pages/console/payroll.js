@@ -41,22 +41,14 @@ const patience = 2 * 60 * 1000;
 const isDue = (/** @type {Row} */ { state }) => state === "due" || state === "returned";
 const isHeld = (/** @type {Row} */ { state }) => state === "similar" || state === "refunded";
 
-/** Asks one node at a time, since the file may be large. @param {Console} app @param {Source} source @returns {Promise<Plan>} */
+/** @param {Console} app @param {Source} source @returns {Promise<Plan>} */
 async function readPlan({ network: { here }, keys }, { content, run = "", column = "", similar = "", isTyped = false }) {
   if (!content.length) throw new Error("The file is empty.");
   if (content.length > mostBytes) throw new Error("The file is larger than 8 MB. Divide it, or pay it with the command line.");
-  await here.ask("/readyz");
-  let silence;
-  for (const door of here.doors) {
-    try {
-      return await here.attempt(`/v1/payrolls?${new URLSearchParams({ run, amount_column: column, similar, single: String(isTyped) })}`, { key: keys.treasurer, body: content, door, within: patience });
-    } catch (problem) {
-      const { message } = /** @type {Error} */ (problem);
-      if (declined(problem)) throw new Error(isTyped ? sentence(message.replace(/^Line \d+: /, "")) : message, { cause: problem });
-      silence = problem;
-    }
-  }
-  throw silence;
+  const path = `/v1/payrolls?${new URLSearchParams({ run, amount_column: column, similar, single: String(isTyped) })}`;
+  return here.askInTurn(path, { key: keys.treasurer, body: content, within: patience }).catch((/** @type {Error} */ problem) => {
+    throw isTyped && declined(problem) ? new Error(sentence(problem.message.replace(/^Line \d+: /, "")), { cause: problem }) : problem;
+  });
 }
 
 /** @param {Console} app @param {Source} source @param {AbortSignal} signal */

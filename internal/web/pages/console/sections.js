@@ -2,6 +2,7 @@
 // The console's sections, beside its overview. To add one, write its screens in a file of its own, and list it here.
 
 import { approvals, approvalsBadge, proposal } from "/console/approvals.js";
+import { collect } from "/console/collections.js";
 import { invitations } from "/console/desk-invitations.js";
 import { member, statement } from "/console/desk-member.js";
 import { recover, secondRegistrar } from "/console/desk-recovery.js";
@@ -26,6 +27,7 @@ import { heading, note } from "/lib/parts.js";
 /** @type {Section[]} */
 const sections = [
   { title: "Treasury", role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
+  { title: "Rent and dues", role: "treasurer", screens: { collect } },
   { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
   { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
   { title: "Registrars' record", role: "approver", screens: { record } },

@@ -23,11 +23,25 @@ export const revokeKey = (key) => concat([6], fromHex(key));
 export const loadPurse = (region, amount) => concat([7], u16(region.id), u64(amount));
 export const sendHome = (region) => concat([8], u16(region.id));
 export const setLimit = (daily) => concat([12], u64(daily));
+export const intervals = ["day", "week", "month", "quarter", "year"];
+/** @param {number} payee @param {string} name @param {number} cap @param {string} every */
+export function giveMandate(payee, name, cap, every) {
+  if (!intervals.includes(every)) throw new Error("A mandate is by the day, week, month, quarter or year.");
+  return concat([18], u32(payee), text(name), u64(cap), u8(intervals.indexOf(every) + 1));
+}
+/** @param {number} payee @param {string} name */
+export const endMandate = (payee, name) => concat([19], u32(payee), text(name));
+/** As order.MandateName spells it. Go lowers each letter by itself, to one letter. @param {string} typed */
+export function mandateName(typed) {
+  const name = [...typed.trim().replace(/\s+/g, " ")].map((letter) => [...letter.toLowerCase()][0]).join("");
+  if (!name || utf8(name).length > 40) throw new Error("Say in a word or two what it is for, such as rent.");
+  return name;
+}
 export const invite = (invitation, name, days) => concat([33], fromHex(invitation), text(name), u16(days));
 export const enrol = (key) => concat([34], fromHex(key));
 
 /**
- * Returns a function that makes a body name an account's "set_limit" or "freeze" as it stands now, so that it cannot undo a later order.
+ * Returns a function that makes a body name an account's "set_limit", "give_mandate" or "freeze" as it stands now, so that it cannot undo a later order.
  * A region below level 4 gives no version, and its nodes may lack the route.
  *
  * @param {{ region: any, key: any, address: string }} account @param {string} setting

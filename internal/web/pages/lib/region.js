@@ -132,6 +132,21 @@ export class Region {
     }
   }
 
+  /** Asks one node at a time, since the body may be a large file. @param {string} path @param {{ key: any, body: Uint8Array, within: number }} options */
+  async askInTurn(path, options) {
+    await this.ask("/readyz");
+    let silence;
+    for (const door of this.doors) {
+      try {
+        return await this.attempt(path, { ...options, door });
+      } catch (problem) {
+        if (declined(problem)) throw problem;
+        silence = problem;
+      }
+    }
+    throw silence;
+  }
+
   /** Makes one attempt to get JSON, which it may leave `as` text. Throws nothing but a Problem. */
   async attempt(path, { signal, as = "json", within, ...options }) {
     const giveUp = new AbortController();

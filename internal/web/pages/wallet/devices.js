@@ -122,7 +122,7 @@ export function removeDevice(wallet, { key }, signal) {
         facts(...about.facts),
         h(
           "p",
-          "It stops working here at once, and for your travel purses when the next link or boat tells their islands.",
+          "It stops working here at once, and for your travel purses when the next link or boat tells their islands. Any mandate that it gave ends too, and can be given again under Mandates.",
         ),
         h("button", "Remove it"),
       ),

@@ -11,6 +11,7 @@ import { capital, clock, dayWithin, moment } from "/lib/words.js";
 const kinds = {
   issued: ["in", "Issued"],
   paid: ["out", "Paid"],
+  collected: ["out", "Collected under a mandate"],
   received: ["in", "Received"],
   exported: ["boat", "Sent"],
   imported: ["boat", "Received"],

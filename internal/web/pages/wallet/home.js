@@ -42,6 +42,7 @@ const homeActions = ({ spends, summary }) => [
   spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
   action("#contacts", "person", "Contacts"),
   action("#search", "search", "Search"),
+  action("#mandates", "clock", "Mandates"),
   action("#devices", "device", "Devices"),
   action("#safety", "key", "Safety"),
 ];

@@ -9,6 +9,7 @@ import { addDevice, devices, inherit, lostKey, nameDevice, removeDevice } from "
 import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet/enrol.js";
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
+import { collect, endMandate, giveMandate, mandates, newMandate } from "/wallet/mandates.js";
 import { askBack, giveBack } from "/wallet/mistakes.js";
 import { Names } from "/wallet/names.js";
 import { newPayment, receive } from "/wallet/pay.js";
@@ -61,6 +62,11 @@ start(async (network) => {
     pin: changePin,
     "forgotten-pin": forgottenPin,
     limit: unlessRemoved(changeLimit),
+    mandates: unlessRemoved(mandates),
+    "new-mandate": unlessRemoved(newMandate),
+    "give-mandate": unlessRemoved(giveMandate),
+    "end-mandate": unlessRemoved(endMandate),
+    collect: unlessRemoved(collect),
     enrol: alreadyEnrolled,
   });
 });
