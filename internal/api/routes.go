@@ -56,7 +56,7 @@ func schemaName(t reflect.Type, hint string) string {
 	for t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	return map[string]string{"cargo": "Cargo", "audit": "Audit"}[path.Base(t.PkgPath())] + name
+	return map[string]string{"cargo": "Cargo", "audit": "Audit", "collection": "Collection"}[path.Base(t.PkgPath())] + name
 }
 
 func description() string {

@@ -27,13 +27,7 @@ func (c collectCommand) Run(s *session, payee *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	run := &collect.Run{File: file, Outbox: s.outbox, Payee: payee, Progress: func(doing string) (func(done, total uint64), func()) {
-		progress, finish := s.progressBar(doing)
-		if progress == nil {
-			progress = func(_, _ uint64) {}
-		}
-		return progress, finish
-	}}
+	run := &collect.Run{File: file, Outbox: s.outbox, Payee: payee}
 	if err := run.Check(); err != nil {
 		return err
 	}

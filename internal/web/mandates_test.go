@@ -74,7 +74,7 @@ func TestATreasurerCollectsDuesAndSeesWhoWasShort(t *testing.T) {
 	treasurer := w.console(t, "skerry-treasurer")
 	treasurer.press("Rent and dues")
 	treasurer.previewCollection(spreadsheet(t, fmt.Sprintf("%s,10\n%s,400\n%s,10\n", ada.address, bram.address, stranger.address)), "dues", year)
-	treasurer.press("Collect 410.00 KSD in 2 rows")
+	treasurer.press("Collect 410.00")
 	treasurer.see("Collected so far: 10.00 KSD in 1 row", "The balance was too small", "No mandate")
 	treasurer.look("collected")
 	ada.has(90_00)

@@ -18,15 +18,13 @@ type Run struct {
 	*collection.File
 	Outbox *outbox.Outbox
 	Payee  *keyring.Actor
-	// Progress begins a step that may be long.
-	Progress func(doing string) (progress func(done, total uint64), finish func())
 	// Taken is what this run has collected, once Collect has returned.
 	Taken collection.Tally
 }
 
 // Check gives each row its present state.
 func (r *Run) Check() error {
-	progress, finish := r.Progress("Reading the mandates")
+	progress, finish := r.Outbox.Progress("Reading the mandates")
 	defer finish()
 	read := func(_ context.Context, q client.MandateQuery) (client.MandatePage, error) {
 		return r.Payee.MandatesTo(r.Outbox.Patience(), r.Payee.AccountID, q)
@@ -63,7 +61,7 @@ func (r *Run) Collect() error {
 
 // send notes each order that may have taken some rows. It goes on past one that took none, and returns the last such refusal.
 func (r *Run) send(sent map[order.ID]bool) (refusal *client.Problem, _ error) {
-	progress, finish := r.Progress("Collecting")
+	progress, finish := r.Outbox.Progress("Collecting")
 	defer finish()
 	parts := r.Parts()
 	for i, part := range parts {
