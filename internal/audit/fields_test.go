@@ -53,6 +53,9 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.ada.Order(order.PayRun{Run: "may", Rows: []order.RunRow{{To: d.ben.Address(), Amount: 1, Memo: "wages"}, {To: d.cai.Address(), Amount: 1}}}))
 	do(d.ada.Order(order.Cancel{Destination: 2, Index: d.ada.Pay(d.cai, 4).Number}))
 	d.ada.Pay(d.ben, 1000)
+	do(d.ada.Order(rentTo(d.ben)))
+	do(d.ben.Order(rentOf(d.Now, 1, d.ada)))
+	do(d.ada.Order(order.EndMandate{Payee: d.ben.Account, Name: "rent"}))
 
 	do(d.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))
 	do(d.ada.Order(order.SetLimit{Daily: 60}))
@@ -161,6 +164,9 @@ var unjudged = map[string][]string{
 	},
 	"Nor does anything repeat its id, so any that is unused will do.": {
 		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID", "confine_key.ID",
+	},
+	"The same goes for a mandate's giving and ending, which have no line.": {
+		"give_mandate.ID", "end_mandate.ID", "end_mandate receipt.Time",
 	},
 	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
 		"end_standing receipt.Refusal", "send_home receipt.Refusal",

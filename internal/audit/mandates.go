@@ -23,6 +23,7 @@ type mandateKey struct {
 type mandate struct {
 	order.GiveMandate
 	giver charter.Key
+	given charter.Time
 	ended bool
 	taken []collection
 }
@@ -52,7 +53,7 @@ func (d *deep) giveMandate(r *ruling, give order.GiveMandate, signers []charter.
 		d.mandates.all[of] = new(mandate)
 	}
 	m := d.mandates.all[of]
-	m.GiveMandate, m.ended = give, false
+	m.GiveMandate, m.given, m.ended = give, r.receipt.Time, false
 	d.mandates.latest[r.Account] = max(d.mandates.latest[r.Account], r.receipt.Time)
 	if giver := slices.IndexFunc(signers, r.by.manages); giver >= 0 {
 		m.giver = signers[giver]
@@ -187,5 +188,5 @@ func (m *mandate) matches(filed *ledger.Mandate) bool {
 		}
 	}
 	isInvented := func(c ledger.Collection) bool { return !slices.Contains(m.taken, collection{c.Period, c.Amount}) }
-	return sums && filed.Cap == m.Cap && filed.Every == m.Every && !slices.ContainsFunc(filed.Taken, isInvented)
+	return sums && filed.Cap == m.Cap && filed.Every == m.Every && filed.Given == m.given && !slices.ContainsFunc(filed.Taken, isInvented)
 }
