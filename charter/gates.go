@@ -24,6 +24,9 @@ const (
 	// GateMandates lets a member give a mandate, and its payee collect under it.
 	GateMandates = Level4
 
+	// GateClaims lets a member claim her account with a letter and one registrar, and opens no placeholder twice.
+	GateClaims = Level4
+
 	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
 	GateStoredMeaning = Level4
 

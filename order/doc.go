@@ -91,6 +91,9 @@
 //     recovery and 3 an inheritance. For the last two, the draft is a `recover` with one signature,
 //     of up to 512 bytes. A recovery with no draft withdraws the one that waits. From level 2.
 //     From level 4, a withdrawal is refused as `superseded` if that one has been carried out.
+//   - 43, letters: `list(account:u32 number:u32 key:[32])`. A registrar or a treasurer signs. From level 4.
+//   - 44, claim: `account:u32 key:[32] proof:[64]`. The proof is the letter's signature of
+//     "islandline claim v1\n", the network, `region:u16`, the account and the key. From level 4.
 //
 // The trustees give these:
 //

@@ -52,6 +52,8 @@ var (
 		order.GiveMandate{Payee: 4, Name: "rent", Cap: 900, Every: order.Month},
 		order.EndMandate{Payee: 4, Name: "rent"},
 		order.Collect{Name: "rent", Period: order.Period{Every: order.Month, Number: 684}, Rows: []order.Charge{{From: 5, Amount: 800}}},
+		order.Letters{Letters: []order.Letter{{Account: 4, Number: 2, Key: bob.Key()}}},
+		order.NewClaim(charter.NetworkID{7}, charter.Address{Region: 1, Account: 4}, alice.Key(), bob),
 	}
 )
 

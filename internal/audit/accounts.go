@@ -114,6 +114,7 @@ func (d *deep) open(number uint64, member order.Member) {
 	d.lastOpened = slot
 	a.opened = true
 	a.keys = []charter.Key{member.Key}
+	d.notePlaceholder(a, member.Key)
 }
 
 func (a *account) holds(key charter.Key) bool {

@@ -82,6 +82,9 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	do(d.holm.AsRegistrars(order.SetBudget{Account: d.cai.Account, Times: 2}))
 	do(d.holm.AsRegistrars(order.Close{Account: d.cai.Account}))
 	do(d.holm.AsTrustees(order.SetCap{Source: 1, Cap: 500}))
+	fay := d.newcomer(d.holm)
+	do(fay.write(1))
+	do(fay.claim(phone))
 
 	secrets = map[charter.Key]*charter.Secret{}
 	all := append([]*charter.Secret{d.ada.Secret, d.ben.Secret, d.cai.Secret, phone, invitation}, d.Trustees...)
@@ -160,10 +163,11 @@ var unjudged = map[string][]string{
 	"An order with no line is dated by its receipt alone. That too matters only against a deadline.": {
 		"refused receipt.Time", "cancel receipt.Time", "send_home receipt.Time", "standing receipt.Time", "end_standing receipt.Time",
 		"open receipt.Time", "invite receipt.Time", "withdraw receipt.Time", "enrol receipt.Time", "set_cap receipt.Time",
-		"set_budget receipt.Time", "propose receipt.Time", "confine_key receipt.Time",
+		"set_budget receipt.Time", "propose receipt.Time", "letters receipt.Time", "confine_key receipt.Time",
 	},
 	"Nor does anything repeat its id, so any that is unused will do.": {
 		"cancel.ID", "send_home.ID", "standing.ID", "end_standing.ID", "open.ID", "invite.ID", "withdraw.ID", "set_cap.ID", "set_budget.ID", "confine_key.ID",
+		"letters.ID",
 	},
 	"The same goes for a mandate's giving and ending, which have no line.": {
 		"give_mandate.ID", "end_mandate.ID", "end_mandate receipt.Time",

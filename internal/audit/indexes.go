@@ -38,6 +38,7 @@ func (d *deep) checkIndexes() {
 	demand(!slices.ContainsFunc(d.accounts, misplacesCure), "what purses spent before a cure")
 	demand(d.refundsStand(), "refunds")
 	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
+	demand(d.lettersStand(), "members' letters")
 	demand(d.runsStand(), "payrolls' runs")
 	demand(d.mandatesStand(), "mandates")
 	demand(d.casesStand(), "cases")

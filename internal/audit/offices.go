@@ -37,6 +37,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.confineKey(r, body, signers)
 	case order.Open:
 		r.number = r.receipt.Number
+		d.checkOpensOnce(r, body.Members...)
 		for i, member := range body.Members {
 			d.open(r.number+uint64(i), member)
 		}
@@ -76,6 +77,10 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 			d.note(r, body.Account, ledger.Inspected, body.Text)
 		}
 		d.noteHandover(body, signers)
+	case order.Letters:
+		d.giveLetters(r, body, signers)
+	case order.ClaimAccount:
+		d.claimAccount(r, body, signers)
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:
@@ -150,6 +155,7 @@ func (d *deep) enrol(r *ruling, enrol order.Enrol, invited *invitation) {
 	home := d.inForce.Region(d.report.Region)
 	d.forbid(r, home == nil || charter.CountAmong(home.Registrars, invited.by) == 0, "the registrar who invited had left office")
 	invited.used = true
+	d.checkOpensOnce(r, order.Member{Key: enrol.Key})
 	d.open(r.number, order.Member{Key: enrol.Key, Name: invited.name})
 }
 

@@ -219,6 +219,8 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 		return d.inForce.Trustees.Approve(signers)
 	case order.NeedsSeveralRegistrars(signed.Body):
 		return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
+	case kind == order.KindLetters:
+		return slices.ContainsFunc(signers, home.Approves)
 	case kind >= order.KindOpen:
 		return charter.CountAmong(home.Registrars, signers) > 0
 	default:

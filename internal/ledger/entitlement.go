@@ -46,6 +46,8 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 		return anySigner(signed, func(key charter.Key) bool {
 			return l.invitations[key] && signed.ID == order.EnrolID(key)
 		})
+	case signed.Body.Kind() == order.KindLetters:
+		return anySigner(signed, l.home().Approves)
 	}
 	return signersAmong(signed, l.home().Registrars) > 0
 }
@@ -69,6 +71,8 @@ func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 		return slices.Contains(l.charter.Trustees.Keys, key)
 	case signed.Body.Kind() == order.KindEnrol:
 		return l.invitations[key] && signed.ID == order.EnrolID(key)
+	case signed.Body.Kind() == order.KindLetters:
+		return l.home().Approves(key)
 	}
 	return slices.Contains(l.home().Registrars, key)
 }

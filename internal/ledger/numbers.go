@@ -97,6 +97,9 @@ func (l *Ledger) admit(signers []charter.Key, members int) bool {
 func (l *Ledger) seat(account Account) {
 	l.accounts.add(account)
 	l.repeatFlags(&account)
+	if member, is := account.placeholder(); is {
+		l.placeholders[member] = account.ID
+	}
 	for _, held := range account.Keys {
 		if !held.Revoked {
 			l.holders.add(held.Key, account.ID)

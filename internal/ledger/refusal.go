@@ -57,6 +57,9 @@ const (
 	AlreadyCollected
 	WrongPeriod
 	TooManyMandates
+	AlreadyClaimed
+	WrongLetter
+	OwnLetter
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -110,6 +113,9 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyCollected:   {"already_collected", "that period has been collected"},
 	WrongPeriod:        {"wrong_period", "that is not the mandate's present period"},
 	TooManyMandates:    {"too_many_mandates", "an account keeps 32 mandates, and one that has ended counts until the last period that it collected is over"},
+	AlreadyClaimed:     {"already_claimed", "the account already has a member's key; only two registrars can give it another"},
+	WrongLetter:        {"wrong_letter", "that was not made with the account's latest letter, or the letter has lapsed; have another printed"},
+	OwnLetter:          {"own_letter", "the officer who printed a letter cannot accept it; another registrar must"},
 }
 
 // Refusals lists every refusal.

@@ -25,6 +25,7 @@ func (w *world) judge() {
 }
 
 func (r *region) judgeOrders(view *store.View) {
+	r.judgeClaims(view.View)
 	debited := map[order.ID]charter.Amount{}
 	for _, account := range r.witness.accounts {
 		lines := view.After(account.id, 0, int(account.lines)+1)

@@ -111,7 +111,7 @@ func (d *disaster) spendAGiftAbroad(r *region) {
 func (r *region) oldestMember() (oldest ledger.Account, found bool) {
 	r.witness.look(func(view *store.View) {
 		for account := range view.Accounts() {
-			if account.ID != charter.Treasury && !account.Visitor() {
+			if account.ID != charter.Treasury && !account.Visitor() && !account.Unclaimed() {
 				oldest = account
 				found = true
 				return

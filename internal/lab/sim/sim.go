@@ -108,6 +108,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		outcome = w.outcome
 	}()
 	w.settings = w.chooseSettings()
+	w.planClaims(seed)
 	w.planTills(seed)
 	w.planLimits(seed)
 	w.planMandates(seed)

@@ -29,6 +29,9 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 	for seed := range uint64(8) {
 		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed, firstWithLimits+4*seed, firstWithMandates+4*seed)
 	}
+	for seed := range uint64(6) {
+		all = append(all, firstWithClaims+3*seed)
+	}
 	fresh := seeds.Fresh(t.Name())
 	for range *freshSeeds {
 		all = append(all, fresh.Uint64())
@@ -79,6 +82,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"follower's log replayed", "follower contradicted",
 		"order give_mandate", "order end_mandate", "order collect",
 		"level activated", "level switched in the storm",
+		"order letters", "order claim",
 		"sale sent back", "stranger shed", "turn given in a crowd",
 		"slow leader handed over", "sync failed", "entries declined for want of room",
 		"dead leaver and two disks lost", "pin damaged during a founding", "old disk vouched for",

@@ -27,6 +27,8 @@ const paySale = "sale"
 // wishNamed keeps sales, limits and mandates out of the table, from which every seed draws.
 func wishNamed(name string) func(wisher) {
 	switch name {
+	case moveIn:
+		return wisher.moveIn
 	case paySale:
 		return wisher.paySale
 	case setLimit:

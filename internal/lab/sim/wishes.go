@@ -88,7 +88,9 @@ func (r *region) wish() {
 		if account.Visitor() && !slices.ContainsFunc(account.Keys, func(held ledger.AccountKey) bool { return !held.ReadOnly }) {
 			return // Its keys are still on a boat.
 		}
-		wishNamed(pick(r.world, r.settings.Wishes...))(wisher{r, account.ID, r.secretOf(account), view})
+		if !account.Unclaimed() {
+			wishNamed(pick(r.world, r.settings.Wishes...))(wisher{r, account.ID, r.secretOf(account), view})
+		}
 	})
 }
 
@@ -96,7 +98,10 @@ func (r *region) secretOf(account ledger.Account) *charter.Secret {
 	if account.ID == charter.Treasury {
 		return r.network.Regions[r.id].Treasurer
 	}
-	keys := slices.DeleteFunc(account.Keys, func(held ledger.AccountKey) bool { return held.ReadOnly })
+	keys := slices.DeleteFunc(account.Keys, func(held ledger.AccountKey) bool {
+		_, isPlaceholder := order.ParsePlaceholder(held.Key)
+		return held.ReadOnly || isPlaceholder
+	})
 	return r.secrets[keys[max(0, len(keys)-1-r.IntN(2))].Key]
 }
 

@@ -92,6 +92,11 @@ func (w *Describer) Order(o order.Order) string {
 			describeEach(body.Cards, func(c order.Card) string {
 				return fmt.Sprintf("%s has number %q and phone %q", local(c.Account), c.Number, c.Phone)
 			}))
+	case order.Letters:
+		return fmt.Sprintf("Give %s, in place of any earlier: %s.", Count(len(body.Letters), "letter"),
+			describeEach(body.Letters, func(letter order.Letter) string { return local(letter.Account) }))
+	case order.ClaimAccount:
+		return fmt.Sprintf("Give %s, by its letter, to the key %s.", local(body.Account), body.Key)
 	case order.Note:
 		if body.Errand == order.Search {
 			return fmt.Sprintf("Put on record a search for %q.", body.Text)
