@@ -22,6 +22,10 @@ type Registry struct {
 	History  string    `json:"history,omitempty" doc:"It changes when the region is restored"`
 	Handover *Handover `json:"handover,omitempty" doc:"The recovery that waits for a second registrar"`
 
+	Unclaimed bool         `json:"unclaimed,omitempty" doc:"It was brought in from a roll, and nobody holds its key yet"`
+	Number    string       `json:"number,omitempty" doc:"The member number under which an unclaimed account was opened. Absent if its card has another"`
+	ClaimedBy *charter.Key `json:"claimed_by,omitempty" doc:"The first true key of an account from a roll, unless that has been revoked"`
+
 	HandedTo    *charter.Key `json:"handed_to,omitempty" doc:"The key of the last hand-over, if that was carried out and no recovery has followed"`
 	KeysChanged bool         `json:"keys_changed,omitempty" doc:"That key is no longer the only one that the account has"`
 }

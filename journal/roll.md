@@ -1,6 +1,6 @@
 # Bringing in the existing members
 
-> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
+> Commit 3ab0f487 has the first version, which was taken out before any release had it. [It came back](#the-second-version) at level 4.
 
 The only way to bring in 45,000 members was to make all their keys on one machine, and run 44 payrolls. The release was near, so at first the ledger could have no new rule.
 The options below were weighed on paper, and only the chosen ones were built.
@@ -13,7 +13,7 @@ The options below were weighed on paper, and only the chosen ones were built.
 | The same, funded after a second registrar has seen her | The balances stay outside the ledger for months, and treasurers are needed every day |
 | **A key that nobody holds, and then a recovery** | Chosen. The key is half a hash of the member number, and half fixed text |
 
-The ledger cannot require the letter without a new rule. Two registrars together can take any account, as they always could. So the letter has no secret, and is replaced by printing it again.
+The ledger cannot require the letter without a new rule, which [came later](claims.md). Two registrars together can take any account, as they always could. So the letter has no secret, and is replaced by printing it again.
 
 The price is two registrars' time for every member. At a guessed two minutes, a pair serves 200 a day, so 300,000 take 25 pairs 60 working days.
 The two need not sit together, an account can be paid before it is claimed, and nothing expires.
@@ -74,3 +74,15 @@ Opening and approving were each cut short after one order, and resumed. Their ti
 ## A wrong guess
 
 Approval first checked the treasury's balance, which a registrar may not read. Only the treasurer's step checks it now.
+
+## The second version
+
+By level 4 a payroll was a [named run](payroll-runs.md), each of whose rows states what its payee has had. That does what the series of ids did, so they went.
+
+| Then | Now |
+|---|---|
+| An id for each group of 1,024 slots, and what was paid read from those orders | One run, `#opening balances`. Each row says that its payee has had nothing |
+| Openings grouped by their keys' bits, so that two desks' orders were the same | Lists in the file's order, under fresh ids. A desk passes over `already_member`, and plans again |
+| An overdrawn member was a fault, and stopped the file | She is listed, and opened with nothing. The ledger's debts are the trustees' to book, so her letter alone gives the sum |
+| Two registrars for each member | [A letter and one](claims.md) |
+| Five commands for each plain phone | `ussd link --file`. A starting code follows from the phone's key, so a second run gives the same and replaces no PIN |

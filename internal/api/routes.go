@@ -34,6 +34,7 @@ func (s *Server) addRoutes() {
 	s.addProposalRoutes()
 	s.addPayrollRoutes()
 	s.addMandateRoutes()
+	s.addRollRoute()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

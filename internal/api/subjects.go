@@ -33,6 +33,7 @@ func (s *Server) getRegistry(ctx context.Context, in *AddressParam) (out client.
 		held, exists := view.Account(account)
 		out.Exists, out.Name, out.Frozen, out.Closed, out.Home = exists, held.Name, held.Frozen, held.Closed, s.format(held.Home)
 		out.History, out.Handover = view.HistoryName(), s.handover(view, account, out.LastRecovery)
+		out.Unclaimed, out.Number, out.ClaimedBy = held.Unclaimed(), numberOf(view, held), claimantOf(held)
 		out.Latest = view.LatestProtection(account)
 		out.HandedTo = handedTo(view, account, out.LastRecovery)
 		out.KeysChanged = out.HandedTo != nil && slices.ContainsFunc(held.Keys, func(key ledger.AccountKey) bool { return !key.Revoked && key.Key != *out.HandedTo })

@@ -20,6 +20,7 @@ type accountCommand struct {
 	Find        findCommand            `cmd:"" help:"Find a member by name, member number or phone. The search is recorded."`
 	Card        cardCommand            `cmd:"" help:"File the member number and the phone by which a member is found."`
 	Statement   memberStatementCommand `cmd:"" help:"Write a member's statement. It is recorded, and shows in her history."`
+	Claim       acceptClaimCommand     `cmd:"" help:"Accept the claim that a member has made with her letter."`
 	HandOver    handOverCommand        `cmd:"" help:"Give an account to a new phone or to an heir. Two registrars each run this."`
 	Notes       notesCommand           `cmd:"" help:"List the registrars' searches, statements and hand-overs."`
 	Invite      inviteCommand          `cmd:"" help:"Make an invitation with which one person can enrol."`

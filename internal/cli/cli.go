@@ -72,12 +72,14 @@ type commands struct {
 	Resend    resendCommand    `cmd:"" group:"Members" help:"Send again each order that got no answer."`
 	Receipt   receiptCommand   `cmd:"" group:"Members" help:"Ask what became of an order."`
 	Enrol     enrolCommand     `cmd:"" group:"Members" help:"Open your account with a registrar's invitation."`
+	Claim     claimCommand     `cmd:"" group:"Members" help:"Sign for your account with its letter's secret, for a registrar to accept."`
 	Key       keyCommand       `cmd:"" group:"Members" help:"Make keys, and say which may use your account."`
 
 	Request  requestCommand  `cmd:"" group:"Shops" help:"Ask for a payment, by a link and a short code."`
 	Webhooks webhooksCommand `cmd:"" group:"Shops" help:"Send each line of the account's history to your own software."`
 
 	Approval approvalCommand `cmd:"" group:"Treasurers and registrars" help:"Approve or decline spending that takes two officers."`
+	Members  membersCommand  `cmd:"" group:"Treasurers and registrars" help:"Bring in the old system's members and balances from a spreadsheet."`
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`
 

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/members"
 	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/office/tables"
 	"kestrelsound.coop/islandline/internal/sheet"
@@ -161,7 +162,7 @@ func (c handOverCommand) Run(s *session) error {
 		return err
 	}
 	registry, err := by.Registry(s.Patience(), address.Account)
-	if err != nil {
+	if err := cmp.Or(err, members.CheckCard(registry)); err != nil {
 		return err
 	}
 	account := fmt.Sprintf("%s, of %q,", s.Charter.FormatAddress(address), registry.Name)

@@ -105,7 +105,12 @@ func lockUnchanged(path string, shown []byte) (io.Closer, error) {
 }
 
 func (s *session) confirm(question string) bool {
-	fmt.Fprint(s.Stderr, question, " Type yes: ")
+	return strings.EqualFold(ask(s, question+" Type yes: "), "yes")
+}
+
+// ask returns a line of the standard input, or nothing on Ctrl-C.
+func ask(s *session, prompt string) string {
+	fmt.Fprint(s.Stderr, prompt)
 	answer := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
@@ -113,8 +118,8 @@ func (s *session) confirm(question string) bool {
 	}()
 	select {
 	case word := <-answer:
-		return strings.EqualFold(word, "yes")
+		return word
 	case <-s.Ctx.Done():
-		return false
+		return ""
 	}
 }

@@ -155,14 +155,21 @@ func (c phoneKeyCommand) Run(s *session, u *ussdCommand) error {
 }
 
 type linkPhoneCommand struct {
-	Phone   string `arg:""`
-	Address string `arg:""`
+	Phone   string `arg:"" optional:""`
+	Address string `arg:"" optional:""`
+	File    string `and:"file" placeholder:"CSV" help:"Rows of phone and address, under that header. It makes the keys too, and replaces no PIN."`
+	Out     string `and:"file" short:"o" placeholder:"CSV" help:"With --file: a new file for each phone's state, key and starting code."`
 }
 
 func (c linkPhoneCommand) Run(s *session, u *ussdCommand) error {
+	if c.File == "" && c.Address == "" || c.File != "" && c.Phone != "" {
+		return failure.Usagef("give a phone and an address, or else --file")
+	}
 	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
+	} else if c.File != "" {
+		return c.linkFile(s, gateway)
 	}
 	address, err := s.keys.ParseAddress(c.Address)
 	if err != nil {

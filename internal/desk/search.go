@@ -110,6 +110,9 @@ func NameKey(name string) string {
 // NumberKey is the same for every way of writing one member number: "M-0042" and "m42".
 func NumberKey(number string) string { return string(appendNumberKey(nil, number)) }
 
+// PhoneKey is equal for two ways of writing one phone number.
+func PhoneKey(phone string) string { return string(appendDigits(nil, phone)) }
+
 // appendNumberKey keeps a break between digits, since 1-23 is not 12-3.
 func appendNumberKey(to []byte, number string) []byte {
 	folded := appendFolded(to, number)

@@ -23,6 +23,9 @@ type Table struct {
 	// AmountHeading is the heading of the amounts, if a person has named it. Other columns are then passed over.
 	// Otherwise only the amount column's own name is believed, since any other word may change what its figures are.
 	AmountHeading string
+	// StandsAlone, if set, reports whether a cell cannot be the rest of an amount, though it begins with a digit.
+	// Only [Table.ReadHeaded] asks, and only of a row that has as many cells as the header.
+	StandsAlone func(cell string) bool
 }
 
 // A Row is one record of such a file.
@@ -57,7 +60,7 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 		return nil, nil, err
 	}
 	separator := t.separatorOf(string(text))
-	records, err := splitRecords(string(text), separator, math.MaxInt)
+	records, err := splitRecords(string(text), separator, '#', math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,7 +99,7 @@ func (t Table) separatorOf(text string) rune {
 	const sample = 100
 	best, most := ',', 0
 	for _, separator := range separators {
-		records, _ := splitRecords(text, separator, sample) // The error comes again if this one is chosen.
+		records, _ := splitRecords(text, separator, '#', sample) // The error comes again if this one is chosen.
 		score := 0
 		for _, record := range records {
 			if slices.ContainsFunc(record.Cells, t.isName) {
@@ -135,10 +138,10 @@ func (t Table) checkNoCommentIsARow(text string, separator rune) error {
 }
 
 // splitRecords returns the records that hold anything, up to a limit, or those before an error.
-func splitRecords(text string, separator rune, limit int) (records []Row, err error) {
+func splitRecords(text string, separator, comment rune, limit int) (records []Row, err error) {
 	lines := strings.Split(text, "\n")
 	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, '#', -1
+	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, comment, -1
 	reader.TrimLeadingSpace = separator != '\t'
 	for len(records) < limit {
 		cells, err := reader.Read()

@@ -44,33 +44,42 @@ func (g *Gateway) Key(ctx context.Context, number string) (key charter.Key, err 
 // Link lets a phone use an account that has taken its key, and returns the account's name and a starting code.
 // The code replaces any PIN, and is good only for choosing one. The address must be given, since anyone may add any key to their own account.
 func (g *Gateway) Link(ctx context.Context, number string, address charter.Address) (name, code string, err error) {
-	seen, err := g.peek(ctx, number)
-	if err != nil {
-		return "", "", err
-	}
-	account, err := g.admit(ctx, seen.Secret, address)
-	if err != nil {
-		return "", "", err
-	}
-	p, err := g.open(ctx, number)
-	if err != nil {
-		return "", "", err
-	}
-	defer p.unlock()
-	switch {
-	case p.Secret.Key() != seen.Secret.Key():
-		return "", "", ErrNotGranted // It has been given a new key meanwhile.
-	case p.Account != "" && p.Account != account.Address:
-		return "", "", fmt.Errorf("that phone uses %s; remove it first, so that each account has a key of its own", p.Account)
-	}
-	digits, err := rand.Int(rand.Reader, big.NewInt(1e8))
+	digits, err := rand.Int(rand.Reader, big.NewInt(startingCodes))
 	if err != nil {
 		return "", "", err
 	}
 	code = fmt.Sprintf("%08d", digits)
+	_, name, err = g.link(ctx, number, address, func(p *phone) { p.start(code) })
+	return name, code, err
+}
+
+// startingCodes have eight digits.
+const startingCodes = 1e8
+
+func (p *phone) start(code string) { p.PIN = pin{Digest: p.digestOf("pin", code), Starting: true} }
+
+func (g *Gateway) link(ctx context.Context, number string, address charter.Address, setPIN func(*phone)) (_ *phone, name string, err error) {
+	seen, err := g.peek(ctx, number)
+	if err != nil {
+		return nil, "", err
+	}
+	account, err := g.admit(ctx, seen.Secret, address)
+	if err != nil {
+		return nil, "", err
+	}
+	p, err := g.open(ctx, number)
+	if err != nil {
+		return nil, "", err
+	}
+	defer p.unlock()
+	if p.Secret.Key() != seen.Secret.Key() {
+		return nil, "", ErrNotGranted // It has been given a new key meanwhile.
+	} else if err := p.mayUse(account.Address); err != nil {
+		return nil, "", err
+	}
+	setPIN(p)
 	p.Account = account.Address
-	p.PIN = pin{Digest: p.digestOf("pin", code), Starting: true}
-	return account.Name, code, p.save()
+	return p, account.Name, p.save()
 }
 
 // admit confines a key to an account that a phone may use.

@@ -11,7 +11,7 @@ import (
 
 // ReadCollection fills in the source's content from a file.
 func (tb *Tables) ReadCollection(path string, source collection.Source) (_ *collection.File, err error) {
-	if source.Content, err = readTableFile(path); err != nil {
+	if source.Content, err = ReadFile(path); err != nil {
 		return nil, err
 	}
 	file, err := collection.Read(source, tb.Charter, tb.keys.ParseAddress)

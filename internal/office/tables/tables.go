@@ -32,7 +32,7 @@ const maxTableBytes = 64 << 20
 
 // ReadTable returns at least one row, each with a cell for every column. It says which lines it took for titles.
 func (tb *Tables) ReadTable(path string, t sheet.Table) ([]sheet.Row, error) {
-	content, err := readTableFile(path)
+	content, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,8 @@ func (tb *Tables) ReadTable(path string, t sheet.Table) ([]sheet.Row, error) {
 	return rows, nil
 }
 
-func readTableFile(path string) ([]byte, error) {
+// ReadFile returns a table's bytes.
+func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, failure.Usagef("%v", err)
@@ -81,7 +82,7 @@ func (tb *Tables) membersTable() sheet.Table {
 }
 
 func (tb *Tables) ReadPayroll(path, amountHeading, name string) (*payroll.Payroll, error) {
-	content, err := readTableFile(path)
+	content, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}

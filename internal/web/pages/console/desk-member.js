@@ -26,6 +26,9 @@ import { capital, count, moment } from "/lib/words.js";
  * @property {string} [name]
  * @property {boolean} [frozen]
  * @property {boolean} [closed]
+ * @property {boolean} [unclaimed]
+ * @property {string} [number] under which an unclaimed account was opened, if its card has it
+ * @property {string} [claimed_by]
  * @property {string} [home]
  * @property {string} [history]
  * @property {{ by: string, errand: string, text?: string, key: string, order: string }} [handover]
@@ -41,7 +44,13 @@ export async function readMember(app, address = "") {
 }
 
 /** @param {Held} held */
-export const whose = ({ name, address, home }) => facts(["Name", name], ["Address", address], ["Travel purse of", home]);
+export const whose = ({ name, number, address, home }) => facts(["Name", name], ["Member number", number], ["Address", address], ["Travel purse of", home]);
+
+/** One registrar can write any card, so an account from a roll goes to nobody while its card has another number. @param {Held} held */
+export function checkCard({ unclaimed, number }) {
+  if (unclaimed && !number)
+    throw new Error("This account's card lacks the member number that it was opened under, so it may be a namesake's. Opening the roll again puts the cards back.");
+}
 
 /**
  * The registry shows a freeze or a recovery whose receipt the region still withholds. This is the warning that goes with it.
@@ -89,7 +98,8 @@ export async function member(app, { address }, signal) {
   const onward = (/** @type {string} */ screen, /** @type {string} */ label, more = {}) => h("a.button.quiet", { href: link(screen, { address, ...more }) }, label);
   return [
     heading("Member", "#desk"),
-    h("section.card.stack", whose(held), h("p", frozen && badge("bad", "Frozen"), " ", closed && badge("bad", "Closed to payments"), !frozen && !closed && badge("good", "Open"))),
+    h("section.card.stack", whose(held), h("p", frozen && badge("bad", "Frozen"), " ", closed && badge("bad", "Closed to payments"), !frozen && !closed && badge("good", "Open"), " ", held.unclaimed && badge("wait", "Not claimed yet"))),
+    held.unclaimed && h("a.button", { href: "#claim" }, "Accept her claim"),
     await unconfirmed(app, held),
     handover && [
       note(

@@ -23,6 +23,8 @@ export const bodies = {
   thaw: (account, replaces) => concat([36], u32(account), [0], fromHex(replaces)),
   /** @param {number} account */
   close: (account) => concat([37], u32(account)),
+  /** @param {number} account @param {string} key @param {string} proof */
+  claim: (account, key, proof) => concat([44], u32(account), fromHex(key), fromHex(proof)),
   /** @param {string} invitation */
   withdraw: (invitation) => concat([38], fromHex(invitation)),
   /** A recovery's note with no draft takes the place of the one that waits. @param {number} account @returns {Uint8Array} */

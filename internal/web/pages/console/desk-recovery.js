@@ -1,7 +1,7 @@
 // @ts-check
 // Two registrars give an account to a new phone, or to an heir's. Each scans that phone for herself.
 
-import { freeze, readMember, thaw, unconfirmed, whose } from "/console/desk-member.js";
+import { checkCard, freeze, readMember, thaw, unconfirmed, whose } from "/console/desk-member.js";
 import { bodies, give, protect } from "/console/desk-orders.js";
 import { countersign, newPart, Signer } from "/console/spending.js";
 import { fromBase64, sha256 } from "/lib/bytes.js";
@@ -27,21 +27,22 @@ async function keyIn({ code, checksum }) {
 }
 
 /**
- * A card that reads a phone's key, and then shows what `next` makes of it.
+ * A card that reads a phone's code, and then shows what `next` makes of it.
  *
- * @param {(key: string) => unknown} next may throw, to have another scanned
+ * @param {(fields: Record<string, string>) => Promise<unknown>} next may throw, to have another scanned
  * @param {AbortSignal} signal
+ * @param {{ instructions: string, label: string, button: string, withoutCamera: string, more?: Element }} words
  */
-function scanCard(next, signal) {
+export function codeCard(next, signal, { instructions, label, button, withoutCamera, more }) {
   const [view, status, camera] = [viewfinder(), h("p.aside", { role: "status" }), new AbortController()];
-  const code = field("The phone's code or key", { name: "code", class: "code", required: true });
+  const code = field(label, { name: "code", class: "code", required: true });
   /** @param {Record<string, string>} fields */
   async function take(fields) {
-    show(card, next(await keyIn(fields)));
+    show(card, await next(fields));
     camera.abort();
   }
-  const reader = /** @type {HTMLFormElement} */ (form(take, view, status, code, field("Checksum, if the key is typed", { name: "checksum", class: "code" }), h("button.quiet", "Take the key")));
-  const card = h("section.card.stack", h("p", "On the phone, open the wallet and choose “I have lost my phone or my key”. An heir who has a wallet chooses Devices, and “I have inherited an account”. Then show its code to the camera."), reader);
+  const reader = /** @type {HTMLFormElement} */ (form(take, view, status, code, more, h("button.quiet", button)));
+  const card = h("section.card.stack", h("p", instructions), reader);
   /** @param {string} text */
   function found(text) {
     /** @type {HTMLInputElement} */ (code.querySelector("input")).value = text;
@@ -49,10 +50,20 @@ function scanCard(next, signal) {
   }
   readCodes(view, found, AbortSignal.any([signal, camera.signal])).catch(() => {
     view.hidden = true;
-    show(status, "The camera did not start. Allow it, use a scanner that types, or type the key and its checksum.");
+    show(status, `The camera did not start. Allow it, use a scanner that types, or ${withoutCamera}.`);
   });
   return card;
 }
+
+/** @param {(key: string) => unknown} next @param {AbortSignal} signal */
+const scanCard = (next, signal) =>
+  codeCard(async (fields) => next(await keyIn(fields)), signal, {
+    instructions: "On the phone, open the wallet and choose “I have lost my phone or my key”. An heir who has a wallet chooses Devices, and “I have inherited an account”. Then show its code to the camera.",
+    label: "The phone's code or key",
+    more: field("Checksum, if the key is typed", { name: "checksum", class: "code" }),
+    button: "Take the key",
+    withoutCamera: "type the key and its checksum",
+  });
 
 const consentOf = (/** @type {boolean} */ isHeir) =>
   isHeir ? "I have seen proof of the death and of the heir's right, and the heir's phone shows this check code" : "I know this member, and her phone shows this check code";
@@ -65,6 +76,7 @@ const heirsTerms = (isFrozen) =>
 /** @param {Console} app @param {{ address: string, heir?: string }} query @param {AbortSignal} signal */
 export async function recover(app, { address, heir }, signal) {
   const held = await readMember(app, address);
+  checkCard(held);
   const { network, keys } = app;
   /** @param {string} key @param {string} name the heir's */
   async function sign(key, name) {
@@ -91,6 +103,7 @@ export async function recover(app, { address, heir }, signal) {
 /** @param {Console} app @param {{ address: string }} query @param {AbortSignal} signal */
 export async function secondRegistrar(app, { address }, signal) {
   const held = await readMember(app, address);
+  checkCard(held);
   const title = [heading("Second registrar", link("member", { address })), h("section.card", whose(held))];
   if (!held.handover) return [title, note("plain", "Nothing waits for a second registrar."), await unconfirmed(app, held)];
   const { by, errand, text, key, order } = held.handover;

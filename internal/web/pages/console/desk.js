@@ -93,12 +93,13 @@ export function desk(app, _, signal) {
       ),
     ),
     results,
-    h("a.button.quiet", { href: "#invitations" }, "Invitations"),
+    h("div.buttons", h("a.button.quiet", { href: "#claim" }, "Accept a claim"), h("a.button.quiet", { href: "#invitations" }, "Invitations")),
   ];
 }
 
 /** @type {Record<string, string>} */
 const errands = {
+  claimed: "Claimed by letter",
   search: "Searched for",
   statement: "Read a statement",
   recovery: "Began a recovery",

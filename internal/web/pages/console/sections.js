@@ -3,12 +3,14 @@
 
 import { approvals, approvalsBadge, proposal } from "/console/approvals.js";
 import { collect } from "/console/collections.js";
+import { claim } from "/console/desk-claim.js";
 import { invitations } from "/console/desk-invitations.js";
 import { member, statement } from "/console/desk-member.js";
 import { recover, secondRegistrar } from "/console/desk-recovery.js";
 import { desk, deskBadge, record } from "/console/desk.js";
 import { askBack, giveBack } from "/console/mistakes.js";
 import { reports, treasuryReport } from "/console/reports.js";
+import { roll } from "/console/roll.js";
 import { treasury } from "/console/treasury.js";
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
@@ -29,7 +31,8 @@ const sections = [
   { title: "Treasury", role: "treasurer", screens: { treasury, "ask-back": askBack, "give-back": giveBack } },
   { title: "Rent and dues", role: "treasurer", screens: { collect } },
   { title: "Approvals", role: "approver", screens: { approvals, proposal }, badge: approvalsBadge },
-  { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, invitations }, badge: deskBadge },
+  { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, claim, invitations }, badge: deskBadge },
+  { title: "Bring in members", role: "approver", screens: { roll } },
   { title: "Registrars' record", role: "approver", screens: { record } },
   { title: "Reports", role: "overseer", screens: { reports, "treasury-report": treasuryReport } },
 ];

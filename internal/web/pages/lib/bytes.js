@@ -17,6 +17,6 @@ function bigEndian(width) {
 
 export const [u8, u16, u32, u64] = [1, 2, 4, 8].map(bigEndian);
 
-const varint = (n) => (n < 128 ? [n] : [(n & 127) | 128, ...varint(n >>> 7)]);
+export const varint = (n) => (n < 128 ? [n] : [(n & 127) | 128, ...varint(n >>> 7)]);
 
 export const counted = (bytes) => concat(varint(bytes.length), bytes);

@@ -134,10 +134,8 @@ export function awaitOwnAccount({ network, page }, signal, title, instructions) 
   return awaitAccount({ network, page, fits, waiting: typed.status }, signal, title, instructions, h("section.card", question));
 }
 
-/** Shows this device's key, and waits for an account that `fits` to take it. Until then it shows `waiting`. */
-export async function awaitAccount({ network, page, fits, waiting }, signal, title, ...instructions) {
-  const key = await deviceKey(network, page);
-  const checksum = (await sha256(key.id)).slice(0, 8);
+/** Returns an element that shows `waiting` until an account that `fits` takes a key, and then offers that account. */
+export function offerAccount({ network, page, fits, waiting }, key, signal) {
   const found = h("div.stack", { "aria-live": "polite" }, waiting);
   const mayPay = (keys) => !keys.find((held) => held.key === key.id)?.read_only;
   async function take(address, fields) {
@@ -160,6 +158,15 @@ export async function awaitAccount({ network, page, fits, waiting }, signal, tit
     for (const account of accounts) if (!offers.has(account.address)) offers.set(account.address, offer(account));
     if (accounts.length) show(found, accounts.map(({ address }) => offers.get(address)));
   });
+  return found;
+}
+
+/** Shows this device's key, and waits for an account to take it. */
+export async function awaitAccount(app, signal, title, ...instructions) {
+  const { network, page } = app;
+  const key = await deviceKey(network, page);
+  const checksum = (await sha256(key.id)).slice(0, 8);
+  const found = offerAccount(app, key, signal);
   const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id, for: page })}`, "Link that adds this device");
   return [
     heading(title),

@@ -24,6 +24,7 @@ export async function welcome({ network }, _, signal) {
     ),
     sampleMembers(network),
     h("a.button", { href: "#enrol" }, "I have an invitation"),
+    h("a.button.quiet", { href: "#claim" }, "I have a letter about my account"),
     h("a.button.quiet", { href: "#join" }, "I have a wallet on another device"),
     h("a.button.quiet", { href: "#recover" }, "I have lost my phone or my key"),
     h("p.aside", "New here? A registrar at the cooperative's office will invite you."),

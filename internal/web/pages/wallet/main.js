@@ -3,6 +3,7 @@ import { cancelScreen, exportScreen } from "/lib/export.js";
 import { Pin } from "/lib/pin.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
+import { claim } from "/wallet/claim.js";
 import { orderWithCode, payEitherWay } from "/wallet/code.js";
 import { contact, contacts } from "/wallet/contacts.js";
 import { addDevice, devices, inherit, lostKey, nameDevice, removeDevice } from "/wallet/devices.js";
@@ -27,7 +28,7 @@ start(async (network) => {
   if (!held?.address) {
     return route(
       { network, page: "wallet" },
-      { "": welcome, enrol, join, recover, pay: visitor, "add-device": visitor },
+      { "": welcome, enrol, claim, join, recover, pay: visitor, "add-device": visitor },
     );
   }
   const wallet = await Wallet.open(network, held);

@@ -1,0 +1,80 @@
+package roll
+
+import (
+	"context"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Run names the payroll that pays the opening balances. Each row states that its payee has had nothing from it, so the
+// ledger funds an account once, whatever any plan has read. No name that a clerk gives a payroll begins with "#".
+const Run = "#opening balances"
+
+// Books are a region's. No read may see an earlier state than the read before it.
+type Books interface {
+	State(context.Context) (State, error)
+	// Waiting returns the orders of the [Run] that wait for a second officer.
+	Waiting(context.Context) ([]*order.Signed, error)
+	// Accounts visits the members' accounts, oldest first.
+	Accounts(context.Context, func(Account)) error
+	// Treasury returns its balance, which only a treasurer may ask for.
+	Treasury(context.Context) (charter.Amount, error)
+}
+
+// A State is what a plan needs of the region as a whole.
+type State struct {
+	Level     charter.Level
+	RunOrders uint64 // the treasury's, in all its payrolls
+}
+
+// An Account is a member's, with its card.
+type Account struct {
+	ID                  charter.AccountID
+	FirstKey            charter.Key
+	Name, Number, Phone string
+	Claimed, Closed     bool
+	Paid                charter.Amount // by the [Run]
+	Letter              ledger.Letter
+	LetterStands        bool
+
+	proposed charter.Amount
+}
+
+// A register is what the ledger has of the members who were brought in.
+type register struct {
+	State
+	accounts []*Account // oldest first
+	byID     map[charter.AccountID]*Account
+	waiting  []*order.Signed
+	// others has the accounts that were opened in another way, by the placeholder of the number on their cards.
+	others map[charter.Key]charter.AccountID
+}
+
+// readRegister reads the state first, so that a proposal which it misses makes its own stale.
+func readRegister(ctx context.Context, books Books) (r *register, err error) {
+	r = &register{byID: map[charter.AccountID]*Account{}, others: map[charter.Key]charter.AccountID{}}
+	if r.State, err = books.State(ctx); err != nil {
+		return nil, err
+	}
+	if r.waiting, err = books.Waiting(ctx); err != nil {
+		return nil, err
+	}
+	err = books.Accounts(ctx, func(account Account) {
+		if IsPlaceholder(account.FirstKey) {
+			r.byID[account.ID] = new(account)
+			r.accounts = append(r.accounts, r.byID[account.ID])
+		} else if account.Number != "" && !account.Closed {
+			r.others[Placeholder(account.Number)] = account.ID
+		}
+	})
+	for _, draft := range r.waiting {
+		for _, row := range draft.Body.(order.PayRun).Rows {
+			if payee := r.byID[row.To.Account]; payee != nil && row.To.Region == draft.Region {
+				payee.proposed = row.Amount
+			}
+		}
+	}
+	return r, err
+}

@@ -1,0 +1,208 @@
+package roll
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/sheet"
+)
+
+// A Request asks for the plan of one step.
+type Request struct {
+	Step   client.RollStep
+	By     charter.Key
+	Number string // of the one member whose letter is wanted, or empty
+}
+
+type state int
+
+const (
+	faulty state = iota
+	unopened
+	opened
+	proposed
+	ready
+	written
+	claimed
+	closed
+)
+
+var tallies = [...]client.RollTally{
+	faulty:   {State: "faulty", Words: "Faulty"},
+	unopened: {State: "new", Words: "To be opened or updated"},
+	opened:   {State: "opened", Words: "To be funded"},
+	proposed: {State: "proposed", Words: "Awaiting approval"},
+	ready:    {State: "ready", Words: "To be sent a letter"},
+	written:  {State: "written", Words: "Ready to be claimed"},
+	claimed:  {State: "claimed", Words: "Claimed"},
+	closed:   {State: "closed", Words: "Closed"},
+}
+
+func (r *row) state() state {
+	switch account := r.account; {
+	case r.fault != nil:
+		return faulty
+	case account == nil || r.needsCard():
+		return unopened
+	case account.Closed:
+		return closed
+	case account.Paid == 0 && account.proposed != 0:
+		return proposed
+	case account.Paid == 0 && r.balance != 0:
+		return opened
+	case account.Claimed:
+		return claimed
+	case account.LetterStands:
+		return written
+	}
+	return ready
+}
+
+// needsCard lets the file decide a card until the member claims the account. After that the desk does.
+func (r *row) needsCard() bool {
+	account := r.account
+	return account != nil && !account.Claimed && !account.Closed && (account.Number != r.number || account.Phone != r.phone)
+}
+
+// A planner is a roll, set against the ledger.
+type planner struct {
+	*Roll
+	*register
+	plan client.RollPlan
+	// spares are the empty accounts of members who have an older one. A stale plan can open one, once the older was funded and closed.
+	spares []*Account
+}
+
+// Plan says how the roll stands, and what a step has left to do. It may be called once.
+func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.RollPlan, err error) {
+	p := &planner{Roll: r, plan: client.RollPlan{
+		Members: len(r.rows), Total: r.total, Owed: r.owed, Generation: r.region.Generation, Faults: []string{}, Warnings: []string{}, Overdrawn: []string{},
+	}}
+	if p.register, err = readRegister(ctx, books); err != nil {
+		return client.RollPlan{}, err
+	}
+	p.matchAccounts()
+	p.judgeRows()
+	agreed := p.judgeDrafts()
+	switch {
+	case asked.Step == client.RollPreview:
+	case len(p.plan.Faults) > 0:
+		p.plan.Obstacle = "the file has faults"
+	case p.Level < charter.GateClaims:
+		p.plan.Obstacle = fmt.Sprintf("this needs level %d, which the region's operator has not yet activated", charter.GateClaims)
+	case r.network.TreasuryLimit == 0:
+		p.plan.Obstacle = "the charter sets no limit on a treasurer, so nothing can wait for a second officer"
+	case asked.Step == client.RollOpen:
+		p.open()
+	case asked.Step == client.RollFund:
+		err = p.fund(ctx, books)
+	case asked.Step == client.RollApprove:
+		p.approve(agreed, asked.By)
+	case asked.Step == client.RollLetters:
+		p.write(asked.By, asked.Number)
+	case asked.Step == client.RollList:
+		p.list()
+	}
+	return p.plan, err
+}
+
+func (p *planner) list() {
+	for _, member := range p.rows {
+		listed := client.RollRow{Number: member.number, Name: member.name, Phone: member.phone, State: tallies[member.state()].State}
+		if member.account != nil {
+			listed.Address = p.address(member.account.ID)
+		}
+		p.plan.Rows = append(p.plan.Rows, listed)
+	}
+}
+
+func sameName(a, b string) bool { return a == b || sheet.PlainWords(a) == sheet.PlainWords(b) }
+
+// matchAccounts gives each row the account that was funded, or else its oldest that is open.
+//
+// Every account must be some row's, by number and by name, unless it was closed before it was funded. Otherwise
+// a row whose number had been corrected could not be told from a new member.
+func (p *planner) matchAccounts() {
+	rank := func(account *Account) int {
+		switch {
+		case account.Paid != 0:
+			return 0
+		case !account.Closed:
+			return 1
+		}
+		return 2
+	}
+	for _, account := range slices.SortedStableFunc(slices.Values(p.accounts), func(a, b *Account) int { return rank(a) - rank(b) }) {
+		member := p.rowOf[account.FirstKey]
+		withdrawn := account.Closed && account.Paid == 0
+		switch {
+		case withdrawn && (member == nil || member.account != nil || !sameName(member.name, account.Name)):
+		case member == nil:
+			p.plan.Faults = append(p.plan.Faults, fmt.Sprintf("no row has the number under which %q was brought in, as %s. The file must list every such member, under that number%s",
+				account.Name, p.address(account.ID), orClose(account)))
+		case member.account == nil:
+			member.account = account
+		case account.Paid == 0 && !account.Claimed:
+			p.spares = append(p.spares, account)
+		}
+	}
+}
+
+func orClose(account *Account) string {
+	if account.Paid != 0 {
+		return ""
+	}
+	return "; or if that was a mistake, close the account"
+}
+
+func (p *planner) judgeRows() {
+	counted := tallies
+	for _, member := range p.rows {
+		p.judgeRow(member)
+		if member.fault != nil {
+			p.plan.Faults = append(p.plan.Faults, fmt.Sprintf("line %d: %v", member.line, member.fault))
+		}
+		if member.owed > 0 {
+			p.plan.Overdrawn = append(p.plan.Overdrawn, fmt.Sprintf("line %d: %s, %s, owes %s", member.line, member.number, member.name, p.money(member.owed)))
+		}
+		tally := &counted[member.state()]
+		tally.Members++
+		tally.Total += member.balance
+	}
+	if p.network.RestoredGeneration(p.region.ID) > 0 && counted[unopened].Members > 0 {
+		p.warn("the region has been restored. If that forgot an account whose member had paid another region, take what she paid off her balance")
+	}
+	p.plan.States = slices.DeleteFunc(counted[:], func(tally client.RollTally) bool { return tally.Members == 0 })
+	for _, title := range p.titles {
+		p.plan.Titles = append(p.plan.Titles, fmt.Sprintf("%.80s", title.Text()))
+	}
+}
+
+func (p *planner) judgeRow(member *row) {
+	switch account := member.account; {
+	case member.fault != nil:
+	case account == nil:
+		if other, found := p.others[member.key]; found {
+			member.blame("the card of %s has this number already. One registrar can write any card, so have another officer ask the member whether that account is hers. If it is, delete the row and pay her by a payroll. If not, correct the card", p.address(other))
+		}
+	case !sameName(member.name, account.Name):
+		member.blame("this number was brought in as %q, %s, and an account's name never changes. Write that name%s", account.Name, p.address(account.ID), orClose(account))
+	case account.Paid != 0 && account.Paid != member.balance:
+		p.warn("line %d: %s was funded with %s, and is not funded again. The file has %s", member.line, p.address(account.ID), p.money(account.Paid), p.money(member.balance))
+	case account.Closed && account.Paid != member.balance:
+		p.warn("line %d: %s was closed before it was funded, so its %s is not paid", member.line, p.address(account.ID), p.money(member.balance))
+	}
+}
+
+func (p *planner) warn(format string, args ...any) {
+	p.plan.Warnings = append(p.plan.Warnings, fmt.Sprintf(format, args...))
+}
+
+func (r *Roll) address(account charter.AccountID) string {
+	return r.network.FormatAddress(charter.Address{Region: r.region.ID, Account: account})
+}
+
+func (r *Roll) money(amount charter.Amount) string { return r.network.Currency.Format(amount) }

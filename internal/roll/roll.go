@@ -1,0 +1,183 @@
+// Package roll brings a region's existing members in from a spreadsheet.
+//
+//  1. A registrar opens each account under a key that is made from the member number, and that nobody holds.
+//  2. A treasurer proposes the opening balances, and a second officer approves those that agree with her own copy.
+//  3. An officer prints a letter for each member, with a secret.
+//  4. The member signs for her own key with that secret, and another registrar accepts the claim.
+//
+// It keeps nothing: each step reads the whole file and the ledger again. See journal/roll.md and journal/claims.md.
+package roll
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/order"
+)
+
+// Placeholder returns the first key of a member's account. An account's first key stays on its record, so this also finds it for ever.
+// The ledger opens no second account under it while the first is open.
+func Placeholder(number string) charter.Key {
+	hash := sha256.Sum256([]byte("islandline member number v1\n" + desk.NumberKey(number)))
+	return order.MemberHash(hash[:]).Placeholder()
+}
+
+// IsPlaceholder reports whether a key has the form of one.
+func IsPlaceholder(key charter.Key) bool {
+	_, is := order.ParsePlaceholder(key)
+	return is
+}
+
+// A Roll is a file's members.
+type Roll struct {
+	network *charter.Charter
+	region  *charter.Region
+	titles  []sheet.Row
+	rows    []*row
+	rowOf   map[charter.Key]*row
+	total   charter.Amount // of the balances above zero
+	owed    charter.Amount // and of those below
+}
+
+type row struct {
+	line                      int
+	number, name, phone, post string
+	key                       charter.Key
+	balance, owed             charter.Amount
+	fault                     error
+
+	account *Account // nil until one is opened
+}
+
+func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }
+
+// table believes few headings of the balances, since "Loan balance" is another sum.
+func (r *Roll) table() sheet.Table {
+	var aliases []string
+	code := strings.ToLower(r.network.Currency.Code)
+	for _, heading := range []string{"balance", "opening balance", "closing balance", "current balance", "account balance", "amount"} {
+		aliases = append(aliases, heading, heading+" "+code, heading+" ("+code+")")
+	}
+	return sheet.Table{Required: 3, Names: hasDigit, StandsAlone: r.isPhoneOrStreet, Columns: []sheet.Column{
+		desk.NumberColumn,
+		{Name: "name", Words: []string{"member"}},
+		{Name: "balance", Aliases: aliases, IsAmount: true},
+		desk.PhoneColumn,
+		{Name: "address", Words: []string{"post", "postal"}},
+	}}
+}
+
+// maxLines bounds the memory that a file of very short lines takes.
+const maxLines = 1_000_000
+
+// Read fails only if the file is no roll at all. A plan gives the faults of its rows.
+func Read(content []byte, network *charter.Charter, region *charter.Region) (r *Roll, err error) {
+	if max(bytes.Count(content, []byte("\n")), bytes.Count(content, []byte("\r"))) > maxLines {
+		return nil, fmt.Errorf("it has more than %d lines", maxLines)
+	}
+	r = &Roll{network: network, region: region, rowOf: map[charter.Key]*row{}}
+	r.titles, err = r.table().ReadHeaded(content, r.add)
+	r.findTotals()
+	r.findNamesakes()
+	return r, err
+}
+
+func (r *Roll) add(record sheet.Row, fault error) {
+	member := &row{line: record.Line, number: record.Cells[0], key: Placeholder(record.Cells[0]), fault: fault}
+	r.rows = append(r.rows, member)
+	if fault == nil {
+		member.name, member.phone, member.post = strings.Join(strings.Fields(record.Cells[1]), " "), record.Cells[3], record.Cells[4]
+		member.fault = cmp.Or(r.addBalance(member, record.Cells[2]), desk.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
+	}
+	if !hasDigit(member.number) {
+		member.blame("%q is no member number, since it has no digit. If it is a line of totals, delete it", member.number)
+	} else if earlier := r.rowOf[member.key]; earlier != nil {
+		member.blame("line %d has the same member number, %q", earlier.line, earlier.number)
+	} else {
+		r.rowOf[member.key] = member
+	}
+}
+
+// belowZero matches how books write a debt: -3.00, 3.00-, (3.00) and 3.00 DR.
+var belowZero = regexp.MustCompile(`^(?:(\pL*\pZ?)[-−](.*\d.*)|(.*\d.*?)\pZ?(?:[-−]|(?i:dr))|\((.*\d.*)\))$`)
+
+// addBalance opens an overdrawn account with nothing, since no balance in the ledger is below zero.
+func (r *Roll) addBalance(member *row, cell string) error {
+	amount, sum := &member.balance, &r.total
+	balance, err := r.network.Currency.Parse(cell)
+	if err != nil {
+		debt := belowZero.FindStringSubmatch(cell)
+		if debt == nil {
+			return err
+		}
+		if balance, err = r.network.Currency.Parse(strings.Join(debt[1:], "")); err != nil {
+			return err
+		}
+		amount, sum = &member.owed, &r.owed
+	}
+	if balance > charter.MaxAmount-*sum {
+		return errors.New("with it the total is more than a region can hold")
+	}
+	*amount = balance
+	*sum += balance
+	return nil
+}
+
+var (
+	phoneStart  = regexp.MustCompile(`^(\d[ ()-]*){6}`)
+	streetStart = regexp.MustCompile(`^\d+\pL? \pL\S* \pL`) // One word alone could be a currency.
+	totalsLabel = regexp.MustCompile(`(?i)^\PL*(grand |sub-? ?)?totals?\PL*$`)
+)
+
+// isPhoneOrStreet lets those follow a whole balance, which a spreadsheet saves with no decimals.
+func (r *Roll) isPhoneOrStreet(cell string) bool {
+	return phoneStart.MatchString(cell) && len(desk.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
+}
+
+// findTotals catches a line of totals that has a count or a year where the member number belongs.
+// In any language, a last line gives itself away by the count and the sum of those above it.
+func (r *Roll) findTotals() {
+	for above, member := range r.rows {
+		sumsUp := above > 1 && above == len(r.rows)-1 && r.isSumOfOthers(member) &&
+			strings.TrimFunc(member.number, func(c rune) bool { return c < '0' || c > '9' }) == strconv.Itoa(above)
+		if totalsLabel.MatchString(member.name) || totalsLabel.MatchString(member.number) {
+			member.blame("it seems to be a line of totals. Delete it, or if it is a member, write the name in full")
+		} else if sumsUp {
+			member.blame("it seems to be a line of totals. Delete it, or if it is a member, move it up")
+		}
+	}
+}
+
+func (r *Roll) isSumOfOthers(member *row) bool {
+	others := r.total - member.balance
+	return member.balance > 0 && (member.balance == others || member.balance == others-r.owed)
+}
+
+// findNamesakes catches a member who is listed under two numbers.
+func (r *Roll) findNamesakes() {
+	lineOf := map[[2]string]int{}
+	for _, member := range r.rows {
+		if member.phone == "" {
+			continue
+		}
+		person := [2]string{sheet.PlainWords(member.name), desk.PhoneKey(member.phone)}
+		if earlier, found := lineOf[person]; found {
+			member.blame("line %d has the same name and phone. If they are two people, leave one's phone out", earlier)
+		}
+		lineOf[person] = member.line
+	}
+}
+
+// blame keeps a row's first fault.
+func (r *row) blame(format string, args ...any) {
+	r.fault = cmp.Or(r.fault, fmt.Errorf(format, args...))
+}
