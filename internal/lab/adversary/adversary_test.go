@@ -50,6 +50,9 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 			for seed := range storiesFor(role) {
 				stories = append(stories, seed+1)
 			}
+			if role == Registrar || role == Registrars {
+				stories = append(stories, firstWithClaims, firstWithClaims+7)
+			}
 			if role == Member || role == Treasurer { // These have payrolls.
 				stories = append(stories, firstWithTills+1, firstWithTills+3)
 			}

@@ -151,6 +151,10 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		gift := order.Correction{Account: pick(a.dice, a.members...).Account, Amount: 1}
 		body = copyOf(to.View.Replacing(order.Reconcile{Corrections: []order.Correction{gift}, Reason: "a gift"}))
 		a.mutate(body)
+	case a.claims && a.chance(0.5):
+		if body = copyOf(a.nextOfClaim(to)); a.chance(0.3) {
+			a.mutate(body)
+		}
 	case a.payrolls && a.chance(0.2):
 		if body = copyOf(a.nextOfRun(to, o.Account)); a.chance(0.5) {
 			a.mutate(body)
@@ -209,6 +213,7 @@ func (a *insider) send(to *region, signed *order.Signed) (accepted bool) {
 	if accepted {
 		a.coverage.taken(signed.Body)
 		a.judgeTakings(to, signed, lines)
+		a.judgeClaim(signed)
 	}
 	if a.powerless && (accepted || to.written > written && a.role != Nodes && signed.Body.Kind() != order.KindEnrol) {
 		fail("after the cure, r%d answers a stolen key's %s with %+v", to.ID, brief(signed.Body), receipt)

@@ -48,6 +48,8 @@ type world struct {
 	backup ledger.View
 	// tills makes many payments those of a few sales.
 	tills bool
+	// claims: see firstWithClaims.
+	claims bool
 	// payrolls has an insider pay runs too.
 	payrolls bool
 	// gateways is set if a thief may confine the keys that he has.
@@ -61,6 +63,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 		coverage: coverage, log: log, keys: map[charter.Address]*charter.Secret{}, crossings: newCrossings(),
 		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}
+	w.claims = seed >= firstWithClaims && seed < 2*firstWithClaims && seed%7 == 0
 	w.tills = seed >= firstWithTills && seed%2 == 0
 	w.payrolls = seed >= firstWithTills && !w.tills
 	w.gateways = w.payrolls && seed%10 == 5
