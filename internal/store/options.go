@@ -37,7 +37,8 @@ type sizes struct {
 	trickle float64
 	// memtable has room to spare, so that Pebble rarely flushes unasked.
 	memtable uint64
-	// cache holds the memtables, and blocks in what they leave.
+	// cache holds the memtables, and blocks in what they leave. Each counts whole, however little it holds.
+	// A flood keeps six: the open one, a spare, those that are being flushed, and those that views pin.
 	cache int64
 	// cachedRows is how many places the books' rowCache has.
 	cachedRows int
@@ -61,7 +62,7 @@ type sizes struct {
 
 func (m Memory) sizes() sizes {
 	return [...]sizes{
-		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 64 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, idSummaries: 128 << 20, flushReads: 2048, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
+		Full:  {flushBytes: 32 << 20, scatter: 16 << 20, backlog: 4, trickle: 24 << 20, memtable: 32 << 20, cache: 256 << 20, cachedRows: 1 << 16, ids: idindex.Full, idSummaries: 128 << 20, flushReads: 2048, hashingRest: 8 * time.Millisecond, file: 32 << 20, part: 4 << 20},
 		Small: {flushBytes: 2 << 20, backlog: 2, memtable: 4 << 20, cache: 12 << 20, cachedRows: 1 << 11, ids: idindex.Full, idSummaries: 4 << 20, flushReads: 2048, hashingRest: time.Millisecond, file: 8 << 20, part: 1 << 20},
 		Tiny:  {flushBytes: 64 << 10, backlog: 0, memtable: 4 << 20, cache: 1 << 20, cachedRows: 1 << 5, ids: idindex.Tiny, file: 64 << 10, part: 8 << 10},
 	}[m]
@@ -79,7 +80,9 @@ func (m Memory) options() *pebble.Options {
 		MemTableStopWritesThreshold: 1 << 20,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       8,
-		DisableTableStats:           m == Tiny, // They are gathered in the background.
+		// Files that each overlap only the next are never deep enough to be compacted. But each is a sublevel, which every cursor pays for.
+		L0CompactionFileThreshold: 40,
+		DisableTableStats:         m == Tiny, // They are gathered in the background.
 	}
 	options.Experimental.SpanPolicyFunc = splitBySpace
 	options.Experimental.ReadSamplingMultiplier = -1
