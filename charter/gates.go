@@ -51,6 +51,9 @@ const (
 	// GateArchiveByHeader knows an archived slice by the hash of its header, and not of all its bytes.
 	GateArchiveByHeader = Level4
 
+	// GateArchive lets volumes leave a node for its archive. An older node would count the copies there as that node's own.
+	GateArchive = Level4
+
 	// GateSweptBalances saves balances a few at a time while a volume fills, and at its close only those that changed since.
 	GateSweptBalances = Level4
 )

@@ -53,6 +53,8 @@ type HistoryQuery struct {
 	From, Until   charter.Time // only lines with From <= Time < Until
 	NewestFirst   bool
 	Limit         int // at most MaxPage
+	// InReach ends the page short of any older line that is in an archive that is out of reach. Otherwise such a page is refused.
+	InReach bool
 }
 
 // MaxPage is the most items that one read returns.
@@ -63,12 +65,16 @@ type HistoryPage struct {
 	Lines      []Line `json:"lines"`
 	More       bool   `json:"more" doc:"Ask again with the last seq as after, or as before if reading newest first"`
 	Level4From uint64 `json:"level4_from,omitempty" doc:"The seq of the page's oldest payment, refund or export that was posted at level 4 or later, if it has one"`
+	OutOfReach bool   `json:"out_of_reach,omitempty" doc:"With in_reach, the oldest lines of this page are left out, since they are in an archive that is out of reach"`
 }
 
 // History returns one page of an account's history.
 func (c *Client) History(ctx context.Context, account charter.AccountID, q HistoryQuery) (HistoryPage, error) {
 	path := fmt.Sprintf("%s/history?after=%d&before=%d&history=%s&from=%d&until=%d&newest_first=%t&limit=%d",
 		c.accountPath(account), q.After, q.Before, url.QueryEscape(q.History), q.From, q.Until, q.NewestFirst, q.Limit)
+	if q.InReach {
+		path += "&in_reach=true"
+	}
 	r := get(path)
 	r.long = q.Limit == 0 || q.Limit > Screenful
 	return fetchJSON[HistoryPage](ctx, c, r)

@@ -1,6 +1,6 @@
 # The archive
 
-**Taken out before it was released,** with `in_reach`: see [the unreleased work](unreleased-work.md). Commit 3ab0f487 has it.
+It was [taken out](unreleased-work.md) before a release, and [came back at level 4](#its-return) without the deep audit's checkpoints. Commit 3ab0f487 has the first version, which the next sections describe.
 
 ## The problem
 
@@ -83,3 +83,24 @@ It lost no volume under kills, wipes and rot. But `backup refill` reported succe
 
 - **A payroll needs the last 400 days,** where it looks for rows that were paid. It fails before it pays anything. At first it needed the account's first line too.
 - **A salvage leaves archived volumes out.** It is one file, whose history cannot come later, so with them it might not fit on the disks that it is to restore.
+
+## Its return
+
+A model that tried the first version as an operator turned it down: memos could be read on three more drives, and an unplugged archive stopped a payroll. It also had two open bugs in webhooks.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| The copies were plain | age, as for backups: a node could not read it, and it has no random access. A key file on each node: one more secret to lose in a fire. AES-CTR under the pages' own checksums: a CRC can be patched by whoever holds the drive, and a forged line could become a refund's exhibit | AES-GCM by the page, under a key made from the volume's hash and a secret of the hot state. Every backup has that. So does a stolen node, which has recent history anyway |
+| `archive verify` has no key | Give it one; or keep a checksum of the encrypted bytes | The checksum. It finds rot, and a node finds forgery |
+| A payroll reads 90 days of history, or 400 after a restore | Go on silently, which could pay a row twice; refuse; or keep that much | By default a volume stays for 400 days, and not for 256 volumes. If `keep_volumes` cuts that short, other runs come from the hot state, and the treasurer is asked about payments by hand |
+| A quiet shop's last webhook was archived | Know the line by its balance, which dropped a webhook after a rollback | [Screenfuls](age-at-full-size.md) are renewed before a volume leaves, so the line itself is read. The forwarder is unchanged and guesses nothing, which closes both bugs |
+| Rules had since learnt to pass over lost volumes | Check at each caller | The store no longer tells the ledger that an archived volume is lacking. A check of the archive's last listing would have missed a drive that is pulled in the middle of a read |
+
+The deep audit's checkpoints stay out. A deep audit is a read of old history: it needs the archive, or a backup.
+
+The first version's tests came back with it. Three needed their set-up changed, and none its demands: offsets in a copy have moved, and a history must be longer than a screenful, or its node have lost that file, before a read needs the archive.
+
+What is left:
+
+- With the archive away, a statement that begins after it takes all archived lines for earlier. A line that was dated in a false future, and is its account's last there, would be in that statement only while the archive is in reach.
+- A node on a new disk has no screenfuls of archived lines until the archive is back. Its screens begin with the lines that it has.

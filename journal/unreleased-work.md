@@ -20,7 +20,7 @@ That showed what the ten entries on speed do not list: rarer swaps of digests, a
 
 ## Features
 
-All five were left out, with the bugs that only they had.
+All five were left out (the archive [has since come back](archive.md#its-return)), with the bugs that only they had.
 
 | Feature | What went with it |
 |---|---|

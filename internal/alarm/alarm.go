@@ -42,13 +42,14 @@ var advised = map[string]advice{
 	"two_histories":       {now, "Keep every disk as it is. Stop the nodes that wait, run `islandline backup salvage` on each, and tell the trustees."},
 	"certificate_expired": {now, "Have the secretary certify its card, install that with `islandline init join`, and restart it."},
 
+	"archive_failed":         {today, "Make room on the device that is named, or replace it. Keep every other copy."},
 	"backup_follower_behind": {today, "Read `journalctl -u islandline-follower` on the follower's machine."},
 	"backup_overdue":         {today, "Run `islandline backup make` now, and then read `journalctl -u islandline-backup`."},
 	"cap_reached":            {today, "After a restore, book the corrections first. Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},
 	"clock_wrong":            {today, "Set the clock of the node that is named."},
 	"exports_held":           {today, "Run `islandline audit`, and ask the trustees to renew the cap. Payers may cancel meanwhile."},
 	"follower_copy_damaged":  {today, "Make a backup now. Then read `journalctl -u islandline-follower` on the follower's machine, and check its drive."},
-	"history_needed":         {today, "Start any node that is down, or run `islandline backup refill` from a backup. Refund nothing by hand."},
+	"history_needed":         {today, "Start any node that is down, connect the archive, or run `islandline backup refill` from a backup. Refund nothing by hand."},
 	"key_missing":            {today, "Restart the node. If the alarm stays, rotate its keys again."},
 	"ledger_replaced":        {today, "Give the kept ledger to the trustees, and test the machine's memory."},
 	"mark_unusable":          {today, "Mount or replace the second device, and restart the node while three others run."},
@@ -62,6 +63,7 @@ var advised = map[string]advice{
 	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
 	"unreconciled":           {today, "Go on with `islandline recover`, or with `islandline corrections` after a fork. If a region never answers, the trustees can approve `islandline reconcile --reconciled`."},
 
+	"archive_out_of_reach":    {soon, "Mount the directory that is named. No restart is needed."},
 	"cap_near":                {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
 	"certificate_expiring":    {soon, "Send its card to the secretary, for a new certificate."},
 	"disk_filling":            {soon, "Order larger disks for all five. `islandline status --writers` shows who writes most."},

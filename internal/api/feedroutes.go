@@ -131,11 +131,12 @@ func (f *feed) begin(view *store.View, account ledger.Account) error {
 	f.next = newPiece()
 	if f.skips {
 		f.next.addEvent("account", f.server.summary(view, account))
-		screenful := count - min(count, client.Screenful)
 		if f.fromNewest {
-			f.sent.Seq = screenful
-		} else if count-f.sent.Seq > feedPage {
-			f.skipTo(f.next, screenful, false)
+			f.addScreenful(f.next, view)
+			return nil
+		}
+		if count-f.sent.Seq > feedPage {
+			f.skipTo(f.next, count-client.Screenful, false)
 		}
 	}
 	f.addPage(f.next, view, feedPage)

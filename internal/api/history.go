@@ -25,6 +25,7 @@ type historyQuery struct {
 	Until       charter.Time `query:"until" minimum:"0" doc:"Unless 0, only lines before this time"`
 	NewestFirst bool         `query:"newest_first"`
 	Limit       int          `query:"limit" minimum:"0" maximum:"1000" doc:"0 means 100"`
+	InReach     bool         `query:"in_reach" doc:"Leave out a line in an archive that is out of reach, and all older ones. Otherwise such a page is refused"`
 }
 
 func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.HistoryPage, err error) {
@@ -38,7 +39,12 @@ func (s *Server) getHistory(ctx context.Context, q *historyQuery) (page client.H
 		if q.NewestFirst {
 			after = last - count
 		}
-		postings := view.After(account.ID, after, int(count))
+		var postings []ledger.Posting
+		if q.InReach {
+			postings, page.OutOfReach = view.InReach(account.ID, after+count, int(count))
+		} else {
+			postings = view.After(account.ID, after, int(count))
+		}
 		page.Lines = s.lines(view, account.ID, postings)
 		if at := slices.IndexFunc(postings, func(p ledger.Posting) bool { return p.Explained }); at >= 0 {
 			page.Level4From = postings[at].Seq
@@ -65,16 +71,17 @@ func checkCursor(view *store.View, cursor client.Cursor) error {
 // place, after the last line dated before it, since time steps back only to undo a false jump.
 // So each line is in just one of consecutive periods, and the running balances add up.
 func (q *historyQuery) bounds(view *store.View, account charter.AccountID) (after, last uint64) {
-	cut := func(at charter.Time) uint64 {
-		_, lastBefore := view.Between(account, 0, at)
-		return lastBefore
-	}
 	after, last = q.After, min(view.Postings(account), q.Before-1)
 	if q.From != 0 {
-		after = max(after, cut(q.From))
+		from := func() { after = max(after, view.LastBefore(account, q.From)) }
+		if q.InReach {
+			store.UnlessArchiveIsAway(from) // The page then ends where that search did.
+		} else {
+			from()
+		}
 	}
 	if q.Until != 0 {
-		last = min(last, cut(q.Until))
+		last = min(last, view.LastBefore(account, q.Until))
 	}
 	return min(after, last), last
 }

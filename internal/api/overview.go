@@ -18,7 +18,7 @@ func (s *Server) overseesAnyRegion(key charter.Key) bool {
 func (s *Server) overviewStatus() client.Status {
 	own := s.node.Status()
 	status := s.publicStatus(own.Consensus)
-	status.Overview = &client.Overview{Alarms: []client.Alarm{}, LacksHistory: len(lackedVolumes(own.Holdings)) > 0}
+	status.Overview = &client.Overview{Alarms: []client.Alarm{}, LacksHistory: len(volumesWhere(own.Holdings, own.Holdings.Lacks)) > 0}
 	for _, raised := range s.alarmsOf(own) {
 		if raised.Detail = ""; !slices.Contains(status.Overview.Alarms, raised) {
 			status.Overview.Alarms = append(status.Overview.Alarms, raised)

@@ -202,7 +202,7 @@ func (b treasuryBooks) Account(ctx context.Context) (client.Account, error) {
 func (treasuryBooks) Replaced(context.Context) ([]payroll.Books, bool, error) { return nil, false, nil }
 
 func (b treasuryBooks) History(ctx context.Context, q client.HistoryQuery) (client.HistoryPage, error) {
-	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, From: q.From, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit})
+	return b.getHistory(ctx, &historyQuery{AddressParam: b.treasury, Before: q.Before, From: q.From, History: q.History, NewestFirst: q.NewestFirst, Limit: q.Limit, InReach: q.InReach})
 }
 
 func (b treasuryBooks) Proposals(ctx context.Context, before uint64) (client.ProposalPage, error) {

@@ -101,7 +101,10 @@ func (s *Server) problemOf(err error) *problem {
 	if over, ok := errors.AsType[ingress.OverBudget](err); ok {
 		return overBudget(over)
 	}
-	if missing, ok := errors.AsType[volume.OutOfReach](err); ok {
+	if missing, ok := errors.AsType[volume.OutOfReach](err); ok && missing.Archived {
+		return refuse(client.CodeUnavailable, "volume %d of the region's history is in the archive, which is out of reach", missing.Volume).
+			hint("ask the region's operator to connect the archive; newer history and payments do not need it")
+	} else if ok {
 		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
 	}
 	switch {

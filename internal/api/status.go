@@ -88,10 +88,10 @@ func progressOf(copying *repair.Progress) *client.Progress {
 	return progress
 }
 
-func lackedVolumes(holdings store.Holdings) (runs []client.Volumes) {
+func volumesWhere(holdings store.Holdings, wanted func(uint64) bool) (runs []client.Volumes) {
 	for number := uint64(1); number <= holdings.Closed; number++ {
 		switch last := len(runs) - 1; {
-		case holdings.HasSound(number):
+		case !wanted(number):
 		case last >= 0 && runs[last].Last == number-1:
 			runs[last].Last = number
 		default:
@@ -110,7 +110,9 @@ func (s *Server) fullStatus() client.Status {
 	status.DiskUsedBytes, status.DiskFreeBytes = own.Disk.Used, own.Disk.Free
 	status.Copying = progressOf(s.node.Copying())
 	status.Volumes = own.Holdings.Closed
-	status.LackedVolumes = lackedVolumes(own.Holdings)
+	status.LackedVolumes = volumesWhere(own.Holdings, own.Holdings.Lacks)
+	status.ArchivedVolumes = volumesWhere(own.Holdings, own.Holdings.IsArchived)
+	status.UnreachableVolumes = volumesWhere(own.Holdings, func(number uint64) bool { return own.Holdings.IsArchived(number) && !own.Holdings.Has(number) })
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
 	status.Backups, status.Fence = s.node.BackupStatus(), s.node.FenceStatus()

@@ -74,7 +74,7 @@ func (e encryption) takeVolume(label volume.Label, next *store.SnapshotInfo) err
 	case err != nil:
 		return err
 	case !follows && wasOpen:
-		return fmt.Errorf("no node in reach has volume %d, and %w", label.Number, errLastCopy)
+		return fmt.Errorf("no node in reach has volume %d; if it is in the archive, connect that and try again; if not, %w", label.Number, errLastCopy)
 	case !follows:
 		goWithout(next, label)
 		return nil

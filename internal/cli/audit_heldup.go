@@ -21,7 +21,7 @@ func (r *auditResult) findHeldUp() (found []heldUp) {
 				found = append(found, heldUp{status.Region, alarm.Detail, true})
 			}
 		}
-		if len(found) == before && len(status.LackedVolumes) > 0 && r.awaitsOldSlices(status.Region) {
+		if len(found) == before && len(status.LackedVolumes)+len(status.UnreachableVolumes) > 0 && r.awaitsOldSlices(status.Region) {
 			found = append(found, heldUp{Region: status.Region, Detail: fmt.Sprintf(
 				"payments to it are stranded or wait under a cap, and node %d cannot read every volume: any that lie in one which no node has will stay pending", status.Node)})
 		}

@@ -85,7 +85,7 @@ func (c makeBackupCommand) Run(s *session) error {
 	}
 	if len(made.Lacks) > 0 {
 		return failure.Newf("%s", made.describe(c.Into, by.Region.Name)).
-			Hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and run "backup refill" from one that has them`)
+			Hinting(`the backup was made, but no node in reach has those volumes: keep every older backup and disk, and connect the archive, or run "backup refill" from one that has them`)
 	}
 	result := made.fields(c.Into, by.Region.Name)
 	result["written"] = added.Written

@@ -42,6 +42,11 @@ func (c refillBackupCommand) Run(s *session) error {
 	if sent += later; err != nil {
 		return err
 	}
+	isAway := func(status client.Status, number uint64) bool { return amongVolumes(status.UnreachableVolumes, number) }
+	if away := s.refiller.OnEveryNode(by, isAway); len(away) > 0 {
+		return failure.Newf("the nodes took %s, and were not sent %s, since they await their archive", describe.Count(sent, "volume"), describeVolumes(away)).
+			Hinting(`connect it, or if it is lost, prepare new drives, and run this again once "islandline status" says that they lack those`)
+	}
 	return s.report(fields{"sent": sent, "nodes": nodes},
 		"Sent %s to %s. Any other node fetches them from those, and \"islandline status\" says when all are whole.",
 		describe.Count(sent, "volume"), describe.Count(nodes, "node"))

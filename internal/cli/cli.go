@@ -94,6 +94,7 @@ type commands struct {
 	Init     initCommand          `cmd:"" group:"Operators" help:"Found a network, or prepare a node for one."`
 	Node     nodeCommand          `cmd:"" group:"Operators" help:"Run a node."`
 	Backup   backupCommand        `cmd:"" group:"Operators" help:"Make, verify and restore backups."`
+	Archive  archiveCommand       `cmd:"" group:"Operators" help:"Prepare and check the drives to which old history leaves the nodes."`
 	Recover  recoverRegionCommand `cmd:"" group:"Operators" help:"Lead a lost region from empty machines to members paying, or rehearse that."`
 	Status   statusCommand        `cmd:"" group:"Operators" help:"See at a glance whether a region is healthy."`
 	Doctor   doctorCommand        `cmd:"" group:"Operators" help:"Check this machine, and write a bundle for support."`

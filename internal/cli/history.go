@@ -39,8 +39,17 @@ func (c historyCommand) Run(s *session) error {
 		s.reportLine(line)
 		newest = line.Cursor()
 	}
+	if history.OutOfReach {
+		fmt.Fprintln(s.Stderr, "An earlier line is in the archive, which is out of reach. The region's operator can connect it.")
+		if len(history.Lines) == 0 {
+			account, err := member.Account(s.Patience(), member.AccountID)
+			if newest = (client.Cursor{Seq: account.Seq, History: account.History}); err != nil {
+				return err
+			}
+		}
+	}
 	if !c.Follow {
-		if history.More && !s.JSON {
+		if history.More && !history.OutOfReach && !s.JSON {
 			fmt.Fprintf(s.stdout, "For earlier lines, add --before %s.\n", history.Lines[0].Cursor())
 		}
 		return nil
@@ -62,7 +71,7 @@ func (c historyCommand) Run(s *session) error {
 
 // newest returns the lines asked for, newest first, from as many pages as that takes.
 func (c historyCommand) newest(s *session, member *keyring.Actor) (all client.HistoryPage, err error) {
-	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History}
+	query := client.HistoryQuery{NewestFirst: true, Before: c.Before.Seq, History: c.Before.History, InReach: true}
 	for {
 		query.Limit = min(c.Limit-len(all.Lines), client.MaxPage)
 		found, err := member.History(s.Patience(), member.AccountID, query)
@@ -70,8 +79,8 @@ func (c historyCommand) newest(s *session, member *keyring.Actor) (all client.Hi
 			return all, err
 		}
 		all.Lines = append(all.Lines, found.Lines...)
-		all.More = found.More
-		if !all.More || len(all.Lines) >= c.Limit {
+		all.More, all.OutOfReach = found.More, found.OutOfReach
+		if !all.More || all.OutOfReach || len(all.Lines) >= c.Limit {
 			return all, nil
 		}
 		oldest := all.Lines[len(all.Lines)-1]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -24,7 +25,7 @@ type payrollCommand struct {
 	Preview bool            `xor:"paid" help:"Show the state of each row, and pay nothing."`
 	Resume  bool            `xor:"paid" help:"Pass over the rows that have been paid, and pay the rest."`
 	Similar *payroll.Answer `enum:"pay,skip" placeholder:"pay|skip" help:"Say whether the rows that are similar to earlier payments, or were refunded, are owed (pay) or not (skip)."`
-	Checked bool            `name:"checked-abroad" help:"After a restore: state that the rows for other regions were not paid before it. With a travel purse: that none was paid from an account of yours that cannot be read."`
+	Checked bool            `name:"checked-abroad" aliases:"checked" help:"After a restore: state that the rows for other regions were not paid before it. With a travel purse: that none was paid from an account of yours that cannot be read. With the archive away (--checked): that none was paid by hand."`
 	Spend   spendFlags      `embed:""`
 }
 
@@ -153,7 +154,11 @@ func (r *payrollRun) check(plan payroll.Plan) error {
 		})
 	}
 	if plan.Doubt != "" && !r.Checked {
-		return failure.Usagef("%s This command paid nothing.", plan.Doubt).Hinting("then, or if the payroll is new, add --checked-abroad")
+		flag := "--checked-abroad"
+		if strings.Contains(plan.Doubt, "archive") {
+			flag = "--checked"
+		}
+		return failure.Usagef("%s This command paid nothing.", plan.Doubt).Hinting("then, or if the payroll is new, add %s", flag)
 	}
 	if plan.NeedsApproval && !r.Spend.Propose {
 		f := failure.Newf("the payroll is %s, and one officer may spend only %s more today. Nothing was paid.", s.Money(plan.Total), s.Money(plan.Account.Limit.Left))

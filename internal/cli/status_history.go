@@ -25,9 +25,15 @@ func describeCopying(progress client.Progress) string {
 // describeCopies says how many of the nodes that answered have each closed volume.
 func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer) {
 	var runs []string
+	var archived []uint64
 	for first := uint64(1); first <= volumes; {
+		if isArchived(first, nodes) {
+			archived = append(archived, first)
+			first++
+			continue
+		}
 		copies, last := copiesOf(first, nodes), first
-		for last < volumes && copiesOf(last+1, nodes) == copies {
+		for last < volumes && copiesOf(last+1, nodes) == copies && !isArchived(last+1, nodes) {
 			last++
 		}
 		words := fmt.Sprintf("%d of volumes %d to %d", copies, first, last)
@@ -43,6 +49,13 @@ func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer)
 	if len(runs) > 0 {
 		p.Line("  Sound copies of history: %s.", strings.Join(runs, ", "))
 	}
+	if len(archived) > 0 {
+		p.Line("  In the archive: %s.", describeVolumes(archived))
+	}
+}
+
+func isArchived(volume uint64, nodes []survey.NodeAnswer) bool {
+	return slices.ContainsFunc(nodes, func(node survey.NodeAnswer) bool { return amongVolumes(node.ArchivedVolumes, volume) })
 }
 
 func amongVolumes(runs []client.Volumes, volume uint64) bool {

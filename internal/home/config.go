@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/archive"
 )
 
 // Config is what an operator chooses for one node. Nothing here can change
@@ -75,6 +76,10 @@ type Config struct {
 	LogKiB uint32 `json:"log_kib,omitempty"`
 	// VolumeKiB is how long a volume of history grows before it is closed. Zero is the default.
 	VolumeKiB uint32 `json:"volume_kib,omitempty"`
+	// Archive lets old volumes of history leave the data disk, once they have three copies on other devices.
+	// The disk then holds only the hot state and the newest volumes. It is off since no device can be guessed, and old
+	// history is then only as available as they are. Set it on all five when the disks fill. See journal/archive.md.
+	Archive archive.Settings `json:"archive,omitzero"`
 	// DiskFloorMiB is the free room below which the data disk counts as full. Zero is the default.
 	DiskFloorMiB uint64 `json:"disk_floor_mib,omitempty"`
 	// BudgetMiB is what one key may write at once. Zero is the default.
@@ -83,7 +88,7 @@ type Config struct {
 	// The store's cache is then 12 MiB and not 256. What that saves in all, and costs in speed, was not measured. It
 	// is off since a real node has its machine to itself: set it for a demo or a test. No journal entry weighs it; the store is described in journal/storage.md.
 	Small bool `json:"small,omitempty"`
-	// Rehearsal lets an operator skew the node's clock, and keep its mark anywhere, so that a drill can play those
+	// Rehearsal lets an operator skew the node's clock, and keep its mark and archive anywhere, so that a drill can play those
 	// faults on one machine. There is no gain to measure. It is off since a mark on the data's own disk proves
 	// nothing, and payments could then be lost. Set it only for drills and the demo, and never on a node that holds
 	// money. See journal/bugs/mark-on-the-datas-own-disk.md.
@@ -163,4 +168,12 @@ func (h *Home) generationFile(isVirtual bool) string {
 		return BootID
 	}
 	return ""
+}
+
+func (h *Home) archive() archive.Settings {
+	settings := archive.Settings{Keep: h.Config.Archive.Keep}
+	for _, dir := range h.Config.Archive.Dirs {
+		settings.Dirs = append(settings.Dirs, h.path(dir))
+	}
+	return settings
 }

@@ -88,7 +88,7 @@ func Open(dir string) (*Home, error) {
 	if err := readJSON(h.path(configFile), &h.Config); err != nil {
 		return nil, err
 	}
-	if err := h.Config.Proxies.check(); err != nil {
+	if err := errors.Join(h.Config.Proxies.check(), h.Config.Archive.Check()); err != nil {
 		return nil, fmt.Errorf("%s: %w", h.path(configFile), err)
 	}
 	if err := h.readKeys(); err != nil {

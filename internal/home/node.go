@@ -42,6 +42,7 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), WitnessDir: h.MarkDir(),
 		GenerationFile: h.generationFile(device.IsVirtual()),
 		Listen:         h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,
+		Archive: h.archive(), ArchiveAnywhere: h.Config.Rehearsal,
 		FloorBytes:  h.Config.DiskFloorMiB << 20,
 		BudgetBytes: h.Config.BudgetMiB << 20,
 		VolumeBytes: int64(h.Config.VolumeKiB) << 10,

@@ -188,3 +188,12 @@ func (l *Ledger) takeWaiting(from *peer, lost []uint64) (taken []waiting, err er
 	}
 	return taken, nil
 }
+
+// WaitingSlices returns the numbers of the archived slices in which some export has yet to be decided.
+func (v View) WaitingSlices() map[uint64]bool {
+	numbers := map[uint64]bool{}
+	for run := range rows[waiting](v, waitingTable, nil, nil) {
+		numbers[run.archived] = true
+	}
+	return numbers
+}

@@ -17,7 +17,6 @@ import (
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // Backup writes all that the region had acknowledged before the call, while
@@ -51,6 +50,15 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 // lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.
 // It leaves out any that a peer does have, since that peer can make a better backup.
 func (n *Node) lostVolumes(held store.Held) (store.Held, error) {
+	return n.volumesThatNoneHas(held, store.Holdings.HasSound)
+}
+
+// lostForGood is lostVolumes, less those that are only in an archive out of reach. No rule may go without those.
+func (n *Node) lostForGood() (store.Held, error) {
+	return n.volumesThatNoneHas(nil, func(h store.Holdings, number uint64) bool { return !h.Lacks(number) })
+}
+
+func (n *Node) volumesThatNoneHas(held store.Held, has func(store.Holdings, uint64) bool) (store.Held, error) {
 	labels := n.Store.Volumes()
 	own, err := n.Store.Holdings()
 	if err != nil {
@@ -59,10 +67,10 @@ func (n *Node) lostVolumes(held store.Held) (store.Held, error) {
 	inventories := sync.OnceValue(n.peerInventories)
 	lost := store.Held{}
 	for _, label := range labels {
-		if held[label.Root] || own.HasSound(label.Number) {
+		if held[label.Root] || has(own, label.Number) {
 			continue
 		}
-		elsewhere := slices.ContainsFunc(inventories(), func(inventory *replica.Inventory) bool { return inventory.HasSound(label.Number) })
+		elsewhere := slices.ContainsFunc(inventories(), func(inventory *replica.Inventory) bool { return has(inventory.Holdings, label.Number) })
 		if !elsewhere && len(inventories()) >= charter.RegionSize/2 {
 			lost[label.Root] = true
 		}
@@ -103,7 +111,7 @@ func (n *Node) readyToBackUp(ctx context.Context, held store.Held) error {
 	}
 	for _, label := range missing {
 		if !held[label.Root] {
-			return fmt.Errorf("%w: %w", replica.ErrBusy, volume.OutOfReach{Volume: label.Number})
+			return fmt.Errorf("%w: %w", replica.ErrBusy, n.outOfReach(label))
 		}
 	}
 	return n.Store.CheckSeal()

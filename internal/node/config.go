@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/consensus/raftlog"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -55,6 +56,10 @@ type Config struct {
 	LogBytes int64
 	// VolumeBytes is how long a volume grows before this node, if it leads, closes it. Zero is the default.
 	VolumeBytes int64
+	// Archive, unless it is zero, lets old volumes leave DataDir.
+	Archive archive.Settings
+	// ArchiveAnywhere takes each of its directories for a device, for a rehearsal.
+	ArchiveAnywhere bool
 	// FloorBytes is the free room below which the disk counts as full. Zero is the default.
 	FloorBytes uint64
 	// BudgetBytes is what one key may write at once, and sets the rate of refill. Zero is the default.
@@ -77,7 +82,8 @@ type Config struct {
 	NoFollower bool
 	Log        *slog.Logger
 
-	files *watchfs.FS // of a running node
+	files   *watchfs.FS      // of a running node
+	archive *archive.Archive // likewise, if it has one
 	// logSuperseded is set at the start that follows ErrOpenAgain. A majority holds all that the log has committed, so no copy of it is kept.
 	logSuperseded bool
 	// mustCopy is as in consensus.DiskConfig.
@@ -233,6 +239,9 @@ func (c Config) openStoreUnder(pin consensus.Pin) (*store.Store, error) {
 	}
 	config := store.Config{FS: c.fs(), Dir: c.Dir().Store(), Charter: c.Charter, Region: c.Region, Log: c.Log}
 	config.Spares = c.Dir().SpareStores()
+	if c.archive != nil {
+		config.Archive = c.archive
+	}
 	if c.Small {
 		config.Memory = store.Small
 	}

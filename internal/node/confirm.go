@@ -44,7 +44,7 @@ func (n *Node) lacksOnlyWhatIsLost() bool {
 	if err != nil {
 		return false
 	}
-	lost, err := n.lostVolumes(nil)
+	lost, err := n.lostForGood()
 	return err == nil && !slices.ContainsFunc(missing, func(label volume.Label) bool { return !lost[label.Root] })
 }
 
@@ -54,6 +54,6 @@ func (n *Node) isBeyondRepair(err error) bool {
 	if !is {
 		return false
 	}
-	lost, _ := n.lostVolumes(nil)
+	lost, _ := n.lostForGood()
 	return slices.ContainsFunc(n.Store.Volumes(), func(label volume.Label) bool { return label.Number == damaged.Volume && lost[label.Root] })
 }

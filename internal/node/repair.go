@@ -21,6 +21,10 @@ func (n *Node) startRepair() {
 	n.workers.Go(func() { n.repairs.Run(n.life) })
 	hasRoom := func() bool { return n.config.FreeSpace().Level() == consensus.Ample }
 	n.workers.Go(func() { repair.RenewScreenfuls(n.life, n.Store, n.runner.Demand, hasRoom, n.log) })
+	if n.config.archive != nil {
+		n.workers.Go(n.tendArchive)
+		n.every(archiveRest, func(context.Context) { n.config.archive.Look() })
+	}
 }
 
 // Copying is nil unless the node is fetching a copy of the ledger.

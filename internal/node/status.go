@@ -45,6 +45,7 @@ func (n *Node) Status() Status {
 	status.Alarms = n.alarms(status.Disk)
 	status.Warnings = n.warnings()
 	n.reportLevels(&status)
+	n.reportArchive(&status)
 	return status
 }
 

@@ -87,5 +87,6 @@ type ingressHost struct{ *Node }
 func (h ingressHost) RegionRoom() consensus.Room { return h.regionRoom() }
 
 func (h ingressHost) IsOfLostHistory(err error) bool {
-	return errors.Is(err, volume.ErrOutOfReach) && h.lacksOnlyWhatIsLost() || h.isBeyondRepair(err)
+	absent, isAbsent := errors.AsType[volume.OutOfReach](err)
+	return isAbsent && !absent.Archived && h.lacksOnlyWhatIsLost() || h.isBeyondRepair(err)
 }

@@ -43,5 +43,5 @@ func (p *Payroll) readOther(ctx context.Context, other OtherAccount, found *past
 	err = p.readHistory(ctx, other.Books, other.Region, there)
 	found.outside = append(found.outside, there.outside...)
 	found.addOutside(there.inRun)
-	return err == nil && !there.Hidden
+	return err == nil && !there.Hidden && !there.lacksLines
 }

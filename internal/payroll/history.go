@@ -49,6 +49,8 @@ type past struct {
 	oldExport *client.ExportID
 	// lacksAPurse is set if the account has lately replaced a travel purse that cannot be read.
 	lacksAPurse bool
+	// lacksLines is set if some that it should have been compared with are in an archive that is out of reach.
+	lacksLines bool
 
 	runOf map[order.ID]string
 }
@@ -204,7 +206,7 @@ func (found *past) addUnnamed(id order.ID, paid earlierPayment) {
 
 // isRecent reports whether an account was opened within doubtAfterRestore.
 func isRecent(ctx context.Context, books Books, now charter.Time) (bool, error) {
-	first, err := books.History(ctx, client.HistoryQuery{Limit: 1})
+	first, err := books.History(ctx, client.HistoryQuery{Limit: 1, InReach: true})
 	return len(first.Lines) == 0 || now-first.Lines[0].Time < doubtAfterRestore, err
 }
 
@@ -214,7 +216,7 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 	for _, row := range p.Rows {
 		payees[row.Address] = row.to
 	}
-	query := client.HistoryQuery{NewestFirst: true, Limit: client.MaxPage, From: max(found.began()-runLife, 0)}
+	query := client.HistoryQuery{NewestFirst: true, InReach: true, Limit: client.MaxPage, From: max(found.began()-runLife, 0)}
 	if p.network.RestoredGeneration(here) != 0 {
 		query.From = max(found.Now-restoredHistory, 0)
 	}
@@ -240,6 +242,9 @@ func (p *Payroll) readHistory(ctx context.Context, books Books, here charter.Reg
 			} else if run != p.run {
 				found.outside = append(found.outside, earlier(row, line.Time, Sent, run))
 			}
+		}
+		if err == nil && history.OutOfReach {
+			return p.doWithoutArchive(ctx, books, found)
 		}
 		if err != nil || !history.More {
 			return err

@@ -81,6 +81,9 @@ func (p *Payroll) Plan(ctx context.Context, books Books, from Payer) (plan Plan,
 	if found.lacksAPurse {
 		unread += hiddenPurseDoubt
 	}
+	if found.lacksLines {
+		unread += archiveDoubt
+	}
 	if plan.Payments > 0 {
 		plan.Doubt = strings.TrimSpace(unread + plan.Doubt)
 	}

@@ -32,7 +32,7 @@ func (r *Replica) Inventory() *Inventory {
 
 // Incomplete reports whether the replica lacks any closed volume.
 func (r *Replica) Incomplete() bool {
-	missing, err := r.Store.MissingVolumes()
+	missing, err := r.Store.LackedVolumes()
 	return err != nil || len(missing) > 0
 }
 

@@ -47,6 +47,9 @@ func openDisk(config Config) (*disk, error) {
 	d.trickle.least = config.Memory.sizes().trickle
 	d.shelf = volume.NewShelf(config.FS, config.FS.PathJoin(config.Dir, volumesDir), config.FS.PathJoin(config.Dir, orphansDir),
 		func(bytes int) { d.trickle.wait(bytes, d.stopped) })
+	if config.Archive != nil {
+		d.shelf.Archive = config.Archive
+	}
 	d.options.Lock, d.options.Logger = lock, d
 	d.options.FS = files{config.FS, d}
 	d.options.EventListener = &pebble.EventListener{

@@ -41,8 +41,11 @@ func (c corruption) Unwrap() []error { return []error{ErrCorrupt, c.where} }
 // rules have no place for a disk's errors. None leaves this package.
 type failure struct{ error }
 
-// LacksVolume implements [ledger.Lacking].
-func (f failure) LacksVolume() bool { return errors.Is(f.error, volume.ErrOutOfReach) }
+// LacksVolume implements [ledger.Lacking]. No rule may go without a volume that is only in an archive.
+func (f failure) LacksVolume() bool {
+	absent, is := errors.AsType[volume.OutOfReach](f.error)
+	return is && !absent.Archived
+}
 
 // MetDamagedPage implements [ledger.Rotten].
 func (f failure) MetDamagedPage() bool { return errors.As(f.error, new(volume.Damaged)) }

@@ -150,6 +150,10 @@ type Holdings struct {
 	// Missing and Corrupt are numbers, in order.
 	Missing []uint64 `json:"missing,omitempty"`
 	Corrupt []uint64 `json:"rotten,omitempty"`
+	// Archived are in the archive in place of this disk, and are Missing too while that is out of reach.
+	// Unsecured are those of them that are not known to have three copies there.
+	Archived  []uint64 `json:"archived,omitempty"`
+	Unsecured []uint64 `json:"unsecured,omitempty"`
 }
 
 // Holdings returns the store's own.
@@ -165,8 +169,29 @@ func (s *Store) Holdings() (Holdings, error) {
 		}
 	}
 	slices.Sort(h.Corrupt)
-	return h, err
+	archived, unlisted := s.ArchivedVolumes()
+	for _, label := range archived {
+		if h.Archived = append(h.Archived, label.Number); !s.disk.shelf.Archive.IsSecured(label) {
+			h.Unsecured = append(h.Unsecured, label.Number)
+		}
+	}
+	return h, errors.Join(err, unlisted)
 }
+
+// IsArchived reports whether a volume is among the Archived.
+func (h Holdings) IsArchived(number uint64) bool {
+	_, archived := slices.BinarySearch(h.Archived, number)
+	return archived
+}
+
+// IsSecured reports whether it has three copies there.
+func (h Holdings) IsSecured(number uint64) bool {
+	_, unsecured := slices.BinarySearch(h.Unsecured, number)
+	return h.IsArchived(number) && !unsecured
+}
+
+// OutOfReach returns the archived volumes that cannot be read.
+func (h Holdings) OutOfReach() []uint64 { return slices.DeleteFunc(slices.Clone(h.Archived), h.Has) }
 
 // Has reports whether there is a file for a volume, sound or not.
 func (h Holdings) Has(number uint64) bool {
@@ -178,3 +203,6 @@ func (h Holdings) Has(number uint64) bool {
 func (h Holdings) HasSound(number uint64) bool {
 	return h.Has(number) && !slices.Contains(h.Corrupt, number)
 }
+
+// Lacks reports whether a volume is neither sound on the disk nor archived.
+func (h Holdings) Lacks(number uint64) bool { return !h.HasSound(number) && !h.IsArchived(number) }

@@ -98,7 +98,11 @@ func (f *frozenBooks) ownScreenful() screenful {
 func (r *reader) linesBack(account charter.AccountID, seq uint64, load func() screenful) iter.Seq[line] {
 	return func(yield func(line) bool) {
 		var kept screenful
-		at, number := r.startOfWalk(account, seq)
+		from := seq
+		if count := r.chainOf(account).count; load != nil && seq > 0 && count-min(count, seq) < 2*screenfulLines {
+			from = count // The index may lie in a volume that the screenful spares.
+		}
+		at, number := r.startOfWalk(account, from)
 		for walk := (walk{first: at.page()}); number > 0; number-- {
 			if load != nil && at.page() < volume.Last(r.labels).End {
 				kept, load = load(), nil

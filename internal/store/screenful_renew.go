@@ -2,7 +2,6 @@ package store
 
 import (
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store/cells"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -16,7 +15,6 @@ type owner struct {
 
 // RenewScreenfuls takes one step of bringing the screenfuls up to the last closed volume, in a millisecond or two
 // and any reads of the disk. Steps count from 0. After an error, which leaves some out of date, the next may be taken.
-// It must be called by one goroutine at a time.
 func (s *Store) RenewScreenfuls(step int) (more bool, err error) {
 	var owners [cells.PerRun]owner
 	f, err := s.freeze(func(b *books) {
@@ -34,7 +32,7 @@ func (s *Store) RenewScreenfuls(step int) (more bool, err error) {
 	return more, f.show(func(v *View) error {
 		v.WaitBy(func(wait func()) error { wait(); return nil })
 		return s.screenfuls.Edit(step, f.aside, func(slot int, record []byte) (renewed []byte) {
-			ledger.InReach(func() { renewed = f.renewScreenful(owners[slot%cells.PerRun], record) })
+			unlessOutOfReach(func() { renewed = f.renewScreenful(owners[slot%cells.PerRun], record) })
 			return renewed
 		})
 	})

@@ -224,7 +224,11 @@ func (s *Store) servePiece(to []byte, l *transfer, asked pieceRequest, pace Pace
 	switch {
 	case errors.Is(err, chunked.ErrDamaged):
 		s.disk.noteDamage(diagnose(err))
-	case err != nil && !errors.Is(err, volume.ErrOutOfReach):
+	case errors.Is(err, volume.ErrOutOfReach):
+		label, _ := s.volumeOf(asked.file)
+		piece, _ := asked.file.Fetch(s.disk.shelf.FromArchive(label), asked.piece) // An empty reply says that it is not here.
+		reply = append(to, piece...)
+	case err != nil:
 		return nil, err
 	}
 	return reply, pace(len(reply) - len(to))

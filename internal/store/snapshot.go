@@ -112,7 +112,13 @@ func (s *Snapshot) writeHotState(frames *frameWriter, held Held) error {
 }
 
 func (s *Snapshot) writeVolume(label volume.Label, to *frameWriter) {
-	file, err := s.books.store.disk.shelf.Open(label)
+	shelf := s.books.store.disk.shelf
+	file, err := shelf.Open(label)
+	if errors.Is(err, volume.ErrOutOfReach) && shelf.Archive.InReach(label) {
+		to.write([]byte{volumeFollows})
+		must(label.File().Copy(to, shelf.FromArchive(label)))
+		return
+	}
 	if errors.Is(err, volume.ErrOutOfReach) {
 		to.write([]byte{volumeLacking})
 		return

@@ -83,6 +83,15 @@ func TestDatesFindEveryPostingThoughTheClockJumps(t *testing.T) {
 					}
 				}
 			}
+			var lastBefore uint64
+			for _, posting := range all {
+				if posting.Time < to {
+					lastBefore = posting.Seq
+				}
+			}
+			if got := v.LastBefore(1, to); got != lastBefore {
+				t.Fatalf("the last posting before %d is %d, want %d", to, got, lastBefore)
+			}
 			if first, last := v.Between(1, from, to); [2]uint64{first, last} != want {
 				t.Fatalf("from %d to %d lie postings %d to %d, want %v", from, to, first, last, want)
 			}

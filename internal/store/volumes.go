@@ -143,8 +143,11 @@ func (s *Store) OpenVolumeBytes() (number uint64, bytes int64) {
 	return number, bytes
 }
 
-// MissingVolumes returns the labels of the closed volumes that are not on this disk.
-func (s *Store) MissingVolumes() ([]volume.Label, error) { return s.disk.shelf.Missing() }
+// MissingVolumes returns the labels of the closed volumes that cannot be read, from this disk or from the archive.
+func (s *Store) MissingVolumes() ([]volume.Label, error) {
+	absent, err := s.disk.shelf.Missing()
+	return slices.DeleteFunc(absent, s.disk.shelf.Archive.InReach), err
+}
 
 // OpenVolume returns the file of a closed volume, or a [volume.OutOfReach].
 func (s *Store) OpenVolume(number uint64) (file vfs.File, err error) {
@@ -183,7 +186,7 @@ func (s *Store) withVolume(number uint64, use func(volume.Label) error) error {
 
 // heldVolumes returns those of some closed volumes that are on this disk.
 func (s *Store) heldVolumes(labels []volume.Label) ([]volume.Label, error) {
-	missing, err := s.MissingVolumes()
+	missing, err := s.disk.shelf.Missing()
 	lacks := map[uint64]bool{}
 	for _, label := range missing {
 		lacks[label.Number] = true

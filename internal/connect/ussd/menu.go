@@ -66,7 +66,7 @@ func (c *call) balance() (Screen, error) {
 
 // lastPayments shows as many as fit, newest first.
 func (c *call) lastPayments() (Screen, error) {
-	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50})
+	page, err := c.ledger.History(c.ctx, c.own.Account, client.HistoryQuery{NewestFirst: true, Limit: 50, InReach: true})
 	var rows []string
 	if c.Last.mayBePaid() {
 		rows = append(rows, c.Last.outcome())
@@ -84,6 +84,9 @@ func (c *call) lastPayments() (Screen, error) {
 			break
 		}
 		rows = append(rows, row)
+	}
+	if noted := append(rows, "Older payments cannot be shown now."); page.OutOfReach && utf8.RuneCountInString(plainly(strings.Join(noted, "\n"))) <= screenful {
+		rows = noted
 	}
 	return end(cmp.Or(strings.Join(rows, "\n"), "No recent payments.")), err
 }

@@ -34,7 +34,7 @@ var floors = [][]string{
 	{"internal/node"},
 	{"internal/replica"},
 	{"internal/recovery", "internal/report"},
-	{"internal/audit", "internal/backup"},
+	{"internal/archive", "internal/audit", "internal/backup"},
 	{"internal/store"},
 	{"internal/consensus"},
 	{"internal/ledger", "internal/limit/budget"},

@@ -85,7 +85,7 @@ func (r *Repairer) nextDownload(need consensus.Need) (*store.Download, error) {
 			return books.RepairFile(file, r.region, need.Donors)
 		}
 	}
-	missing, err := books.MissingVolumes()
+	missing, err := books.LackedVolumes()
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +101,7 @@ func (r *Repairer) nextDownload(need consensus.Need) (*store.Download, error) {
 	if !slices.ContainsFunc(numbers, peers.isScarce) {
 		r.region.MayRejoin()
 	}
+	missing = slices.DeleteFunc(missing, func(label volume.Label) bool { return peers.isSecured(label.Number) && books.AdoptArchived(label) })
 	slices.SortFunc(missing, func(a, b volume.Label) int {
 		return cmp.Or(cmp.Compare(peers.copies(a.Number), peers.copies(b.Number)), cmp.Compare(b.Number, a.Number))
 	})

@@ -85,13 +85,13 @@ func (s survey) awaited() []consensus.NodeID {
 	})
 }
 
-// copies counts the members that have a volume, with no known corruption.
+// copies counts the members that have a volume on their own disks, with no known corruption.
 func (s survey) copies(volume uint64) (count int) {
 	for _, id := range s.members {
 		if slices.Contains(s.laggards, id) {
 			continue
 		}
-		if inventory := s.inventories[id]; inventory != nil && inventory.HasSound(volume) {
+		if inventory := s.inventories[id]; inventory != nil && inventory.HasSound(volume) && !inventory.IsArchived(volume) {
 			count++
 		}
 	}
@@ -105,7 +105,15 @@ func (s survey) holders(volume uint64) []consensus.NodeID {
 
 // isScarce reports whether a node must not go without a volume.
 func (s survey) isScarce(volume uint64) bool {
+	if s.isSecured(volume) {
+		return false
+	}
 	return s.copies(volume) < safeCopies && !s.isLost(volume)
+}
+
+// isSecured reports whether some peer knows of three copies in an archive.
+func (s survey) isSecured(volume uint64) bool {
+	return slices.ContainsFunc(s.peers, func(id consensus.NodeID) bool { return s.inventories[id].IsSecured(volume) })
 }
 
 // isHeld reports whether any peer that has answered has a sound copy.

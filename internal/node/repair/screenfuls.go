@@ -23,6 +23,14 @@ type ScreenfulStore interface {
 	RenewScreenfuls(step int) (more bool, err error)
 }
 
+// RenewOneStep rests after it.
+func RenewOneStep(ctx context.Context, books ScreenfulStore, step int, demand func() flow.Demand) (more bool, err error) {
+	began := time.Now()
+	more, err = books.RenewScreenfuls(step)
+	sleep(ctx, time.Since(began)*restFor[demand()])
+	return more, err
+}
+
 // RenewScreenfuls follows each closed volume with a pass over all accounts, until ctx ends. It makes none while the
 // disk lacks room, or while all closed history is so short that it stays in memory. See journal/age-at-full-size.md.
 func RenewScreenfuls(ctx context.Context, books ScreenfulStore, demand func() flow.Demand, hasRoom func() bool, log *slog.Logger) {
@@ -41,13 +49,11 @@ func RenewScreenfuls(ctx context.Context, books ScreenfulStore, demand func() fl
 			if step == 0 {
 				begun = last
 			}
-			began := time.Now()
-			more, err := books.RenewScreenfuls(step)
+			more, err := RenewOneStep(ctx, books, step, demand)
 			if step++; !more {
 				step, renewed = 0, begun
 			}
 			failed = cmp.Or(failed, err)
-			sleep(ctx, time.Since(began)*restFor[demand()])
 		}
 		if failed != nil && ctx.Err() == nil {
 			log.Warn("some home screens will be slower to read", "error", failed)

@@ -73,7 +73,7 @@ func Of(err error) *Error {
 	if problem, ok := errors.AsType[*client.Problem](err); ok {
 		f.Answer, f.Code, f.Hint, f.Exit = problem.Answer, problem.Code, problem.Hint, Exits[problem.Answer]
 		f.Unexplained = problem.Code == client.CodeIDConflict && problem.Differs == ""
-		if problem.Code == client.CodeUnavailable {
+		if problem.Code == client.CodeUnavailable && !strings.Contains(problem.Hint, "archive") {
 			f.Hint = `"islandline status" shows which nodes answer, and what they wait for` // All five were tried.
 		}
 		if UnknownAuthority(problem.Detail) {

@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,12 +35,13 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A File may be read by any goroutine, while one writes.
+// A File is safe for concurrent use, and a read never waits for an edit.
 type File struct {
 	fs       vfs.FS
 	path     string
 	held     atomic.Pointer[vfs.File] // nil until there is a file
-	unsynced int                      // runs
+	editing  sync.Mutex
+	unsynced int // runs
 }
 
 // Open makes no file: the first write does.
@@ -104,6 +106,8 @@ func recordIn(cell []byte) []byte {
 
 // Edit gives change the record of each cell in the nth run, or nil. It returns another record, or nil to leave that one.
 func (f *File) Edit(n int, aside pagecache.Aside, change func(number int, record []byte) []byte) error {
+	f.editing.Lock()
+	defer f.editing.Unlock()
 	if f.held.Load() == nil {
 		if err := f.open(); err != nil {
 			return err

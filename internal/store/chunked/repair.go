@@ -16,7 +16,8 @@ import (
 // Pieces returns how many the file has.
 func (f File) Pieces() int { return f.Chunks() + 1 }
 
-func (f File) span(piece int) (offset, length int64) {
+// Span returns where a piece lies in the file.
+func (f File) Span(piece int) (offset, length int64) {
 	if piece == 0 {
 		return f.BodyBytes(), f.Size - f.BodyBytes()
 	}
@@ -26,7 +27,7 @@ func (f File) span(piece int) (offset, length int64) {
 
 // isPiece reports whether some bytes are a piece. All but the first need the trailer.
 func (f File) isPiece(piece int, data, trailer []byte) bool {
-	if _, length := f.span(piece); int64(len(data)) != length {
+	if _, length := f.Span(piece); int64(len(data)) != length {
 		return false
 	}
 	if piece == 0 {
@@ -49,7 +50,7 @@ func (f File) AppendPiece(to []byte, from io.ReaderAt, piece int) (_ []byte, err
 }
 
 func (f File) appendPiece(to []byte, from io.ReaderAt, piece int, trailer []byte) ([]byte, error) {
-	offset, length := f.span(piece)
+	offset, length := f.Span(piece)
 	to = slices.Grow(to, int(length))
 	data := to[len(to):][:length]
 	read, err := from.ReadAt(data, offset)
@@ -86,9 +87,37 @@ func BeginRepair(fs vfs.FS, path string, f File) (*Repair, error) {
 // A Source fetches a piece from elsewhere. It may try several places, until the bytes pass.
 type Source func(piece int, pass func([]byte) bool) ([]byte, error)
 
+// Fetch returns one piece, which it has checked.
+func (f File) Fetch(source Source, piece int) ([]byte, error) {
+	trailer, err := f.fetchAfter(source, 0, nil)
+	if err != nil || piece == 0 {
+		return trailer, err
+	}
+	return f.fetchAfter(source, piece, trailer)
+}
+
+func (f File) fetchAfter(source Source, piece int, trailer []byte) ([]byte, error) {
+	return source(piece, func(data []byte) bool { return f.isPiece(piece, data, trailer) })
+}
+
+// Copy writes the whole file, and no byte that it has not checked.
+func (f File) Copy(to io.Writer, source Source) error {
+	trailer, err := f.fetchAfter(source, 0, nil)
+	for piece := 1; piece < f.Pieces() && err == nil; piece++ {
+		var chunk []byte
+		if chunk, err = f.fetchAfter(source, piece, trailer); err == nil {
+			_, err = to.Write(chunk)
+		}
+	}
+	if err == nil {
+		_, err = to.Write(trailer)
+	}
+	return err
+}
+
 // Step sees to the next piece, and returns its length. After an error it may be tried again.
 func (r *Repair) Step(source Source) (bytes int, err error) {
-	offset, length := r.span(r.next)
+	offset, length := r.Span(r.next)
 	var data []byte
 	if !r.fresh {
 		data, err = r.appendPiece(nil, r.disk, r.next, r.trailer)
@@ -110,7 +139,7 @@ func (r *Repair) Step(source Source) (bytes int, err error) {
 }
 
 func (r *Repair) fetch(source Source, offset int64) ([]byte, error) {
-	data, err := source(r.next, func(data []byte) bool { return r.isPiece(r.next, data, r.trailer) })
+	data, err := r.fetchAfter(source, r.next, r.trailer)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ type counted struct {
 }
 
 func (c *counted) source(piece int, pass func([]byte) bool) ([]byte, error) {
-	offset, length := c.span(piece)
+	offset, length := c.Span(piece)
 	for _, whole := range c.copies {
 		if data := slices.Clone(whole[offset:][:length]); pass(data) {
 			c.fetched = append(c.fetched, piece)

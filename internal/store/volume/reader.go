@@ -50,10 +50,12 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if first < previous.End || first >= end {
 		return nil, Damaged{volume, first}
 	}
-	if err := r.turnTo(volume, finished); err != nil {
+	count := min(end-first, uint64(len(buffer)/PageBytes))
+	if err := r.turnTo(volume, finished); err == ErrOutOfReach {
+		return r.readArchived(labels[previous.Number], first, buffer[:count*PageBytes])
+	} else if err != nil {
 		return nil, err
 	}
-	count := min(end-first, uint64(len(buffer)/PageBytes))
 	offset := int64(first-previous.End) * PageBytes
 	if err := r.Aside.Fetch(r.file, offset); err != nil {
 		return nil, err
@@ -65,14 +67,19 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 	if err != nil && err != io.EOF {
 		return nil, err
 	}
-	sound := 0
-	for sound+PageBytes <= read && isSound(buffer[sound:], first+uint64(sound/PageBytes)) {
-		sound += PageBytes
-	}
-	if sound == 0 {
+	if pages = soundPages(buffer[:read], first); len(pages) == 0 {
 		return nil, Damaged{volume, first}
 	}
-	return buffer[:sound], nil
+	return pages, nil
+}
+
+// soundPages returns those before the first that is wrong, or cut short.
+func soundPages(pages []byte, first uint64) []byte {
+	sound := 0
+	for sound+PageBytes <= len(pages) && isSound(pages[sound:], first+uint64(sound/PageBytes)) {
+		sound += PageBytes
+	}
+	return pages[:sound]
 }
 
 // ExpectBefore asks the disk for some pages before one that has just been read, within its volume.
@@ -102,7 +109,7 @@ func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	}
 	switch {
 	case finished && errors.Is(err, fs.ErrNotExist):
-		return OutOfReach{volume}
+		return ErrOutOfReach
 	case err != nil:
 		return err
 	}

@@ -20,6 +20,10 @@ import (
 // It is safe for concurrent use, except that Load, Append and Close must come from one
 // goroutine at a time.
 type Shelf struct {
+	// Archive may be set before the shelf is used, and Secret must be then. It returns the one that the archive is encrypted with.
+	Archive Archive
+	Secret  func() ([]byte, error)
+
 	fs        vfs.FS
 	dir       string
 	orphanDir string
@@ -37,7 +41,7 @@ type Shelf struct {
 
 // NewShelf touches no file. The first directory must exist.
 func NewShelf(fs vfs.FS, dir, orphanDir string, pace func(bytes int)) *Shelf {
-	return &Shelf{fs: fs, dir: dir, orphanDir: orphanDir, pace: pace}
+	return &Shelf{Archive: noArchive{}, fs: fs, dir: dir, orphanDir: orphanDir, pace: pace}
 }
 
 func (s *Shelf) path(name string) string { return s.fs.PathJoin(s.dir, name) }
@@ -148,7 +152,7 @@ func (s *Shelf) Open(label Label) (vfs.File, error) {
 	}
 	file, err := s.fs.Open(s.path(closedName(label.Number)))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, OutOfReach{label.Number}
+		return nil, s.outOfReach(label)
 	}
 	return file, err
 }

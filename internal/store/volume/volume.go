@@ -122,9 +122,15 @@ func IsClosed(name string) bool {
 var ErrOutOfReach = errors.New("that part of history is not on this node")
 
 // OutOfReach is the error of a read that needs a closed volume which is not here.
-type OutOfReach struct{ Volume uint64 }
+type OutOfReach struct {
+	Volume   uint64
+	Archived bool
+}
 
 func (e OutOfReach) Error() string {
+	if e.Archived {
+		return fmt.Sprintf("volume %d of the region's history is in the archive, which is out of reach", e.Volume)
+	}
 	return fmt.Sprintf("volume %d of the region's history is not on this node", e.Volume)
 }
 

@@ -2,6 +2,8 @@
 
 package device
 
+import "fmt"
+
 // InMemory takes the operator's word. Nodes are run in earnest only on Linux.
 func InMemory(string) bool { return true }
 
@@ -10,3 +12,6 @@ func SameDisk(a, b string) bool { return Same(a, b) }
 
 // IsEncrypted cannot tell here.
 func IsEncrypted(string) bool { return false }
+
+// Disks names only the file system here.
+func Disks(dir string) ([]string, error) { return []string{fmt.Sprint(deviceOf(dir))}, nil }

@@ -1,0 +1,231 @@
+// Package archive lets a node's old volumes of history leave its disk.
+//
+// An archive is three or more directories, on separate devices. Nodes may share them, or have their own:
+//
+//	DIR/islandline-archive/NUMBER-HASH.vol   a closed volume, encrypted as cipher.go says
+//
+// A node deletes a volume only after it has itself read three copies back against the volume's
+// sealed label. It takes nobody's word for that, so the log, the ledger and the other nodes have no
+// part in it. No copy is ever deleted.
+//
+// A volume with three such copies is secured, and has an empty file of its name in the node's home.
+// So the node does not take it for lost, or fetch it again, while the archive is out of reach.
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelsound.coop/islandline/internal/store/volume"
+	"kestrelsound.coop/islandline/internal/sys/device"
+	"kestrelsound.coop/islandline/internal/sys/durable"
+)
+
+const (
+	// Copies are needed before a volume may leave, as many as a majority of the nodes had.
+	Copies = 3
+	// usualStay is how long a volume stays on the node: as far back as a payroll ever looks.
+	usualStay = 400 * 24 * time.Hour
+
+	subdir = "islandline-archive"
+)
+
+// Settings are what an operator chooses.
+type Settings struct {
+	// Dirs must each have been through [Init].
+	Dirs []string `json:"dirs"`
+	// Keep is how many of the newest closed volumes stay on the node. Zero keeps those of the last 400 days.
+	Keep uint64 `json:"keep_volumes,omitempty"`
+}
+
+// Check accepts the zero Settings, which mean no archive.
+func (s Settings) Check() error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(s.Dirs)))
+	if (len(s.Dirs) > 0 || s.Keep > 0) && (len(distinct) < max(Copies, len(s.Dirs)) || distinct[0] == "") {
+		return fmt.Errorf(`"archive" needs at least %d "dirs", each named once`, Copies)
+	}
+	return nil
+}
+
+// A Config is one node's.
+type Config struct {
+	Settings
+	FS       vfs.FS // the real disks if nil
+	NotesDir string
+	// DataDir is on a device that counts for no copy.
+	DataDir string
+	// Owner tells this node's unfinished files from those of others. It must suit a file's name.
+	Owner string
+	// DisksOf names what a directory depends on. The default is [device.Disks].
+	DisksOf func(dir string) ([]string, error)
+	Log     *slog.Logger // silent if nil
+}
+
+// An Archive implements [volume.Archive]. It is safe for concurrent use, except that only one goroutine may tend it.
+// Only Read, Look and Tend touch the directories, so nothing else waits for one that hangs.
+type Archive struct {
+	config  Config
+	dirs    []*directory
+	looking sync.Mutex
+	tending
+
+	mu      sync.Mutex
+	secured map[string]bool // these three by the names of files
+	suspect map[string]bool // a copy may be damaged
+	spoilt  map[string]bool // no sound copy can be made, so a peer or a backup must bring one
+	failure error           // see Failure
+}
+
+// Open needs no directory to be in reach.
+func Open(config Config) (*Archive, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.DisksOf == nil {
+		config.DisksOf = device.Disks
+	}
+	notes, err := config.FS.List(config.NotesDir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading which volumes are archived: %w", err)
+	}
+	a := &Archive{config: config, tending: newTending(), secured: setOf(notes), suspect: map[string]bool{}, spoilt: map[string]bool{}}
+	for _, path := range config.Dirs {
+		a.dirs = append(a.dirs, newDirectory(config.FS, path))
+	}
+	a.Look()
+	return a, nil
+}
+
+// Init prepares a directory that exists. Nodes never do so, and therefore write nothing under a bare mount point.
+func Init(disk vfs.FS, dir string) error {
+	if _, err := disk.Stat(dir); err != nil {
+		return err
+	}
+	return durable.MakeDir(disk, disk.PathJoin(dir, subdir), 0o700)
+}
+
+const nameForm = "%08d-%x.vol"
+
+func nameOf(label volume.Label) string { return fmt.Sprintf(nameForm, label.Number, label.Root) }
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
+}
+
+func (a *Archive) is(set map[string]bool, label volume.Label) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return set[nameOf(label)]
+}
+
+func (a *Archive) mark(set map[string]bool, label volume.Label, member bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if member {
+		set[nameOf(label)] = true
+	} else {
+		delete(set, nameOf(label))
+	}
+}
+
+// IsSecured implements [volume.Archive].
+func (a *Archive) IsSecured(label volume.Label) bool {
+	return a.is(a.secured, label) && !a.is(a.spoilt, label)
+}
+
+// InReach implements [volume.Archive].
+func (a *Archive) InReach(label volume.Label) bool {
+	return len(a.holders(label)) > 0 && !a.is(a.spoilt, label)
+}
+
+// Adopt implements [volume.Archive].
+func (a *Archive) Adopt(label volume.Label) bool {
+	if a.is(a.spoilt, label) || !a.mayAllBeAway() && len(a.holders(label)) == 0 {
+		return false
+	}
+	return a.note(label) == nil
+}
+
+func (a *Archive) note(label volume.Label) error {
+	if a.IsSecured(label) {
+		return nil
+	}
+	disk := a.config.FS
+	if err := disk.MkdirAll(a.config.NotesDir, 0o700); err != nil {
+		return err
+	}
+	path := disk.PathJoin(a.config.NotesDir, nameOf(label))
+	note, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(note.Close(), durable.Sync(disk, path))
+	}
+	a.mark(a.secured, label, err == nil)
+	return err
+}
+
+// holders returns the directories in reach that have a file for a volume.
+func (a *Archive) holders(label volume.Label) (holders []*directory) {
+	name := nameOf(label)
+	for _, dir := range a.dirs {
+		if dir.seen().names[name] {
+			holders = append(holders, dir)
+		}
+	}
+	return holders
+}
+
+func (a *Archive) wholeInReach() bool { return len(a.OutOfReach()) == 0 }
+
+// mayAllBeAway reports whether a volume with no copy in reach could still have enough.
+func (a *Archive) mayAllBeAway() bool { return len(a.OutOfReach()) >= Copies }
+
+// FewestInReach returns the least number of copies in reach that any of some volumes has, up to [Copies].
+func (a *Archive) FewestInReach(labels []volume.Label) int {
+	fewest := Copies
+	for _, label := range labels {
+		fewest = min(fewest, len(a.holders(label)))
+	}
+	return fewest
+}
+
+// OutOfReach says why, for each directory that is.
+func (a *Archive) OutOfReach() (reasons []error) {
+	for _, dir := range a.dirs {
+		if err := dir.seen().err; err != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", dir.root, err))
+		}
+	}
+	return reasons
+}
+
+// Failure says why some volume has too few copies, unless that is only for want of a directory that is out of reach.
+func (a *Archive) Failure() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failure
+}
+
+// Read implements [volume.Archive].
+func (a *Archive) Read(secret []byte, label volume.Label, offset, length int64, pass func([]byte) bool) ([]byte, error) {
+	for _, dir := range a.holders(label) {
+		data, err := dir.read(cipherOf(secret, label), offset, length)
+		if err == nil && pass(data) {
+			return data, nil
+		}
+		if err != errSilent {
+			a.mark(a.suspect, label, true)
+		}
+	}
+	return nil, volume.OutOfReach{Volume: label.Number, Archived: true}
+}
