@@ -14,8 +14,12 @@ import (
 // lull is how long no volume must have closed. In a flood they close every few seconds, and the work would be wasted.
 const lull = 15 * time.Second
 
-// restFor is how many times as long as a step took the next waits. A step's time includes its reads, so this spares the disk too.
-var restFor = [...]time.Duration{flow.Idle: 0, flow.Calm: 9, flow.Pressed: 99}
+const (
+	// While there are members, a step rests so many times as long as it took. That time includes its reads, so this spares the disk too.
+	restRatio = 19
+	// None is taken while the node is pressed, which is looked at again after pressedRest.
+	pressedRest = time.Second
+)
 
 // A ScreenfulStore is a [store.Store].
 type ScreenfulStore interface {
@@ -27,7 +31,11 @@ type ScreenfulStore interface {
 func RenewOneStep(ctx context.Context, books ScreenfulStore, step int, demand func() flow.Demand) (more bool, err error) {
 	began := time.Now()
 	more, err = books.RenewScreenfuls(step)
-	sleep(ctx, time.Since(began)*restFor[demand()])
+	if demand() != flow.Idle {
+		sleep(ctx, time.Since(began)*restRatio)
+	}
+	for more && demand() == flow.Pressed && sleep(ctx, pressedRest) {
+	}
 	return more, err
 }
 

@@ -46,19 +46,21 @@ func TestScreenfulsAreRenewedOnceInEachLull(t *testing.T) {
 		closes  []time.Duration
 		pages   uint64
 		hasRoom bool
+		demand  flow.Demand
 		want    []int
 	}{
-		"two volumes":     {[]time.Duration{0, 10 * time.Minute}, full, true, []int{0, 1, 2, 0, 1, 2}},
-		"cut short":       {[]time.Duration{0, 2*lull + 5*time.Second}, full, true, []int{0, 1, 2, 0, 1, 2}},
-		"a flood":         {flood, full, true, nil},
-		"a short history": {[]time.Duration{0}, full / 2, true, nil},
-		"a full disk":     {[]time.Duration{0}, full, false, nil},
+		"two volumes":     {[]time.Duration{0, 10 * time.Minute}, full, true, flow.Calm, []int{0, 1, 2, 0, 1, 2}},
+		"cut short":       {[]time.Duration{0, 2*lull + 5*time.Second}, full, true, flow.Calm, []int{0, 1, 2, 0, 1, 2}},
+		"a pressed node":  {[]time.Duration{0}, full, true, flow.Pressed, []int{0}},
+		"a flood":         {flood, full, true, flow.Calm, nil},
+		"a short history": {[]time.Duration{0}, full / 2, true, flow.Calm, nil},
+		"a full disk":     {[]time.Duration{0}, full, false, flow.Calm, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			shelf := &shelfOfThree{began: time.Now(), closes: c.closes, pages: c.pages}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour-time.Second)
 			defer cancel()
-			RenewScreenfuls(ctx, shelf, func() flow.Demand { return flow.Calm }, func() bool { return c.hasRoom }, slog.New(slog.DiscardHandler))
+			RenewScreenfuls(ctx, shelf, func() flow.Demand { return c.demand }, func() bool { return c.hasRoom }, slog.New(slog.DiscardHandler))
 			if !slices.Equal(shelf.steps, c.want) {
 				t.Errorf("with %s the steps were %v", name, shelf.steps)
 			}
