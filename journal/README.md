@@ -172,6 +172,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Payrolls stop guessing](payrolls-stop-guessing.md) | A person names the column, a payee is enough to hold a row, and a purse pays no run |
 | [A search judges payrolls](payroll-search.md) | Clerks race on real ledgers, and an oracle reads only the accounts' histories |
 | [Two officers, long payrolls and mistaken payments](treasury.md) | A daily limit on one treasurer, proposals that no rule reads, and requests that are payments |
+| [Officers' laptops](officers-laptops.md) | An opened key lives only in a page's memory |
 | [Reports](reports.md) | Read from an audited copy of the books, and added up for the network |
 | [A stolen phone](stolen-phone.md) | A PIN, and a daily limit on the account that the deep audit can repeat |
 | [Shops' own software, and plain phones](shops.md) | Webhooks that take back what a restore forgot, and USSD that pays once with no new rule |

@@ -155,7 +155,11 @@ func (n *Network) Found() {
 	for i := range 3 {
 		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
 	}
-	n.Do("init", "authority", "safe", "--domain", "kestrel.internal")
+	authority := []string{"init", "authority", "safe", "--domain", "kestrel.internal"}
+	if n.build == Current || n.build == Odd {
+		authority = append(authority, "--no-passphrase")
+	}
+	n.Do(authority...)
 	Copy(n.Path("safe/authority.crt"), n.Path("roll"))
 	draft := []string{"init", "charter", "roll", "--name", "Kestrel Sound", "--currency", "KSD", "--quorum", "2", "-o", "office/charter"}
 	if n.build != Level1 {

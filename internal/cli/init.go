@@ -135,6 +135,9 @@ func (s *session) reportCard(h *home.Home) error {
 type initAuthorityCommand struct {
 	In     string `arg:"" name:"directory" help:"Where to keep it, away from every node."`
 	Domain string `required:"" help:"Each region's hostname is its name under this, such as kestrel.internal."`
+	// NoPassphrase saves a prompt. It is off since whoever copies the file could then pass for any node to every phone.
+	// Use it in a rehearsal. See journal/officers-laptops.md.
+	NoPassphrase bool `env:"ISLANDLINE_NO_PASSPHRASE" help:"Keep the secret in the clear, unless --passphrase-file is given too."`
 }
 
 func (c initAuthorityCommand) Run(s *session) error {
@@ -145,9 +148,10 @@ func (c initAuthorityCommand) Run(s *session) error {
 	if err != nil {
 		return failure.Usagef("--domain: %v", err).Hinting("give a name such as kestrel.internal, of up to %d characters", 253-len(longestPrefix))
 	}
-	_, err = home.CreateAuthority(c.In, "Islandline at "+domain, domain)
+	safe := s.keys.Safe(c.In, c.NoPassphrase && !s.Given.Has("passphrase-file"))
+	_, err = home.CreateAuthority(safe, "Islandline at "+domain, domain)
 	if errors.Is(err, fs.ErrExist) {
-		err = c.again(s, domain)
+		err = c.again(s, safe, domain)
 	}
 	if err != nil {
 		return err
@@ -159,8 +163,8 @@ func (c initAuthorityCommand) Run(s *session) error {
 // longestPrefix is the most that a node's name adds to the domain.
 var longestPrefix = fmt.Sprintf("node%d.%s.", uint64(charter.MaxNodeID), strings.Repeat("r", 24))
 
-func (c initAuthorityCommand) again(s *session, domain string) error {
-	authority, err := home.OpenAuthority(c.In)
+func (c initAuthorityCommand) again(s *session, safe home.Safe, domain string) error {
+	authority, err := home.OpenAuthority(safe)
 	if err != nil {
 		return err
 	}
@@ -168,7 +172,11 @@ func (c initAuthorityCommand) again(s *session, domain string) error {
 		return failure.Usagef("%s already holds an authority, for %s, which is never replaced", c.In, held).Hinting("name another directory")
 	}
 	fmt.Fprintf(s.Stderr, "The authority in %s was made before, and is kept. For a new one, name another directory.\n", c.In)
-	return nil
+	locked, err := safe.Lock()
+	if locked && err == nil {
+		fmt.Fprintln(s.Stderr, "Its secret now has the passphrase. Destroy any older copy of it.")
+	}
+	return err
 }
 
 type initCertificateCommand struct {
@@ -177,7 +185,7 @@ type initCertificateCommand struct {
 }
 
 func (c initCertificateCommand) Run(s *session) error {
-	authority, err := home.OpenAuthority(c.Authority)
+	authority, err := home.OpenAuthority(s.keys.Safe(c.Authority, true))
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (c initNetworkCommand) Run(s *session) error {
 
 // openAuthority also files its certificate in the roll, from which amendments are drafted later.
 func (c initNetworkCommand) openAuthority(s *session) (*home.Authority, error) {
-	authority, err := home.OpenAuthority(c.Authority)
+	authority, err := home.OpenAuthority(s.keys.Safe(c.Authority, true))
 	if err != nil {
 		return nil, err
 	}

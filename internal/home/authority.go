@@ -39,17 +39,17 @@ type Authority struct {
 	pair tls.Certificate
 }
 
-// CreateAuthority makes an authority in dir for names under domain, and for
-// the other hosts, which only a rehearsal needs.
-func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authority, error) {
-	if err := durable.MakeDir(durable.Local, dir, 0o700); err != nil {
+// CreateAuthority makes an authority for names under domain, and for the other hosts, which only a rehearsal needs.
+// It fails with [fs.ErrExist] if the safe has one.
+func CreateAuthority(safe Safe, cooperative, domain string, hosts ...string) (*Authority, error) {
+	if err := durable.MakeDir(durable.Local, safe.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	keyFile := filepath.Join(dir, authorityKeyFile)
-	key, err := createCertificateKey(keyFile)
-	if errors.Is(err, fs.ErrExist) && !durable.Exists(filepath.Join(dir, AuthorityFile)) {
-		key, err = readCertificateKey(keyFile) // An earlier attempt was cut short.
+	encoded, err := safe.keyForNew()
+	if err != nil {
+		return nil, err
 	}
+	key, err := parseCertificateKey(safe.keyFile(), encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -71,22 +71,40 @@ func CreateAuthority(dir, cooperative, domain string, hosts ...string) (*Authori
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.WriteFile(filepath.Join(dir, AuthorityFile), certificate, public); err != nil {
+	if err := durable.WriteFile(filepath.Join(safe.Dir, AuthorityFile), certificate, public); err != nil {
 		return nil, err
 	}
-	return OpenAuthority(dir)
+	return authorityOf(safe.Dir, certificate, encoded)
+}
+
+// keyForNew returns the secret for an authority that has no certificate yet. An earlier attempt may have been cut short.
+func (s Safe) keyForNew() ([]byte, error) {
+	switch {
+	case !durable.Exists(s.keyFile()):
+		return s.createKey()
+	case durable.Exists(filepath.Join(s.Dir, AuthorityFile)):
+		return nil, fmt.Errorf("%s: %w", s.keyFile(), fs.ErrExist)
+	}
+	if err := durable.Sync(durable.Local, s.keyFile()); err != nil {
+		return nil, err
+	}
+	return s.readKey()
 }
 
 // OpenAuthority reads an authority and its secret.
-func OpenAuthority(dir string) (*Authority, error) {
-	certificate, err := ReadDocument(filepath.Join(dir, AuthorityFile))
+func OpenAuthority(safe Safe) (*Authority, error) {
+	certificate, err := ReadDocument(filepath.Join(safe.Dir, AuthorityFile))
 	if err != nil {
 		return nil, err
 	}
-	key, err := ReadDocument(filepath.Join(dir, authorityKeyFile))
+	key, err := safe.readKey()
 	if err != nil {
 		return nil, err
 	}
+	return authorityOf(safe.Dir, certificate, key)
+}
+
+func authorityOf(dir string, certificate, key []byte) (*Authority, error) {
 	pair, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
 		return nil, fmt.Errorf("the authority in %s: %w", dir, err)
@@ -192,16 +210,25 @@ func splitHosts(hosts []string) (names []string, addresses []net.IP) {
 	return names, addresses
 }
 
-func createCertificateKey(path string) (*ecdsa.PrivateKey, error) {
+// newCertificateKey returns a secret as PEM.
+func newCertificateKey() ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
 	}
 	encoded, err := x509.MarshalECPrivateKey(key)
+	return pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), err
+}
+
+func createCertificateKey(path string) (*ecdsa.PrivateKey, error) {
+	text, err := newCertificateKey()
+	if err == nil {
+		err = durable.CreateFile(path, text, secret)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return key, durable.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encoded}), secret)
+	return parseCertificateKey(path, text)
 }
 
 func readCertificateKey(path string) (*ecdsa.PrivateKey, error) {
@@ -209,6 +236,10 @@ func readCertificateKey(path string) (*ecdsa.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseCertificateKey(path, text)
+}
+
+func parseCertificateKey(path string, text []byte) (*ecdsa.PrivateKey, error) {
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return nil, fmt.Errorf("%s holds no key", path)

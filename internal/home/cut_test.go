@@ -93,7 +93,7 @@ func TestTheMakingOfAHomeMayBeCutAtAnyStep(t *testing.T) {
 
 func TestTheMakingOfAnAuthorityMayBeCutAtAnyStep(t *testing.T) {
 	cutAtEveryStep(t, 2, func(dir string) error {
-		_, err := home.CreateAuthority(dir, "Kestrel Sound", "kestrel.internal")
+		_, err := home.CreateAuthority(home.Safe{Dir: dir}, "Kestrel Sound", "kestrel.internal")
 		return err
 	})
 }

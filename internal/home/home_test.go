@@ -36,7 +36,7 @@ type founding struct {
 func newFounding(t *testing.T) founding {
 	f := founding{Network: chartertest.New(t.Name(), 1)}
 	f.home = must(home.Create(t.TempDir(), home.Config{Region: "r1", Node: 1, RunDir: t.TempDir()}))
-	f.authority = must(home.CreateAuthority(t.TempDir(), "Test", "coop.internal"))
+	f.authority = must(home.CreateAuthority(home.Safe{Dir: t.TempDir()}, "Test", "coop.internal"))
 	card := must(f.home.Card())
 	f.certificate = must(f.authority.Certify(card))
 	f.Charter.Authority = string(f.authority.PEM)

@@ -82,7 +82,7 @@ func (n *Node) Replace() (retire func() error, err error) {
 	if err := errors.Join(region.Amend(fmt.Sprint("node ", old.home.Config.Node, " is replaced")), region.connect()); err != nil {
 		return retire, err
 	}
-	authority, err := home.OpenAuthority(network.Dir)
+	authority, err := home.OpenAuthority(home.Safe{Dir: network.Dir})
 	if err != nil {
 		return retire, err
 	}

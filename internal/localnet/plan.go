@@ -146,7 +146,7 @@ func (l *layout) create() (*Network, error) {
 		hosts = append(hosts, region.Hosts...)
 	}
 	var err error
-	if l.authority, err = home.CreateAuthority(l.Dir, l.charter.Name, Domain, hosts...); err != nil {
+	if l.authority, err = home.CreateAuthority(home.Safe{Dir: l.Dir}, l.charter.Name, Domain, hosts...); err != nil {
 		return nil, err
 	}
 	l.charter.Authority = string(l.authority.PEM)

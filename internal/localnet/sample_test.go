@@ -106,7 +106,7 @@ func unpackSample(t *testing.T, sample string) *localnet.Network {
 		h := must(home.Open(path))
 		h.Config.Public = home.Addresses{API: address(i, 0), Peer: address(i, 1), Link: address(i, 2)}
 		h.Config.Via, h.Config.RunDir = via, t.TempDir()
-		check(t, errors.Join(h.Save(), h.Join(papers, must(must(home.OpenAuthority(dir)).Certify(must(h.Card()))))))
+		check(t, errors.Join(h.Save(), h.Join(papers, must(must(home.OpenAuthority(home.Safe{Dir: dir})).Certify(must(h.Card()))))))
 	}
 	network := must(localnet.Open(dir))
 	localnettest.CloseAtEnd(t, network)

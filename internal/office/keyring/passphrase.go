@@ -29,44 +29,73 @@ func (k *Keyring) Unlock(key Key) (_ Key, err error) {
 	if key.Secret != nil {
 		return key, nil
 	}
+	err = k.ask("the key "+key.Name, key.Path, func(passphrase string) (err error) {
+		key.Secret, err = key.Unlock(passphrase)
+		return err
+	})
+	if err == nil {
+		k.unlocked[key.Key] = key.Secret
+	}
+	return key, err
+}
+
+// Safe returns an authority's directory. A secret that is made there gets a passphrase, unless it is to be in the clear.
+func (k *Keyring) Safe(dir string, inClear bool) home.Safe {
+	k.Given.Heed("passphrase-file")
+	safe := home.Safe{Dir: dir, Ask: func(try func(string) error) error { return k.ask("the authority in "+dir, dir, try) }}
+	if !inClear {
+		safe.Choose = func() (string, error) { return k.choose(k.PassphraseFile) }
+	}
+	return safe
+}
+
+func (k *Keyring) ask(what, path string, open func(passphrase string) error) error {
 	for try := 1; ; try++ {
-		passphrase, err := k.passphraseFrom(k.PassphraseFile, fmt.Sprintf("Passphrase of the key %s: ", key.Name))
+		passphrase, err := k.passphraseFrom(k.PassphraseFile, fmt.Sprintf("Passphrase of %s: ", what))
 		if errors.Is(err, errNoTerminal) {
-			return key, failure.Usagef("the key %s has a passphrase, and %v", key.Name, err).Hinting("a script names a file that holds it with --passphrase-file")
+			return failure.Usagef("%s has a passphrase, and %v", what, err).Hinting("a script names a file that holds it with --passphrase-file")
 		} else if err != nil {
-			return key, err
+			return err
 		}
-		if key.Secret, err = key.Unlock(passphrase); err == nil {
-			k.unlocked[key.Key] = key.Secret
-			return key, nil
+		if err = open(passphrase); err == nil {
+			return nil
 		}
 		if !errors.Is(err, home.ErrWrongPassphrase) || k.PassphraseFile != "" || try == passphraseTries {
-			return key, failure.Usagef("%s was not opened: %v", key.Path, err)
+			return failure.Usagef("%s was not opened: %v", path, err)
 		}
 		fmt.Fprintln(k.Stderr, "That is not its passphrase.")
 	}
 }
 
-// Lock gives a key a new passphrase: the one in a file, or else one that is typed twice.
+// Lock gives a key a new passphrase.
 func (k *Keyring) Lock(key home.KeyFile, file string) (home.KeyFile, error) {
-	passphrase, err := k.passphraseFrom(file, "Choose a passphrase. Nobody can recover it: ")
-	if errors.Is(err, errNoTerminal) {
-		return key, failure.Usagef("the key needs a passphrase, and %v", err).
-			Hinting("a script names a file that holds one, or adds --no-passphrase; --help says how")
-	} else if err != nil {
+	passphrase, err := k.choose(file)
+	if err != nil {
 		return key, err
 	}
+	return key.Lock(passphrase)
+}
+
+// choose returns a new passphrase: the one in a file, or else one that is typed twice.
+func (k *Keyring) choose(file string) (string, error) {
+	passphrase, err := k.passphraseFrom(file, "Choose a passphrase. Nobody can recover it: ")
+	if errors.Is(err, errNoTerminal) {
+		return "", failure.Usagef("the key needs a passphrase, and %v", err).
+			Hinting("a script names a file that holds one, or adds --no-passphrase; --help says how")
+	} else if err != nil {
+		return "", err
+	}
 	if utf8.RuneCountInString(strings.TrimSpace(passphrase)) < shortestPassphrase {
-		return key, failure.Usagef("a passphrase has at least %d characters. Five random words make a good one", shortestPassphrase)
+		return "", failure.Usagef("a passphrase has at least %d characters. Five random words make a good one", shortestPassphrase)
 	}
 	if file == "" {
 		if again, err := k.askUnseen("Type it again: "); err != nil {
-			return key, err
+			return "", err
 		} else if again != passphrase {
-			return key, failure.Usagef("the two passphrases differ, so nothing was written")
+			return "", failure.Usagef("the two passphrases differ, so nothing was written")
 		}
 	}
-	return key.Lock(passphrase)
+	return passphrase, nil
 }
 
 func (k *Keyring) passphraseFrom(file, prompt string) (string, error) {

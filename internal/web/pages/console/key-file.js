@@ -8,16 +8,24 @@ import { isKey, keyFromSeed } from "/lib/keys.js";
  *
  * @param {File} file
  * @param {string} passphrase
- * @returns {Promise<{ id: string, secret: CryptoKey }>}
+ * @returns {Promise<{ id: string, secret: CryptoKey, locked?: string }>}
  */
 export async function readKeyFile(file, passphrase) {
   /** @type {{ secret?: string, locked?: string, key?: string }} */
   const { secret, locked, key: named } = (await textOf(file).then(JSON.parse).catch(console.debug)) ?? {};
-  const seed = locked ? await unlock(file.name, locked, passphrase) : secret;
-  if (!isKey(seed)) throw new Error(`${file.name} is not a key file. Choose the one whose name ends in .key.`);
+  return openKey({ fileName: file.name, id: named, locked, secret }, passphrase);
+}
+
+/**
+ * @param {{ fileName: string, id?: string, locked?: string, secret?: string }} held what a key file holds
+ * @param {string} passphrase
+ */
+export async function openKey({ fileName, id, locked, secret }, passphrase) {
+  const seed = locked ? await unlock(fileName, locked, passphrase) : secret;
+  if (!isKey(seed)) throw new Error(`${fileName} is not a key file. Choose the one whose name ends in .key.`);
   const key = await keyFromSeed(seed);
-  if (locked && key.id !== named) throw new Error(`${file.name} is damaged: its secret is not that of its key.`);
-  return key;
+  if (locked && key.id !== id) throw new Error(`${fileName} is damaged: its secret is not that of its key.`);
+  return { ...key, locked };
 }
 
 /** As the command line does, it takes UTF-8, or UTF-16 that has its byte order mark. @param {File} file */

@@ -5,8 +5,9 @@ import { alarms, audit, flood, nodes, peers, stuck, summary } from "/console/pan
 import { plot } from "/console/plot.js";
 import { regions } from "/console/regions.js";
 import { sectionLinks, sectionScreens } from "/console/sections.js";
+import { watchUse } from "/console/unlocked.js";
 import { Watch } from "/console/watch.js";
-import { h, live } from "/lib/dom.js";
+import { h, live, show } from "/lib/dom.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
 import { poll } from "/lib/wait.js";
@@ -64,9 +65,34 @@ function legend() {
   );
 }
 
+const isLocked = ({ locked, all }) => locked.length > 0 && all.every((key) => key.isSample);
+const front = (app, ...rest) => (app.keys.overseer || app.keys.registrar ? overview : signIn)(app, ...rest);
+
+/** A locked console asks for the passphrase on whichever screen it was, and then goes on there. */
+const unlessLocked = ([name, screen]) => [name, (app, ...rest) => (isLocked(app.keys) ? signIn : screen)(app, ...rest)];
+
 start(async (network) => {
-  const keys = await officerKeys(network);
-  document.querySelector("main").before(whoIsSignedIn(network, keys) || "");
-  poll(undefined, 500, () => leaveIfSignedOut(network, ...keys.all));
-  return route({ network, keys }, { ...sectionScreens, "": keys.overseer || keys.registrar ? overview : signIn, "sign-in": signIn, regions });
+  const who = h("div");
+  document.querySelector("main").before(who);
+  const app = { network };
+  async function readKeys() {
+    app.keys = await officerKeys(network);
+    show(who, whoIsSignedIn(network, app.keys));
+  }
+  // A reload would lose the keys. One step at a time, so that an officer who signs in is not taken for another who signs out.
+  let steps = Promise.resolve();
+  const inTurn = (step) => (steps = steps.catch(console.debug).then(step));
+  app.changeKeys = (change) =>
+    inTurn(async () => {
+      await change?.();
+      await readKeys();
+      if (location.hash === "#sign-in") history.replaceState(null, "", "#");
+      dispatchEvent(new Event("hashchange"));
+    });
+  await readKeys();
+  poll(undefined, 500, () => inTurn(() => leaveIfSignedOut(network, ...app.keys.all)));
+  const screens = { ...sectionScreens, "": front, "sign-in": signIn, regions };
+  const opened = route(app, Object.fromEntries(Object.entries(screens).map(unlessLocked)));
+  watchUse(() => app.changeKeys());
+  return opened;
 });

@@ -1,4 +1,5 @@
-import { readKeyFile } from "/console/key-file.js";
+import { openKey, readKeyFile } from "/console/key-file.js";
+import { lockIfIdle, mostIdleMs, unlocked } from "/console/unlocked.js";
 import { randomHex } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint, keyFromSeed } from "/lib/keys.js";
@@ -19,23 +20,43 @@ function signedIn(region, held) {
   return held.filter((key, i) => !held.slice(i + 1).some((later) => shareOffice(key, later)));
 }
 
-/** Returns { overseer, treasurer, registrar, approver }: whichever of those keys this browser holds, and `all` of them, by the charter as it is now. */
+/** Returns { overseer, treasurer, registrar, approver }: whichever of those keys this browser holds, and `all` of them, by the charter as it is now. Those that are `locked` need their passphrases. */
 export async function officerKeys({ demo, here, shelf }) {
   const samples = demo?.regions.find(({ name }) => name === here.name);
   const lent = samples ? await Promise.all([samples.operator, samples.registrar, samples.treasurer].map(keyFromSeed)) : [];
-  const held = [...signedIn(here, (await shelf.get("officers")) ?? []).reverse(), ...lent.map((key) => ({ ...key, isSample: true }))];
+  const listed = signedIn(here, await listedOn(shelf)).reverse();
+  for (const id of unlocked.keys()) if (!listed.some((key) => key.id === id)) unlocked.delete(id);
+  const own = listed.filter(({ id }) => unlocked.has(id)).map((key) => ({ ...key, secret: unlocked.get(key.id) }));
+  const held = [...own, ...lent.map((key) => ({ ...key, isSample: true }))];
   const holding = (role) => held.find((key) => rolesOf(here, key)[role]);
   const roles = ["overseer", "treasurer", "registrar", "approver"];
-  return { ...Object.fromEntries(roles.map((role) => [role, holding(role)])), all: held };
+  return { ...Object.fromEntries(roles.map((role) => [role, holding(role)])), all: held, locked: listed.filter(({ id, locked }) => locked && !unlocked.has(id)) };
 }
 
-export function signIn({ network }) {
-  async function load({ file, passphrase }) {
-    const key = await readKeyFile(file, passphrase);
+/** Who is signed in. An earlier release kept their secrets there too, and those are erased. */
+async function listedOn(shelf) {
+  const listed = (await shelf.get("officers")) ?? [];
+  return listed.some((key) => key.secret) ? shelf.update("officers", (held = []) => held.filter((key) => !key.secret)) : listed;
+}
+
+export function signIn({ network, keys, changeKeys }) {
+  const load = async ({ file, passphrase }) => admit(await readKeyFile(file, passphrase), file.name);
+  const unlocking = (held) =>
+    h(
+      "section.card",
+      form(
+        async ({ again }) => admit(await openKey(held, again), held.fileName),
+        field(`The passphrase of ${held.fileName}`, { type: "password", name: "again", required: true }),
+        h("button", "Unlock"),
+      ),
+    );
+  async function admit({ secret, ...key }, fileName) {
     if (!Object.values(rolesOf(network.here, key)).includes(true))
       throw new Error(`The charter gives that key no office on ${network.here.title}.`);
-    await network.shelf.update("officers", (held = []) => signedIn(network.here, [...held, { ...key, fileName: file.name }]));
-    restart();
+    await changeKeys(async () => {
+      await network.shelf.update("officers", (held = []) => signedIn(network.here, [...held, { ...key, fileName }]));
+      unlocked.set(key.id, secret);
+    });
   }
   return h(
     "div.stack.narrow",
@@ -45,6 +66,7 @@ export function signIn({ network }) {
       h("h1", `${network.here.title} console`),
       h("p", "For operators, treasurers and registrars."),
     ),
+    keys.locked.length > 0 && [note("plain", "The console is locked."), keys.locked.map(unlocking), signOut(network)],
     h(
       "section.card",
       form(
@@ -52,7 +74,7 @@ export function signIn({ network }) {
         field(
           "Your key file",
           { type: "file", name: "file", required: true },
-          "It is sent nowhere. This browser can sign with it until you sign out, or another holder of your office signs in.",
+          `It is sent nowhere. The console locks when it is closed or reloaded, and after ${mostIdleMs / 60_000} idle minutes.`,
         ),
         field("Its passphrase, if it has one", { type: "password", name: "passphrase" }),
         h("button", "Sign in"),
@@ -71,8 +93,9 @@ export function whoIsSignedIn({ here }, keys) {
 export const signOut = ({ shelf }) =>
   form(() => shelf.put("officers", undefined).then(() => restart()), h("button.quiet", "Sign out"));
 
-/** Starts the page again if another tab has signed out of any of these keys, and returns whether it has. */
+/** Starts the page again if it has been idle, or if another tab has signed out of any of these keys. Returns whether it does. */
 export async function leaveIfSignedOut({ shelf }, ...keys) {
+  if (lockIfIdle()) return true;
   const held = (await shelf.get("officers")) ?? [];
   const signedOut = keys.some((key) => key && !key.isSample && !held.some(({ id }) => id === key.id));
   if (signedOut) restart();
