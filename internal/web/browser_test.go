@@ -186,7 +186,23 @@ func (b tab) open(url string) {
 	b.drive(b.navigate, url)
 }
 
+// reload signs the same officers in again, if the page is a console.
 func (b tab) reload() {
+	b.Helper()
+	b.finishPage()
+	signedIn, screen := b.keyFilesInUse(), b.await(`return location.hash || "#"`)
+	b.reloadOnly()
+	for _, file := range signedIn {
+		b.await(`location.hash = "sign-in"; return true`)
+		b.signIn(file)
+		b.await(`return location.hash === ""`)
+	}
+	if len(signedIn) > 0 {
+		b.await(`location.hash = %s; return true`, screen)
+	}
+}
+
+func (b tab) reloadOnly() {
 	b.Helper()
 	b.finishPage()
 	b.drive(func(ctx context.Context, _ string) error { return b.refresh(ctx) }, "")

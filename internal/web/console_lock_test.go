@@ -43,7 +43,7 @@ func TestTheConsoleLocksWhenItIsRestartedOrIdle(t *testing.T) {
 	console.see("The treasury, day by day")
 	console.holdsNoSecret()
 
-	console.reload()
+	console.reloadOnly()
 	console.unlock("herring")
 	console.see("That is not the passphrase")
 	console.lacks("Signed in as")
@@ -67,7 +67,7 @@ func TestTheConsoleKeepsNoKeyThatHasNoPassphrase(t *testing.T) {
 	console := w.console(t, "skerry-registrar-1")
 	console.see("Invite a member")
 	console.holdsNoSecret()
-	console.reload()
+	console.reloadOnly()
 	console.see("Your key file")
 	console.lacks("Signed in as", "The console is locked")
 }
@@ -81,7 +81,7 @@ func TestTheConsoleErasesTheKeysThatAnEarlierReleaseKept(t *testing.T) {
 		const { unlocked } = await import("/console/unlocked.js");
 		return shelf.update("officers", (held) => held.map((key) => ({ ...key, secret: unlocked.get(key.id) }))).then(() => true);
 	})()`)
-	console.reload()
+	console.reloadOnly()
 	console.see("Your key file")
 	console.holdsNoSecret()
 }

@@ -2,10 +2,13 @@ package web_test
 
 import (
 	"bufio"
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -22,7 +25,26 @@ func (w *world) console(t *testing.T, officer string) tab {
 	return console
 }
 
+// keyFiles has the path of each file that a tab has signed in with.
+var keyFiles sync.Map
+
+type keyFileOf struct {
+	tab  context.Context
+	name string
+}
+
+// keyFilesInUse returns those that the page names, oldest first.
+func (b tab) keyFilesInUse() (paths []string) {
+	for _, name := range slices.Backward(strings.Fields(b.await(`return " " + [...document.querySelectorAll(".signed-in bdi")].map((name) => name.textContent).join(" ")`))) {
+		if path, known := keyFiles.Load(keyFileOf{b.ctx, name}); known {
+			paths = append(paths, path.(string))
+		}
+	}
+	return paths
+}
+
 func (b tab) signIn(keyFile string) {
+	keyFiles.Store(keyFileOf{b.ctx, filepath.Base(keyFile)}, keyFile)
 	b.see("Your key file")
 	b.drive(b.upload, keyFile)
 	b.press("Sign in")

@@ -226,7 +226,7 @@ func TestTheDailyJobsAreDoneAmongAllTheMembersDuringASplit(t *testing.T) {
 		first.see("0000007 Ended")
 	})
 
-	second.open(bo.origin + "/console#statement?address=" + bo.address)
+	second.goTo("statement?address=" + bo.address)
 	second.fill("First day", "2020-01-01")
 	second.fill("Reason", "For his books")
 	w.measure(second, grouped("a statement of %d lines", lines), func() {

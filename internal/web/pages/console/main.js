@@ -86,8 +86,8 @@ start(async (network) => {
     inTurn(async () => {
       await change?.();
       await readKeys();
-      if (location.hash === "#sign-in") history.replaceState(null, "", "#");
-      dispatchEvent(new Event("hashchange"));
+      if (location.hash === "#sign-in" && change) history.replaceState(null, "", "#");
+      if (location.hash !== "#sign-in") dispatchEvent(new Event("hashchange"));
     });
   await readKeys();
   poll(undefined, 500, () => inTurn(() => leaveIfSignedOut(network, ...app.keys.all)));
