@@ -30,6 +30,8 @@ import (
 var (
 	imports   = flag.Int("imports", 30_000_000, "certificates in BenchmarkFlood")
 	payments  = flag.Int("payments", 20_000_000, "payments in BenchmarkAged")
+	sales     = flag.Int("sales", 50, "percentage of those that pay a till's code")
+	kept      = flag.Int("volumes", 0, "delete all but so many closed volumes, for want of disk, and read no old history")
 	cargoPath = flag.String("cargo", "", "a file in which to keep BenchmarkFlood's slices between runs")
 )
 
@@ -68,6 +70,9 @@ func (r *bench) apply(entries func(*ledger.Ledger)) {
 		r.Fatal(err)
 	}
 	r.commits = append(r.commits, time.Since(start))
+	if old := int(number) - *kept; *kept > 0 && old > 0 && bytes >= VolumeBytes {
+		must(r.store.DropVolume(uint64(old)))
+	}
 }
 
 func processorTime(who int) time.Duration {
@@ -151,6 +156,26 @@ func (r *bench) reads() {
 	}
 }
 
+// homeScreens reads members' newest lines, without screenfuls and then with them.
+func (r *bench) homeScreens() {
+	for _, name := range []string{"from the volumes", "from screenfuls"} {
+		const screens = 2000
+		chill(r.store)
+		waits, cpu := 0, processorTime(syscall.RUSAGE_SELF)
+		read := func() {
+			account := r.member()
+			_ = r.store.ViewAccount(account, func(v *View) error { // A few may need a volume that was deleted.
+				v.WaitBy(func(wait func()) error { waits++; wait(); return nil })
+				v.Before(account, 0, screenfulLines)
+				return nil
+			})
+		}
+		r.timed("a cold home screen "+name, screens, read)
+		r.Logf("it waited %.1f times, and took %v of processor", float64(waits)/screens, (processorTime(syscall.RUSAGE_SELF)-cpu)/screens)
+		r.measure("renewing screenfuls", accounts, func() { r.apply(func(*ledger.Ledger) {}); renewScreenfuls(r.store) })
+	}
+}
+
 // cargo opens a file of slices, each behind its length, and makes it if need be.
 func cargo(b *testing.B) *os.File {
 	path := cmp.Or(*cargoPath, filepath.Join(b.TempDir(), "cargo"))
@@ -187,6 +212,14 @@ func BenchmarkFlood(b *testing.B) {
 	r.reads()
 }
 
+func (r *bench) perhapsSale(signed *order.Signed) *order.Signed {
+	if r.IntN(100) < *sales {
+		copy(signed.ID[:], "sale")
+		return check(signed.Order.With(signed.Signers...))
+	}
+	return signed
+}
+
 // pay applies payments in runs, of which one in a hundred repeats an early one.
 func (r *bench) pay(payments, run int) {
 	batch := make([]*order.Signed, run)
@@ -194,7 +227,7 @@ func (r *bench) pay(payments, run int) {
 		r.now++
 		r.prepare(func() {
 			for i := range batch {
-				if batch[i] = r.payment(home, ""); len(r.orders) < 200_000 {
+				if batch[i] = r.perhapsSale(r.payment(home, "")); len(r.orders) < 200_000 {
 					r.orders = append(r.orders, batch[i])
 				} else if r.IntN(100) == 0 {
 					batch[i] = r.orders[r.IntN(len(r.orders))]
@@ -222,6 +255,10 @@ func BenchmarkAged(b *testing.B) {
 	}
 	r.restart()
 	r.measure("last payments, 2 a commit", 240_000, func() { r.pay(240_000, 2) })
+	r.homeScreens()
+	if *kept > 0 {
+		return
+	}
 	r.reads()
 	snapshot := check(r.store.Snapshot())
 	defer snapshot.Close()

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/sys/pagecache"
@@ -26,7 +25,7 @@ func chill(s *Store) (cold bool) {
 			return nil
 		}
 		defer file.Close()
-		forget := func() { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }
+		forget := func() { Evict(file, 0, math.MaxInt32) }
 		forget()
 		if filepath.Ext(path) == ".vol" {
 			must(pagecache.Aside(func(wait func()) error { cold = true; wait(); return nil }).Fetch(file, 0))
