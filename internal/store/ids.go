@@ -112,13 +112,16 @@ func (b *books) remember(account charter.AccountID, id order.ID, at place) {
 }
 
 // Expect reads from the disk, all at once and without the lock, what Apply will need
-// to know of some orders' ids. It changes no answer. Call it as you would Apply.
+// to know of some orders' ids and sales. It changes no answer. Call it as you would Apply.
 func (s *Store) Expect(orders []*order.Signed) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.users.Done()
 	b := s.books
+	if s.expectSales(orders) != nil {
+		b.sales.rows = nil // Apply meets the fault, if it needs that row.
+	}
 	b.expected = b.expected[:0]
 	for _, signed := range orders {
 		if !b.surelyNew(signed.Account, signed.ID) {
