@@ -32,6 +32,22 @@ An ended mandate keeps its periods. Otherwise to end it and give it again would 
 - Thirteen daily collections under a clock that is far ahead shut that mandate until the date comes. Another name gets round it.
 - A restore from a nightly backup forgets an ending, as it does a revocation. The follower has each before it is confirmed.
 
+## Timings
+
+A model took these with throw-away code, twice at each size. Five nodes and the command shared four idle-priority cores of an overloaded host, so they are rough. Each run collected three days, and ended with the treasury holding exactly three times the file.
+
+| `collect`, in seconds | 45,000 rows | 300,000 rows |
+|---|---|---|
+| `--preview` | 1.0, 1.1 | 4.6, 4.7 |
+| A period, with a reading before and after | 2.7, 2.9 | 18.5, 22.8 |
+| The same, with the leader killed a third of the way through | 2.9, 3.2 | 17.7, 19.8 |
+| Two desks at once | 3.5, 3.5 | 20.6, 22.8 |
+| A repeat, which takes nothing | 1.1, 1.1 | 7.4, 8.1 |
+| A node's plan for a page, of a file that was all collected | 0.5 | 3.1, 3.6 |
+
+One member paid throughout the first collection. Her p99 was 21 and 23 ms at the smaller size. At the larger it was 25 ms in one run, and 328 ms in the other, with a worst of 1.5 s. That stall was not traced.
+The deep audit of 900,000 collections took 21 s.
+
 ## The judge
 
 A model that did not write the rule wrote `ledger.TestMandatesTakeEachPeriodOnceAndOnlyWhatWasAllowed` from the specification. The rule passed it as first written. The deep audit keeps every period for ever, and judges each row, taken or not.
