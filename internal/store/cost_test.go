@@ -47,6 +47,7 @@ var attacks = map[string]func(*victim){
 	"words that list barred keys":     listBarredKeys,
 	"statements with many gaps":       stateManyGaps,
 	"letters, again and again":        replaceLettersAndClaim,
+	"mandates that make room":         churnMandates,
 	"a restart with every peer":       restartEveryPeer,
 }
 

@@ -56,6 +56,9 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 			if role == Member || role == Treasurer { // These have payrolls.
 				stories = append(stories, firstWithTills+1, firstWithTills+3)
 			}
+			if role == Registrars {
+				stories = append(stories, firstWithMandates, firstWithMandates+7, firstWithMandates+21)
+			}
 			if role == Member { // This has confined keys.
 				stories = append(stories, firstWithTills+5)
 			}

@@ -155,6 +155,10 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		if body = copyOf(a.nextOfClaim(to)); a.chance(0.3) {
 			a.mutate(body)
 		}
+	case a.mandates && a.chance(0.6):
+		if body = copyOf(a.nextOfMandate(to, o.Account)); a.chance(0.2) {
+			a.mutate(body)
+		}
 	case a.payrolls && a.chance(0.2):
 		if body = copyOf(a.nextOfRun(to, o.Account)); a.chance(0.5) {
 			a.mutate(body)

@@ -50,6 +50,8 @@ type world struct {
 	tills bool
 	// claims: see firstWithClaims.
 	claims bool
+	// mandates: see firstWithMandates.
+	mandates bool
 	// payrolls has an insider pay runs too.
 	payrolls bool
 	// gateways is set if a thief may confine the keys that he has.
@@ -64,6 +66,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 		onTheQuay: map[[2]charter.RegionID][][]byte{},
 	}
 	w.claims = seed >= firstWithClaims && seed < 2*firstWithClaims && seed%7 == 0
+	w.mandates = seed >= firstWithMandates && seed < 2*firstWithMandates && seed%7 == 0
 	w.tills = seed >= firstWithTills && seed%2 == 0
 	w.payrolls = seed >= firstWithTills && !w.tills
 	w.gateways = w.payrolls && seed%10 == 5
