@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
@@ -62,7 +63,23 @@ func (s *Server) planRoll(ctx context.Context, w http.ResponseWriter, r *http.Re
 	if err := cmp.Or(err, s.stillInOffice(ctx)); err != nil {
 		return err
 	}
-	return writeJSON(w, plan)
+	return streamJSON(w, plan)
+}
+
+// streamJSON is for an answer that may be larger than the server holds for one host.
+func streamJSON(w http.ResponseWriter, content any) error {
+	const pieceBytes = 256 << 10
+	text, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
+	w.Header()["Content-Type"] = jsonHeader
+	for piece := range slices.Chunk(text, pieceBytes) {
+		if _, err := (&streamWriter{ResponseWriter: w}).Write(piece); err != nil {
+			break // The client has gone.
+		}
+	}
+	return nil
 }
 
 // rollBooks are [roll.Books], read a short turn at a time.
