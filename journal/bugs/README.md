@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 334 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
 | Security | 99 | 5 | 2 |
-| Under load | 37 | 1 | 0 |
+| Under load | 38 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -889,6 +889,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
 - [Cancels shattered a drive's load](cancels-shattered-a-load.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
+- [Each plain phone made the gateway slower for all](each-phone-made-the-gateway-slower.md)
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
 - [Lone cancels delayed payments](lone-cancels-delayed-payments.md)
 - [Members went unanswered with two nodes down, and after a stall](members-went-unanswered-with-two-nodes-down.md)

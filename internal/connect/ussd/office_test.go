@@ -21,6 +21,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// file is where an earlier release kept the phone.
 func (m *member) file() string { return filepath.Join(m.Dir, "phones", number) }
 
 // overdue answers a callback whose time has run out, and so waits for nothing.
@@ -45,10 +46,39 @@ func TestNeitherTheOfficeNorAHeldLockMakesAReplyLate(t *testing.T) {
 	m.through(func(l ussd.Ledger) ussd.Ledger { return slow{l, func() { m.overdue().sees("^CON Enter your PIN") }} })
 	m.link()
 
-	lock := must(osfile.OpenToLock(m.file()+".lock", os.O_RDWR, 0))(t)
+	lock := must(osfile.OpenToLock(filepath.Join(m.Dir, "phones", number[len(number)-3:], number+".lock"), os.O_RDWR, 0))(t)
 	defer lock.Close()
 	check(t, osfile.AwaitLock(t.Context(), lock))
 	m.overdue().sees("^END The service is not answering")
+}
+
+func TestAFileThatIsRunAgainGivesTheSameCodeAndReplacesNoPIN(t *testing.T) {
+	m := unregistered(t)
+	run := func() ussd.Linked { return must(m.LinkOnce(t.Context(), number, m.own))(t) }
+	m.order(order.NewID(), order.AddKey{Key: run().Key})
+	if linked := run(); linked.Awaits != ussd.ErrNoLimit || linked.Code != "" {
+		t.Fatalf("with no limit it gives %+v", linked)
+	}
+	m.order(order.NewID(), order.SetLimit{Daily: 50_00})
+	first := run()
+	if again := run(); first.Awaits != nil || again != first {
+		t.Fatalf("it gives %+v, and then %+v", first, again)
+	}
+	m.dial(first.Code, "2580", "2580").sees("^END Your PIN is set")
+	if later := run(); later.Awaits != nil || later.Code != "" {
+		t.Errorf("once she has a PIN it gives %+v", later)
+	}
+	m.dial("2580").sees("^CON")
+}
+
+func TestPhonesShareNoFolderUnlessTheirNumbersEndAlike(t *testing.T) {
+	m := unregistered(t)
+	for i := range 20 {
+		must(m.Key(t.Context(), fmt.Sprintf("+999000%03d", i)))(t)
+	}
+	if folders := must(filepath.Glob(filepath.Join(m.Dir, "phones", "0??")))(t); len(folders) != 20 {
+		t.Errorf("they are in %q", folders)
+	}
 }
 
 func TestAnEarlierReleasesFileIsEncryptedWhole(t *testing.T) {

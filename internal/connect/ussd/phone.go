@@ -50,7 +50,16 @@ func (g *Gateway) phoneAt(number string) (*phone, error) {
 		return nil, errNumber
 	}
 	sealer, err := g.cipherOf(number)
-	return &phone{path: filepath.Join(g.Dir, phonesDir, number), sealer: sealer}, err
+	return &phone{path: g.pathOf(number), sealer: sealer}, err
+}
+
+// pathOf spreads phones over a thousand folders, since each durable read or write lists its file's folder.
+// A file of 0.3 stays where it is.
+func (g *Gateway) pathOf(number string) string {
+	if flat := filepath.Join(g.Dir, phonesDir, number); durable.Exists(flat) {
+		return flat
+	}
+	return filepath.Join(g.Dir, phonesDir, number[len(number)-3:], number)
 }
 
 // open locks and reads a phone's file. It leaves nothing on the disk for a number that has none.

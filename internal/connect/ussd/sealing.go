@@ -34,20 +34,20 @@ func (g *Gateway) cipherOf(number string) (cipher.AEAD, error) {
 }
 
 func (g *Gateway) numbers() (numbers []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(g.Dir, phonesDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		if international.MatchString(entry.Name()) {
+	err = fs.WalkDir(os.DirFS(filepath.Join(g.Dir, phonesDir)), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && international.MatchString(entry.Name()) {
 			numbers = append(numbers, entry.Name())
 		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	return numbers, err
 }
 
 func (g *Gateway) isSealed(number string) bool {
-	text, _ := durable.ReadFile(filepath.Join(g.Dir, phonesDir, number))
+	text, _ := durable.ReadFile(g.pathOf(number))
 	return bytes.HasPrefix(text, []byte(sealedMark))
 }
 
