@@ -90,10 +90,10 @@ func TestAHomeScreenReadsNoClosedVolume(t *testing.T) {
 }
 
 func TestScreenfulsThatAreRottenOrOfAnotherHistoryAreIgnored(t *testing.T) {
-	st, other := newStory(t, 1, 30, 800), newStory(t, 2, 30, 800)
+	st, other := newStory(t, 1, 30, 800), newStory(t, 2, 30, 400) // Its last volume has a namesake in the first.
 	fileOf := func(st *story) []byte {
 		fs := vfs.NewMem()
-		renewScreenfuls(st.told(t, fs, 800))
+		renewScreenfuls(st.told(t, fs, len(st.entries)))
 		return check(io.ReadAll(check(fs.Open(screenfulsPath))))
 	}
 	own := fileOf(st)

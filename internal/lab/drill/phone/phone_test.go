@@ -259,7 +259,7 @@ func TestLinesThatAFeedSkipsAreReadAndToldInOrder(t *testing.T) {
 		}
 		s.device.Home(ctx, func() {})
 		s.mustHave(t, "0 GET /v1/accounts/A/live?quiet=true",
-			"0 GET /v1/accounts/A/history?newest_first=true&limit=3&before=4&history=", "line 1", "line 2", "line 3")
+			"0 GET /v1/accounts/A/history?newest_first=true&limit=3&before=4&history=&in_reach=true", "line 1", "line 2", "line 3")
 	})
 }
 

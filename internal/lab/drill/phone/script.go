@@ -62,7 +62,7 @@ var (
 const (
 	livePath    = "/v1/accounts/{account}/live?quiet=true&after={seq}&history={history}"
 	standbyPath = "/v1/accounts/{account}/live?standby=true&after={seq}&history={history}"
-	historyPath = "/v1/accounts/{account}/history?newest_first=true&limit={limit}&before={seq}&history={history}"
+	historyPath = "/v1/accounts/{account}/history?newest_first=true&limit={limit}&before={seq}&history={history}&in_reach=true"
 )
 
 // The pages' own constants.

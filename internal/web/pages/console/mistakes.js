@@ -23,7 +23,7 @@ const mostShown = 20;
 /** Lists the true and unanswered requests among the treasury's newest lines, and its payments. @param {any} account @param {AbortSignal} signal */
 export async function mistakes(account, signal) {
   /** @type {{ lines: Line[] }} */
-  const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}`);
+  const { lines } = await account.ask(`/history?newest_first=true&limit=${largestPage}&in_reach=true`);
   return { requests: await requestNotes(account, lines.filter(requestIn), signal), payments: paymentList(account, lines, signal) };
 }
 

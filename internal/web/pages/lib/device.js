@@ -109,13 +109,15 @@ export function recoveredOnly(network, page) {
 async function wasRecoveredTo(region, key, address) {
   const gaveKey = ({ kind, memo }) => memo === key.id && ["recovered", "key_added"].includes(kind);
   let oldest;
+  let inReach = true; // The line is likely to be recent, and then needs no archive.
   do {
     const path = `/v1/accounts/${address}/history?newest_first=true&limit=${largestPage}&${cursor("before", oldest)}`;
-    const { lines } = await region.ask(path, { key });
+    const { lines, out_of_reach: isShort } = await region.ask(`${path}&in_reach=${inReach}`, { key });
     const line = lines.find(gaveKey);
     if (line) return line.kind === "recovered";
-    oldest = lines.at(-1);
-  } while (oldest?.seq > 1);
+    oldest = lines.at(-1) ?? (isShort ? oldest : undefined);
+    inReach = !isShort;
+  } while (!inReach || oldest?.seq > 1);
   return false;
 }
 
