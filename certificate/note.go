@@ -42,7 +42,7 @@ func (a author) key(c *charter.Charter, id charter.NodeID) (charter.Key, error) 
 	switch {
 	case a.network != c.Network:
 		return charter.Key{}, ErrWrongNetwork
-	case region == nil || a.epoch > region.Epoch:
+	case region == nil || region.NodesAt(a.epoch) == nil:
 		return charter.Key{}, fmt.Errorf("%w (region %d, epoch %d)", ErrUnknownSigner, a.region, a.epoch)
 	}
 	for _, node := range region.NodesAt(a.epoch) {

@@ -96,11 +96,12 @@ func (c *Charter) Amend(document []byte) (*Charter, error) {
 	}
 	// Branches that have been mended retired different keys on their way. If those
 	// counted here, one branch could refuse for ever what the other takes.
-	amended, err := c.amended(amendment, c.Mended)
-	if err == nil {
-		amended.document = slices.Clone(document)
+	amended, err := c.Named().amended(amendment, c.Mended)
+	if err != nil {
+		return nil, err
 	}
-	return amended, err
+	amended.document = slices.Clone(document)
+	return amended.withSwaps(c.swaps), nil
 }
 
 // checkNews passes the next amendment, and a rival to an earlier one.
@@ -132,8 +133,8 @@ func (c *Charter) Cured() RegionID {
 	if c.madeBy.Region == nil {
 		return 0
 	}
-	was, is := c.previous.Region(c.madeBy.Region.ID), c.Region(c.madeBy.Region.ID)
-	if was == nil || is.Generation == was.Generation || is.Epoch == was.Epoch {
+	was, is := c.previous.Region(c.madeBy.Region.ID), c.Named().Region(c.madeBy.Region.ID)
+	if was == nil || is.Generation == was.Generation || is.Epoch == was.Epoch || was.hasCheckpointKey(is.Nodes[0].CheckpointKey) {
 		return 0
 	}
 	return is.ID
@@ -141,7 +142,13 @@ func (c *Charter) Cured() RegionID {
 
 // Preview returns the charter that an amendment would make if it were signed.
 // It is for drafters and signers, and lets nothing return that this branch ever retired.
-func (c *Charter) Preview(amendment Amendment) (*Charter, error) { return c.amended(amendment, 0) }
+func (c *Charter) Preview(amendment Amendment) (*Charter, error) {
+	amended, err := c.Named().amended(amendment, 0)
+	if err != nil {
+		return nil, err
+	}
+	return amended.withSwaps(c.swaps), nil
+}
 
 // amended refuses to bring back whatever was retired by the amendment numbered since, or a later one.
 func (c *Charter) amended(amendment Amendment, since uint64) (*Charter, error) {
@@ -235,7 +242,7 @@ func (c *Charter) setRegion(next Region) error {
 	}
 	newcomers, newTLSKeys, newSigners := 0, 0, 0
 	for _, node := range next.Nodes {
-		was := held.Node(node.ID)
+		was := held.Machine(node.ID)
 		if was == nil {
 			newcomers++
 			was = &Node{}
@@ -257,17 +264,33 @@ func (c *Charter) setRegion(next Region) error {
 	if next.Generation != held.Generation && newSigners > 0 && newSigners < RegionSize {
 		return errors.New("an amendment that raises its generation must change all its checkpoint keys, or none")
 	}
-	next.Epoch, next.Past = held.Epoch, held.Past
-	if newSigners > 0 {
-		next.Epoch++
-		next.Past = append(slices.Clone(held.Past), held.Nodes)
+	if err := held.checkSpares(&next, next.Generation != held.Generation && newSigners > 0); err != nil {
+		return err
 	}
-	next.FirstEpoch = held.FirstEpoch
-	if next.Generation != held.Generation {
-		next.FirstEpoch = next.Epoch
-	}
+	next.followEpochs(held, newSigners > 0)
 	*held = next
 	return nil
+}
+
+// followEpochs numbers the entry that follows another. An entry with spares keeps the next epochs for swaps, of which
+// the trustees may know nothing. So whatever could contradict a swap begins an epoch beyond those, and so does
+// a restart, since the region may have forgotten one.
+func (r *Region) followEpochs(held *Region, newKeys bool) {
+	restarted := r.Generation != held.Generation
+	r.Epoch, r.Past, r.FirstEpoch = held.Epoch, held.Past, held.FirstEpoch
+	if newKeys || len(held.Spares) > 0 && (restarted || !held.keepsSpares(r)) {
+		r.Past = append(slices.Clone(held.Past), held.Nodes)
+		if len(held.Spares) > 0 {
+			r.Past = append(r.Past, make([][]Node, MaxSwaps)...)
+		}
+		r.Epoch = uint32(len(r.Past))
+	}
+	switch {
+	case restarted && newKeys:
+		r.FirstEpoch = r.Epoch
+	case restarted:
+		r.FirstEpoch = held.Epoch
+	}
 }
 
 // checkNoReturn keeps the last amendment from bringing back a node's id or an authority.
@@ -283,8 +306,8 @@ func (c *Charter) checkNoReturn(since uint64) error {
 		if next == nil || past.Region(next.ID) == nil {
 			continue
 		}
-		for _, node := range next.Nodes {
-			if c.previous.Region(next.ID).Node(node.ID) == nil && past.Region(next.ID).Node(node.ID) != nil {
+		for _, node := range next.Machines() {
+			if c.previous.Region(next.ID).Machine(node.ID) == nil && past.Region(next.ID).Machine(node.ID) != nil {
 				return fmt.Errorf("region %s: node id %d belonged to an earlier node", next.Name, node.ID)
 			}
 		}

@@ -37,7 +37,7 @@ func (c *Charter) appointments() (all []appointment) {
 		if region.Follower != (Key{}) {
 			add("follower", region.ID, followersPlace, region.Follower)
 		}
-		for _, node := range region.Nodes {
+		for _, node := range region.Machines() {
 			add("checkpoint", region.ID, node.ID, node.CheckpointKey)
 			add("TLS", region.ID, node.ID, node.TLSKey)
 			add(cargoJob, region.ID, node.ID, node.CargoKey)

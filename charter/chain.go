@@ -109,11 +109,12 @@ func (c *Charter) RivalsWith(other *Charter) (rivals []Hash) {
 func (c *Charter) MadeBy() Amendment { return c.madeBy }
 
 // LastEntry returns what the charter says of a node, or said last if the node
-// has been replaced. It returns nil for one that was never in the region.
+// has been replaced. It returns nil for one that never served in the region.
 func (c *Charter) LastEntry(region RegionID, id NodeID) *Node {
-	for past := range c.History() {
-		if entry := past.Region(region); entry != nil && entry.Node(id) != nil {
-			return entry.Node(id)
+	seated := slices.ContainsFunc(c.swaps, func(held heldSwap) bool { return held.Region == region && held.Spare == id })
+	for past := range c.Named().History() {
+		if entry := past.Region(region); entry != nil && (entry.Node(id) != nil || seated && entry.Spare(id) != nil) {
+			return entry.Machine(id)
 		}
 	}
 	return nil

@@ -65,6 +65,10 @@ type Charter struct {
 	ended       []appointment // by that amendment
 	fingerprint Hash
 	hash        Hash
+
+	// These are set only on a charter with swaps, whose Regions say who serves now.
+	named *Charter   // the same without them
+	swaps []heldSwap // by region and epoch
 }
 
 // Trustees issue the supply and amend the charter. Their keys stay offline.
@@ -80,6 +84,8 @@ type Region struct {
 	// Hostname is the one name in all five nodes' API certificates.
 	Hostname string `json:"hostname,omitempty"`
 	Nodes    []Node `json:"nodes"`
+	// Spares are machines that the region may put in dead nodes' places by itself: see [Swap]. Until then their keys count for nothing.
+	Spares []Node `json:"spares,omitempty"`
 	// Registrars open accounts, treasurers spend the treasury, and operators
 	// run the nodes. No role implies another.
 	Registrars []Key `json:"registrars"`
@@ -91,8 +97,8 @@ type Region struct {
 	// Generation is raised by one to begin all the region's streams afresh, in
 	// both directions, after it forked, was restored from a backup, or had its keys stolen.
 	Generation uint32 `json:"generation,omitempty"`
-	// Epoch counts the amendments that changed a node or its checkpoint key.
-	// Past holds the nodes of each earlier epoch.
+	// Epoch rises whenever a node or its checkpoint key changes. Past holds the nodes of
+	// each earlier epoch, or nil for one that was kept for a swap of which nothing is known.
 	Epoch uint32   `json:"-"`
 	Past  [][]Node `json:"-"`
 	// FirstEpoch is the epoch in which the present generation began. The keys of
@@ -141,7 +147,7 @@ func (r *Region) Node(id NodeID) *Node {
 	return find(r.Nodes, func(node *Node) bool { return node.ID == id })
 }
 
-// NodesAt returns the nodes of an epoch, or nil if it has not begun.
+// NodesAt returns the nodes of an epoch, or nil if the charter does not know them.
 func (r *Region) NodesAt(epoch uint32) []Node {
 	switch {
 	case epoch == r.Epoch:
@@ -155,19 +161,31 @@ func (r *Region) NodesAt(epoch uint32) []Node {
 // Successor returns the present node that holds a former node's place, after any number
 // of replacements. It returns 0 for a present node, and for one that never served.
 func (r *Region) Successor(former NodeID) NodeID {
-	holder := former
-	for epoch := range r.Epoch {
-		before := Region{Nodes: r.NodesAt(epoch)}
-		after := Region{Nodes: r.NodesAt(epoch + 1)}
-		if before.Node(holder) != nil && after.Node(holder) == nil {
-			// An amendment replaces one node at most, so its one newcomer took this place.
-			holder = find(after.Nodes, func(node *Node) bool { return before.Node(node.ID) == nil }).ID
+	holder, before := former, Region{}
+	for epoch := range r.Epoch + 1 {
+		after := Region{Nodes: r.NodesAt(epoch)}
+		if after.Nodes == nil {
+			continue
 		}
+		// Newcomers take the leavers' places in order.
+		if at := slices.Index(before.lackedBy(&after), holder); at >= 0 {
+			holder = after.lackedBy(&before)[at]
+		}
+		before = after
 	}
-	if holder == former {
+	if holder == former || r.Node(former) != nil {
 		return 0
 	}
 	return holder
+}
+
+func (r *Region) lackedBy(other *Region) (ids []NodeID) {
+	for _, node := range r.Nodes {
+		if other.Node(node.ID) == nil {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
 }
 
 func find[Item any](items []Item, matches func(*Item) bool) *Item {
@@ -245,7 +263,7 @@ func (c *Charter) checkShape() error {
 		if err := region.check(); err != nil {
 			return fmt.Errorf("region %s: %w", region.Name, err)
 		}
-		for _, node := range region.Nodes {
+		for _, node := range region.Machines() {
 			exclusive = append(exclusive, node.CheckpointKey, node.TLSKey, node.CargoKey)
 		}
 	}
@@ -305,9 +323,12 @@ func (r *Region) check() error {
 		return CheckRegionName(r.Name)
 	case len(r.Nodes) != RegionSize:
 		return fmt.Errorf("it has %d nodes and needs %d", len(r.Nodes), RegionSize)
+	case len(r.Spares) > MaxSpares:
+		return fmt.Errorf("it has %d spares and may have %d", len(r.Spares), MaxSpares)
 	}
-	for i, node := range r.Nodes {
-		if node.ID == 0 || node.ID > MaxNodeID || r.Node(node.ID) != &r.Nodes[i] {
+	all := Region{Nodes: r.Machines()}
+	for i, node := range all.Nodes {
+		if node.ID == 0 || node.ID > MaxNodeID || all.Node(node.ID) != &all.Nodes[i] {
 			return fmt.Errorf("node id %d is zero, too large or used twice", node.ID)
 		}
 	}

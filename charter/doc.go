@@ -33,11 +33,11 @@
 //   - `numbered_in_order`: for rehearsals, such as the demo and the drills; `init charter` never
 //     writes it. In its first generation, each region numbers accounts from 1 until it has so many.
 //   - `regions`: each is
-//     `{id, name, hostname, nodes, registrars, treasurers, operators, follower, generation}`. The id is
+//     `{id, name, hostname, nodes, spares, registrars, treasurers, operators, follower, generation}`. The id is
 //     from 1 to 65,535. An empty hostname or a generation of 0 is left out. So is `follower`, the key
 //     of the backup follower, if there is none. It needs level 4.
 //   - A region's `nodes`: five of `{id, checkpoint_key, tls_key, cargo_key, peer, link, api}`. The
-//     cargo key is X25519.
+//     cargo key is X25519. Its `spares` are up to four more. They need level 4, and are left out if there are none.
 //   - `openings`: in a migrated network, by region id: the hash of the books that it began with.
 //   - `former`: in a migrated network, from level 3: the `amends` of each amendment from before the
 //     migration. An amendment of one of those counts as applied, and is no rival.
@@ -94,6 +94,21 @@
 // that raises a region's generation makes the keys of all its earlier epochs void: no statement or
 // parcel is taken under them, and no slice of the new generation. A lone certificate or refusal
 // under them no longer verifies. Such an amendment changes all five checkpoint keys, or none.
+//
+// # Spares and swaps
+//
+// A swap puts one of a region's spares in a node's place. It is a note of the same form, of at most 2 KiB,
+// that begins `islandline swap v1`, with the fields `network`, `region`, `epoch`, `dead`, `spare` and
+// `lineage`. It begins that epoch, and three checkpoint keys of the epoch before sign it. So a spare's key counts
+// only once three nodes have said so. A swap is no amendment, and no part of any hash.
+//
+// An entry with spares, in epoch E, keeps E+1 and E+2 for swaps. There is no third, since three nodes that
+// had been swapped out could sign for the region. An amendment begins E+3 if it changes a checkpoint key, a
+// node or the generation, or does not keep every spare. It may make nodes of two spares, which
+// count neither as newcomers nor as new keys. One that voids the old keys keeps no spare's.
+//
+// A swap never outlasts its entry's epochs, or retired keys could unseat present ones. If such an amendment
+// still names the dead node and the spare, the region swaps them again, and signs that with the keys of E+3.
 //
 // # Releases and founding files
 //

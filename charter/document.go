@@ -20,7 +20,7 @@ const (
 )
 
 // Draft returns the founding charter as a document for the trustees to Sign.
-func (c *Charter) Draft() []byte { return draft(charterHeading, c) }
+func (c *Charter) Draft() []byte { return draft(charterHeading, c.Named()) }
 
 // Open verifies a founding charter and any amendments to it, given in order.
 func Open(founding []byte, amendments ...[]byte) (*Charter, error) {
@@ -79,6 +79,9 @@ func read(document []byte, heading string, maxBytes int, content any) error {
 	}
 	return nil
 }
+
+// Changes reports whether a notice claims to change a charter: it is an amendment or a swap.
+func Changes(notice []byte) bool { return IsAmendment(notice) || IsSwap(notice) }
 
 // IsDocument reports whether a text claims to be a charter or an amendment, whatever ends its first line.
 func IsDocument(text []byte) bool {

@@ -60,6 +60,9 @@ const (
 
 // These change what crosses between regions, and hold once the network has switched to that level.
 const (
+	// GateSpares lets the charter name spares, and a region swap them in.
+	GateSpares = Level4
+
 	// GateExportsCarryIDs puts a hash of its order's id into each export.
 	GateExportsCarryIDs = Level4
 

@@ -45,8 +45,8 @@ func (c *Charter) FoundedAtLevel1() bool {
 // NeedsLevel returns the lowest level whose programs can read the amendment.
 // Every field that level 1 lacks must be listed here.
 func (a Amendment) NeedsLevel() Level {
-	if a.Region != nil && a.Region.Follower != (Key{}) {
-		return max(a.Level, GateFollowerCard)
+	if a.Region != nil && a.Region.needsLevel4() {
+		return max(a.Level, Level4)
 	}
 	if a.Level != 0 || a.Activations != nil || a.InflowCap != 0 || a.TreasuryLimit != 0 || a.StolenSince != 0 {
 		return max(a.Level, Level2)
@@ -56,8 +56,8 @@ func (a Amendment) NeedsLevel() Level {
 
 // needsLevel is [Amendment.NeedsLevel] for a charter.
 func (c *Charter) needsLevel() Level {
-	if slices.ContainsFunc(c.Regions, func(region Region) bool { return region.Follower != Key{} }) {
-		return GateFollowerCard
+	if slices.ContainsFunc(c.Regions, func(region Region) bool { return region.needsLevel4() }) {
+		return Level4
 	}
 	if c.Former != nil {
 		return Level3
@@ -67,6 +67,9 @@ func (c *Charter) needsLevel() Level {
 	}
 	return Level1
 }
+
+// needsLevel4 reports whether the entry has what [GateFollowerCard] or [GateSpares] brings.
+func (r *Region) needsLevel4() bool { return r.Follower != Key{} || len(r.Spares) > 0 }
 
 func (c *Charter) checkLevel() error {
 	switch {

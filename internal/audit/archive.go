@@ -83,7 +83,7 @@ func (d *deep) retired(s *certificate.Slice) bool {
 	generation := generationOf(s.Records().First)
 	for _, c := range d.charters {
 		own := c.Region(d.report.Region)
-		source := c.Region(s.Stream().Source)
+		source := c.Named().Region(s.Stream().Source)
 		if generation > 0 && own != nil && source != nil && own.Generation+source.Generation == generation {
 			return s.Checkpoint().Epoch < source.Epoch
 		}

@@ -22,7 +22,7 @@ func PastOf(known *charter.Charter, region, peer charter.RegionID) (p Past) {
 			continue
 		}
 		floor := certificate.Floor(after.Generation + c.Region(peer).Generation)
-		newKeys := after.Epoch != before.Epoch
+		newKeys := c.Cured() == region
 		if newKeys {
 			p.RobbedBelow = max(p.RobbedBelow, floor)
 		}

@@ -94,6 +94,7 @@ const (
 	Halted            Code = "halted"             // a stream has forked
 	TwoStatements     Code = "two_statements"     // a region signed two under one number
 	CharterForked     Code = "charter_forked"     // the trustees signed two amendments of one number
+	BadSwap           Code = "bad_swap"           // a region signed two swaps for one epoch, or its books hold one that the charter does not allow
 	UnbookedLoss      Code = "unbooked_loss"      // a restore lost or doubled value
 	ForgedOrder       Code = "forged_order"       // an order lacks its signer's signature
 	ForgedCargo       Code = "forged_cargo"       // an archived slice does not verify

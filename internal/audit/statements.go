@@ -37,6 +37,10 @@ func read(known *charter.Charter, notices [][]byte) *auditor {
 			}
 			continue
 		}
+		if charter.IsSwap(raw) {
+			a.checkSwap(raw)
+			continue
+		}
 		note, err := certificate.OpenNotice(a.charter, raw)
 		if statement, ok := note.(*certificate.Statement); ok {
 			a.keepNewest(statement)
@@ -47,7 +51,7 @@ func read(known *charter.Charter, notices [][]byte) *auditor {
 	return a
 }
 
-// amended returns the charter, and what each further amendment makes of it.
+// amended returns the charter, and what each further amendment makes of it. Each has the swaps that fit it.
 func amended(known *charter.Charter, notices [][]byte) []*charter.Charter {
 	byNumber := map[uint64][][]byte{}
 	for _, raw := range notices {
@@ -55,11 +59,11 @@ func amended(known *charter.Charter, notices [][]byte) []*charter.Charter {
 			byNumber[amendment.Number] = append(byNumber[amendment.Number], raw)
 		}
 	}
-	charters := []*charter.Charter{known}
+	charters := []*charter.Charter{known.WithSwaps(notices)}
 	for i := 0; i < len(charters); i++ {
 		for _, raw := range byNumber[charters[i].Number+1] {
 			if next, err := charters[i].Amend(raw); err == nil {
-				charters = append(charters, next)
+				charters = append(charters, next.WithSwaps(notices))
 				break
 			}
 		}

@@ -91,11 +91,9 @@ func (p *peer) rotationsToState() (stated []certificate.Rotation) {
 	return stated
 }
 
-// followKeys acts on an amendment to a region's entry. If that has made keys void,
-// they may have been stolen, and so nothing is left standing on their word.
-func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
-	is := l.charter.Region(was.ID)
-	if is.ID == l.summary.Region && is.Epoch != was.Epoch {
+// followEpoch notes where this region's old keys stopped, if they have.
+func (l *Ledger) followEpoch(was *charter.Region) {
+	if is := l.charter.Region(was.ID); is.ID == l.summary.Region && is.Epoch != was.Epoch {
 		l.summary.Unstated = true // The next statement limits the old keys.
 		for _, p := range l.peers {
 			p.rotations = append(p.rotations, keyLimit{is.Epoch, p.sizes})
@@ -106,7 +104,14 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 		// a fence no new one would replace it, and the nodes would be asked for ever.
 		l.books.Delete(unsignedTable, key(0))
 	}
-	if from := l.peer(is.ID); from != nil && is.Generation > was.Generation && (fenced || is.Epoch == was.Epoch) {
+}
+
+// followKeys acts on an amendment to a region's entry. If that has made keys void,
+// they may have been stolen, and so nothing is left standing on their word.
+func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
+	l.followEpoch(was)
+	is, cured := l.charter.Region(was.ID), l.charter.Cured() == was.ID
+	if from := l.peer(is.ID); from != nil && is.Generation > was.Generation && (fenced || !cured) {
 		from.vouching.forgotBelow = from.floor()
 	}
 	if is.FirstEpoch == was.FirstEpoch {
@@ -122,11 +127,11 @@ func (l *Ledger) followKeys(was *charter.Region, fenced bool) {
 	}
 	// A region that is only being restored cannot restate its purses for days, and
 	// nobody has said that its keys were stolen. Its travellers go on spending.
-	onlyRestored := fenced && is.Epoch == was.Epoch
+	onlyRestored := fenced && !cured
 	if from := l.peer(is.ID); from != nil && !onlyRestored {
 		from.doubtedBelow = from.floor()
 		l.awaitRestatement(from)
-		if is.Epoch != was.Epoch {
+		if cured {
 			from.vouching.robbedBelow = from.floor()
 		}
 	}

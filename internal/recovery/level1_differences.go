@@ -71,10 +71,8 @@ func doubtRobbedPurses(known *charter.Charter, source, destination charter.Regio
 		if before.Region(source) == nil || before.Region(destination) == nil {
 			continue
 		}
-		for _, was := range before.Regions {
-			if is := c.Region(was.ID); is.Generation != was.Generation && is.Epoch != was.Epoch {
-				robbedBelow[was.ID] = certificate.Floor(before.Region(source).Generation + before.Region(destination).Generation + 1)
-			}
+		if cured := c.Cured(); cured != 0 {
+			robbedBelow[cured] = certificate.Floor(before.Region(source).Generation + before.Region(destination).Generation + 1)
 		}
 	}
 	for i, d := range outward {

@@ -56,6 +56,7 @@ func (r *Region) Load(to *Region, kinds ...certificate.Kind) (cargo [][]byte) {
 
 // Notices signs what the region has to say, and returns all the notices it holds.
 func (r *Region) Notices() (cargo [][]byte) {
+	r.SignSwaps()
 	r.MakeStatement(r.network.Now)
 	r.Flush()
 	if statement, unsigned := r.View.Unsigned(); unsigned {
@@ -70,7 +71,7 @@ func (r *Region) Notices() (cargo [][]byte) {
 // Take applies a slice or a notice.
 func (r *Region) Take(raw []byte) (ledger.Counts, error) {
 	defer r.Flush()
-	if charter.IsAmendment(raw) || certificate.IsNotice(raw) || certificate.IsLine(raw) {
+	if charter.Changes(raw) || certificate.IsNotice(raw) || certificate.IsLine(raw) {
 		_, err := r.ApplyNotice(r.network.Now, raw)
 		return ledger.Counts{}, err
 	}
