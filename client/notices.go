@@ -17,7 +17,7 @@ type Delivery struct {
 	Repeated bool `json:"-"`
 }
 
-// Notices are documents that verify alone: amendments and statements.
+// Notices are documents that verify alone: amendments, swaps and statements.
 type Notices struct {
 	Notices  [][]byte `json:"notices" doc:"In the order in which they apply"`
 	Behind   bool     `json:"behind,omitempty" doc:"The region's books have changed since its own statement among these"`
@@ -81,7 +81,7 @@ func (c *Client) PostNotice(ctx context.Context, notice []byte) error {
 	return err
 }
 
-// Notices returns every amendment that the region holds, and to a trustee or
+// Notices returns every amendment and swap that the region holds, and to a trustee or
 // any region's officer each region's newest statement.
 func (c *Client) Notices(ctx context.Context) ([][]byte, error) {
 	held, err := c.HeldNotices(ctx)
@@ -99,8 +99,8 @@ func (c *Client) HeldCharter(ctx context.Context) (CharterView, error) {
 	return fetchJSON[CharterView](ctx, c, get("/v1/charter"))
 }
 
-// Charter returns the Config's charter with the region's later amendments
-// applied. The trustees' signatures are checked, not the node's word.
+// Charter returns the Config's charter with the region's later amendments and swaps
+// applied. Their signatures are checked, not the node's word.
 func (c *Client) Charter(ctx context.Context) (*charter.Charter, error) {
 	notices, err := c.Notices(ctx)
 	if err != nil {
@@ -115,5 +115,5 @@ func (c *Client) Charter(ctx context.Context) (*charter.Charter, error) {
 			return nil, because(CodeBadCargo, err)
 		}
 	}
-	return current, nil
+	return current.WithSwaps(notices), nil
 }

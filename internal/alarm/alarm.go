@@ -24,7 +24,7 @@ const (
 )
 
 var advised = map[string]advice{
-	NodeDown:     {today, "Check its power and network, and read `journalctl -u islandline` there. If it is dead, replace it."},
+	NodeDown:     {today, "Check its power and network, and read `journalctl -u islandline` there. If it is dead, swap in a spare, or replace it."},
 	NodeWaiting:  {today, "See what it waits for. If it is catching up, leave it, and stop no other node."},
 	RegionAtRisk: {now, "Bring another node back, and stop none: one more failure stops payments."},
 	RegionDown:   {now, "Start every node that you can, and see what each waits for. Keep every disk as it is."},
@@ -39,6 +39,7 @@ var advised = map[string]advice{
 	"replicas_differ":     {now, "Halt any upgrade, and run `islandline audit --deep`. A node that is outvoted stops by itself."},
 	"restored_apart":      {now, "Give all five the same backup, charter and --without, and restore or found them again."},
 	"stream_halted":       {now, "Fetch the signed pieces with `islandline evidence DIR`, and tell the trustees."},
+	"swap_forked":         {now, "Tell the trustees, who must restart that region's streams. Keep its disks as they are."},
 	"two_histories":       {now, "Keep every disk as it is. Stop the nodes that wait, run `islandline backup salvage` on each, and tell the trustees."},
 	"certificate_expired": {now, "Have the secretary certify its card, install that with `islandline init join`, and restart it."},
 
@@ -60,6 +61,7 @@ var advised = map[string]advice{
 	"store_damaged":          {today, "Check the disk, and start any node that is down. Do not empty this one."},
 	"store_failed":           {today, "Check the disk, and read `journalctl -u islandline` there."},
 	"store_set_aside":        {today, "Check the disk. Keep what was set aside until the node is whole."},
+	"swap_unsigned":          {today, "Start any node that is down. If too few are left, have the trustees name the region's present nodes."},
 	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
 	"unreconciled":           {today, "Go on with `islandline recover`, or with `islandline corrections` after a fork. If a region never answers, the trustees can approve `islandline reconcile --reconciled`."},
 

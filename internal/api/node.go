@@ -120,6 +120,7 @@ type controls interface {
 	SetPaused(ctx context.Context, paused bool, peers ...charter.RegionID) error
 	Activate(ctx context.Context) error
 	Reopen(ctx context.Context) error
+	SwapIn(ctx context.Context, dead, spare charter.NodeID) error
 	ConfirmTime(ctx context.Context, date charter.Time) error
 	AcceptContradiction(ctx context.Context) error
 	Recopy(from charter.NodeID) ([]consensus.NodeID, error)

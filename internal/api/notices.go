@@ -23,7 +23,7 @@ const maxNotice = 1 << 20
 func (s *Server) addNoticeRoutes() {
 	s.handle(route{pattern: "GET /v1/charter", name: "charter", summary: "Read the charter as amended",
 		gives: client.CharterView{}}, s.getCharter)
-	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments, and for an officer the newest statements",
+	serve(s, route{pattern: "GET /v1/notices", name: "notices", summary: "List amendments and swaps, and for an officer the newest statements",
 		access: optional, reads: true}, s.listNotices)
 	serve(s, route{pattern: "GET /v1/audit", name: "audit", summary: "Account for the supply, from the statements that the region holds",
 		access: overseer, limiter: s.operations}, s.getAudit)
@@ -39,7 +39,7 @@ func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notic
 	err = s.read(ctx, func(view *store.View) error {
 		out.Withheld = !s.node.Charter().InOffice(bearer(ctx))
 		for notice := range view.Notices() {
-			if notice.Kind == ledger.Amendment || !out.Withheld {
+			if notice.Kind != ledger.Statement || !out.Withheld {
 				out.Notices = append(out.Notices, notice.Raw)
 			}
 		}

@@ -40,6 +40,7 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
 	serve(s, s.tending("POST /v1/node/recopy", "recopy", "Replace this node's ledger, which differs, by another's"), s.recopy)
 	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
+	serve(s, s.operating("POST /v1/swaps", "swap", "Put a spare in a dead node's place"), s.swap)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
 	serve(s, s.operating("POST /v1/reopen", "reopen", "Say that a region which was long off has not been restored elsewhere"), s.reopen)
 	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)

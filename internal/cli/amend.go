@@ -151,7 +151,7 @@ func withNewKeys(roll home.Roll, dir string, was charter.Region, network *charte
 		return is, err
 	}
 	for _, node := range is.Nodes {
-		if old := was.Node(node.ID); old != nil && old.CheckpointKey == node.CheckpointKey {
+		if old := was.Machine(node.ID); old != nil && old.CheckpointKey == node.CheckpointKey {
 			return is, failure.Newf("node %d still has its old checkpoint key. Run islandline rotate on it, and copy its new card to the roll", node.ID)
 		}
 	}

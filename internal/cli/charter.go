@@ -73,7 +73,7 @@ func (c charterCommand) offered(s *session, theirs *home.Papers) ([][]byte, erro
 	if !theirs.SameFounding(s.Papers) {
 		return nil, failure.Newf("%s begins with another charter than yours, so it is a counterfeit or another network's. Nothing was taken from it", c.From)
 	}
-	return theirs.Amendments, nil
+	return theirs.Documents(), nil
 }
 
 // fromMendOf returns the amendments from a mend on, if that mend comes next for held. Another branch's file still

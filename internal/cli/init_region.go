@@ -30,7 +30,9 @@ func (c initRegionCommand) Run(s *session) error {
 	}
 	machines, sites := inventory.Of(name), placement{}
 	for _, machine := range machines {
-		sites[machine.Site] = append(sites[machine.Site], machine.Node)
+		if !machine.IsSpare() {
+			sites[machine.Site] = append(sites[machine.Site], machine.Node)
+		}
 	}
 	follower, hasFollower := inventory.FollowerOf(name)
 	if err := c.Placement.check(name, sites, hasFollower, `a row in the inventory, with "follower" for its node`); err != nil {
@@ -83,7 +85,7 @@ func (c initRegionCommand) fetchCard(s *session, machine founding.Machine) error
 	if err := durable.MakeDir(durable.Local, c.Folder, 0o755); err != nil {
 		return err
 	}
-	return card.Write(filepath.Join(c.Folder, fmt.Sprint(machine.Node, ".card")))
+	return card.Write(filepath.Join(c.Folder, machine.CardName()))
 }
 
 // cardsOf returns the cards in a region's directory, if they are just those of its machines.

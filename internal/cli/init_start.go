@@ -106,6 +106,9 @@ func (c initStartCommand) launch(s *session, machines []founding.Machine, file *
 	}
 	for _, step := range [][]string{{remote.AdminProgram, "init", "found"}, {"systemctl", "enable", "--quiet", "--now", "islandline"}} {
 		for _, machine := range machines {
+			if machine.IsSpare() && step[0] == remote.AdminProgram {
+				continue
+			}
 			if _, err := s.remote.OnMachine(machine, nil, step...); err != nil {
 				return err
 			}

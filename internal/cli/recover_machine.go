@@ -78,7 +78,7 @@ func (c recoverRegionCommand) join(h *home.Home, papers *home.Papers) error {
 	}
 	// Founders must hold the same amendments, and no home gives one up. So the newest goes round.
 	held, err := h.Papers()
-	if err != nil || held.Current.Number <= papers.Current.Number {
+	if err != nil || len(held.Documents()) <= len(papers.Documents()) {
 		return err
 	}
 	return held.Write(folder.Path("charter"))

@@ -119,7 +119,7 @@ func (s *session) passOnStatement(amended charter.RegionID, to *client.Client) {
 	notices, _ := from.As(officer).Notices(ctx)
 	for _, notice := range notices {
 		note, _ := certificate.ReopenNotice(notice)
-		if statement, ok := note.(*certificate.Statement); ok && statement.Region == amended {
+		if statement, ok := note.(*certificate.Statement); ok && statement.Region == amended || charter.IsSwap(notice) {
 			_ = to.PostNotice(ctx, notice)
 		}
 	}

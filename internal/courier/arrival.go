@@ -33,6 +33,7 @@ type arrival struct {
 	ctx               context.Context
 	fail              context.CancelCauseFunc
 	controls, exports sync.WaitGroup
+	greeted           bool // A hello has been answered.
 
 	// newest is closed when the parcel that was started last, of each stream, is done. Only take uses it.
 	newest map[certificate.Stream]chan struct{}
@@ -96,11 +97,11 @@ func (a *arrival) take(piece cargo.Piece, done func(cargo.Delivery)) {
 }
 
 // takeNotice counts a statement under void keys like any other that has been
-// superseded. Every late drive carries one. A rival amendment is genuine too,
+// superseded. Every late drive carries one. A rival amendment or swap is genuine too,
 // and has been kept as evidence.
 func (a *arrival) takeNotice(notice []byte) (cargo.Delivery, error) {
 	err := a.node.Notice(a.ctx, notice)
-	if errors.Is(err, certificate.ErrVoidKeys) || errors.Is(err, charter.ErrForked) {
+	if errors.Is(err, certificate.ErrVoidKeys) || errors.Is(err, charter.ErrForked) || ledger.IsRivalSwap(err) {
 		err = nil
 	}
 	return judge(cargo.Delivery{Notices: 1}, err)
@@ -193,10 +194,10 @@ func (a *arrival) importAll(parts [][]byte, previous <-chan struct{}) (total led
 	return total, err
 }
 
-// catchUpFor comes before a parcel is verified. The amendment that names
+// catchUpFor comes before a parcel is verified. The amendment or swap that names
 // its signer may have come in through another node.
 func (a *arrival) catchUpFor(parcel *cargo.Parcel) error {
-	if parcel.Charter <= a.node.Charter().Number {
+	if parcel.Charter <= a.node.Charter().Number && !a.lacksKeysOf(parcel) {
 		return nil
 	}
 	return a.node.CatchUp(a.ctx)

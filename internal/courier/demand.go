@@ -162,5 +162,5 @@ func (r *errandRound) next(now time.Time, idle []*peer) *peer {
 func (c *Courier) mayLackAmendments(p *peer) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.node.Charter().Number > 0 && p.last.ended.IsZero() && !c.routes.handsOver(p.region)
+	return editionOf(c.node.Charter()) != edition{} && p.last.ended.IsZero() && !c.routes.handsOver(p.region)
 }

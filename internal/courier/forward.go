@@ -92,7 +92,7 @@ func (s *session) consignHeld(now time.Time, source charter.RegionID, destinatio
 		}
 		// The peer would call a parcel under new keys forged, and it would be dropped.
 		// This link is about to end, and the next begins with the amendment.
-		if s.node.Charter().Number != s.amendedTo {
+		if editionOf(s.node.Charter()) != s.amendedTo {
 			return false, nil
 		}
 		if err := s.announce(span.Span); err != nil {

@@ -31,9 +31,9 @@ func newGreetings() greetings {
 }
 
 // introduce finds out whether this is the node to send cargo to. Whoever it is,
-// it gets the amendments that it lacks: they may be why one end is a stranger.
+// it gets the amendments and swaps that it lacks: they may be why one end is a stranger.
 func (s *session) introduce(afterBreak bool) error {
-	s.amendedTo = s.node.Charter().Number
+	s.amendedTo = editionOf(s.node.Charter())
 	if err := s.refreshBoard(); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (s *session) introduce(afterBreak bool) error {
 	}
 	lacked := lackedBy(reply, s.node.Charter())
 	for _, notice := range s.board.list() {
-		if notice.Kind == ledger.Amendment && lacked.Contains(notice.Number) {
+		if notice.Kind == ledger.Amendment && lacked.Contains(notice.Number) || notice.Kind == ledger.Swap && !slices.Contains(reply.swaps, markOf(notice)) {
 			early = nil // Their receipts come first.
 			if err := errors.Join(s.sendFrame(cargo.FrameNotice(notice.Raw), func(cargo.Delivery) {}), s.drain()); err != nil {
 				return err

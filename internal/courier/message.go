@@ -92,6 +92,8 @@ type answer struct {
 	held      []spool.HeldSpan // on their way there
 	reach     []reach
 	begun     beginning
+	// swaps are those that the answerer holds. Only a call's first answer lists them, and older programs know of none.
+	swaps []swapMark
 }
 
 // A reach says how long ago a region could last pass cargo to another.
@@ -164,7 +166,11 @@ func (a answer) encode() []byte {
 	body = appendList(body, a.reach, func(to []byte, r reach) []byte {
 		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
 	})
-	return binary.BigEndian.AppendUint32(binary.AppendUvarint(body, a.begun.length), a.begun.checksum)
+	body = binary.BigEndian.AppendUint32(binary.AppendUvarint(body, a.begun.length), a.begun.checksum)
+	if len(a.swaps) == 0 {
+		return body
+	}
+	return appendList(body, a.swaps, func(to []byte, mark swapMark) []byte { return binary.BigEndian.AppendUint32(to, uint32(mark)) })
 }
 
 func parseAnswer(body []byte) (a answer, err error) {
@@ -182,6 +188,9 @@ func parseAnswer(body []byte) (a answer, err error) {
 		return reach{readRegion(r), time.Duration(readAtMost(r, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond}
 	})
 	a.begun = beginning{r.Uvarint(), r.Uint32()}
+	if r.Len() > 0 {
+		a.swaps = readList(r, func() swapMark { return swapMark(r.Uint32()) })
+	}
 	return a, r.Close()
 }
 

@@ -74,7 +74,7 @@ type peer struct {
 type link struct {
 	ctx     context.Context
 	end     context.CancelFunc
-	charter uint64
+	charter edition
 	fenced  bool
 }
 
@@ -143,7 +143,7 @@ func (c *Courier) arrangeLinks() {
 			c.peers[id].inbox = c.openInbox(id)
 		}
 		p, wanted := c.peers[id], leads && !pauses.Covers(id)
-		if p.link != nil && (!wanted || p.link.charter != network.Number || p.link.fenced != fenced) {
+		if p.link != nil && (!wanted || p.link.charter != editionOf(network) || p.link.fenced != fenced) {
 			p.link.end()
 			p.link = nil
 		}
@@ -152,7 +152,7 @@ func (c *Courier) arrangeLinks() {
 		} else if p.link == nil {
 			c.routes.uncalled[id] = true
 			ctx, end := context.WithCancel(c.ctx)
-			p.link = &link{ctx, end, network.Number, fenced}
+			p.link = &link{ctx, end, editionOf(network), fenced}
 			c.running.Go(func() { c.keepLink(ctx, p) })
 		}
 	}

@@ -111,6 +111,9 @@ func (c *Courier) answerHello(arrival *arrival, caller *peer, body []byte) ([]by
 	arrival.beginAfresh(greeting.asks)
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
 	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.inbox.begun)}
+	if !arrival.greeted {
+		arrival.greeted, reply.swaps = true, marksOf(network)
+	}
 	relaying := slices.ContainsFunc(greeting.asks, func(region charter.RegionID) bool { return region != home })
 	for _, o := range greeting.offers {
 		wanted := askAgain // An amendment may yet add the region.

@@ -243,11 +243,11 @@ func (a *arrival) noteOffered(control cargo.Span) {
 	}
 }
 
-// lacksKeysOf reports whether a label names keys that are newer than any in the charter.
-// No relay carries such a parcel without having the amendment too.
+// lacksKeysOf reports whether a label names an epoch that the charter does not know.
+// No relay carries such a parcel without having the amendment or the swap too.
 func (c *Courier) lacksKeysOf(parcel *cargo.Parcel) bool {
 	source := c.node.Charter().Region(parcel.Stream.Source)
-	return source != nil && parcel.Epoch > source.Epoch
+	return source != nil && source.NodesAt(parcel.Epoch) == nil
 }
 
 // keepWithin puts a parcel for another region in the spool.

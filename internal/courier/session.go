@@ -36,7 +36,7 @@ type session struct {
 	due time.Time
 
 	// amendedTo is the charter up to which the peer was given amendments, as the call began.
-	amendedTo uint64
+	amendedTo edition
 
 	welcomed bool
 	begun    beginning // of a frame, which the peer has from an earlier call

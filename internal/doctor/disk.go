@@ -69,7 +69,7 @@ func Devices(s Storage) []Finding {
 		return []Finding{devices.is(Warning, "there is no second device, so after a blackout the region waits for all five nodes, or an operator").then(nextStep("no_mark_device"))}
 	case s.MarkEndsAtBoot:
 		return []Finding{syncs(devices, s.MarkDir), devices.is(Warning, "this is a virtual machine with no generation id, so after a blackout the region waits for all five nodes, or an operator").
-			then(`See "Spares and snapshots" in docs/operate.md.`)}
+			then(`See "Copies and snapshots" in docs/operate.md.`)}
 	}
 	return []Finding{devices.is(OK, "%s is a second device", s.MarkDir), syncs(devices, s.MarkDir)}
 }

@@ -54,7 +54,7 @@ func Parse(text []byte) (_ *File, err error) {
 		}
 	}
 	// The decoder passes over a damaged block, and a file that was cut short has lost certificates.
-	if !bytes.Equal(f.Bytes(), text) || len(f.Certificates) != len(f.Charter.Regions)*charter.RegionSize {
+	if !bytes.Equal(f.Bytes(), text) || len(f.Certificates) != machinesOf(f.Charter) {
 		return nil, errors.New("the founding file is damaged or cut short. A mail program may wrap its lines, so send it as an attachment")
 	}
 	return f, nil
@@ -134,4 +134,11 @@ func CheckCode(region charter.Region) string {
 		groups = append(groups, fmt.Sprintf("%x", pair))
 	}
 	return strings.Join(groups, " ")
+}
+
+func machinesOf(c *charter.Charter) (count int) {
+	for _, region := range c.Regions {
+		count += len(region.Machines())
+	}
+	return count
 }

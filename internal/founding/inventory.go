@@ -32,10 +32,21 @@ type Machine struct {
 // IsFollower tells the backup follower from a node.
 func (m Machine) IsFollower() bool { return m.Node == 0 }
 
+// IsSpare reports whether the machine is to wait for a founder to die.
+func (m Machine) IsSpare() bool { return m.Node > charter.RegionSize }
+
+// CardName is that of its card in the roll.
+func (m Machine) CardName() string {
+	return strings.NewReplacer("node ", "", " ", "-").Replace(m.Name()) + ".card"
+}
+
 // Name is what the machine is called within its region.
 func (m Machine) Name() string {
 	if m.IsFollower() {
 		return "the follower"
+	}
+	if m.IsSpare() {
+		return fmt.Sprint("spare ", m.Node)
 	}
 	return fmt.Sprint("node ", m.Node)
 }
@@ -53,8 +64,9 @@ func ParseMachine(line int, region, node, address, site, supply, ssh string) (m 
 	}
 	if !strings.EqualFold(node, "follower") {
 		number, err := strconv.ParseUint(node, 10, 64)
-		if m.Node = charter.NodeID(number); err != nil || m.Node == 0 || m.Node > charter.RegionSize {
-			return m, fmt.Errorf(`a machine is a founder from 1 to %d, or "follower", and %q is neither`, charter.RegionSize, node)
+		if m.Node = charter.NodeID(number); err != nil || m.Node == 0 || m.Node > charter.RegionSize+charter.MaxSpares {
+			return m, fmt.Errorf(`a machine is a founder from 1 to %d, a spare up to %d, or "follower", and %q is none of those`,
+				charter.RegionSize, charter.RegionSize+charter.MaxSpares, node)
 		}
 		if m.Public, err = home.ParseAddresses(address); err != nil {
 			return m, err
@@ -92,7 +104,7 @@ func (inventory Inventory) Regions() (names []string) {
 	return slices.Compact(names)
 }
 
-// Of returns one region's nodes, by number.
+// Of returns one region's nodes and spares, by number.
 func (inventory Inventory) Of(region string) []Machine {
 	return slices.DeleteFunc(inventory.Rows(region), Machine.IsFollower)
 }
@@ -117,7 +129,7 @@ func (inventory Inventory) Check() error {
 	var network []charter.Region
 	for i, name := range inventory.Regions() {
 		machines := inventory.Of(name)
-		if err := checkRows(inventory.Rows(name), len(machines)); err != nil {
+		if err := checkRows(inventory.Rows(name), len(slices.DeleteFunc(slices.Clone(machines), Machine.IsSpare))); err != nil {
 			return err
 		}
 		region := charter.Region{ID: charter.RegionID(i + 1), Name: name}

@@ -78,7 +78,7 @@ func parseAddress(address string) (host string, port int, err error) {
 // CheckAddresses says why a region's nodes could never meet each other, or be told from another region's.
 func CheckAddresses(region *charter.Region, network []charter.Region) error {
 	holder := map[string]charter.NodeID{}
-	for _, node := range region.Nodes {
+	for _, node := range region.Machines() {
 		for _, address := range []string{node.API, node.Peer, node.Link} {
 			host, port, err := parseAddress(address)
 			if err != nil {

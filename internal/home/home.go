@@ -139,7 +139,7 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 	if err != nil {
 		return err
 	}
-	if region.Node(h.Config.Node) == nil {
+	if region.Machine(h.Config.Node) == nil {
 		return fmt.Errorf("node %d of %s has been replaced", h.Config.Node, region.Name)
 	}
 	if err := h.checkCertificate(certificate, papers.Current.Authority, region.Hostname); err != nil {
@@ -151,7 +151,7 @@ func (h *Home) Join(papers *Papers, certificate []byte) error {
 	return papers.Write(h.CharterFile())
 }
 
-// Region returns this node's region, provided that the charter names this node,
+// Region returns this node's region, provided that the charter names this node or spare,
 // or once did, by a TLS key that it holds. It may lack its checkpoint key, as a home
 // from before a rotation does: its vote may be needed for the amendment that mends that.
 func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
@@ -160,7 +160,7 @@ func (h *Home) Region(c *charter.Charter) (*charter.Region, error) {
 		return nil, fmt.Errorf("the charter has no region %s", h.Config.Region)
 	}
 	// A node that the charter has dropped votes until its successor does.
-	node := c.LastEntry(region.ID, h.Config.Node)
+	node := cmp.Or(c.LastEntry(region.ID, h.Config.Node), region.Spare(h.Config.Node))
 	if node == nil {
 		return nil, fmt.Errorf("the charter has no node %d in %s", h.Config.Node, region.Name)
 	}

@@ -38,7 +38,8 @@ func (h *Home) Node(papers *Papers, log *slog.Logger) (node.Config, error) {
 	}
 	return node.Config{
 		Departed: departed,
-		Charter:  papers.Founding, Amendments: papers.Amendments, Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
+		Charter:  papers.Founding, Amendments: papers.Amendments, Swaps: papers.Current.SignedSwaps(),
+		Region: region.ID, ID: h.Config.Node, Keys: h.Keys,
 		HomeDir: h.Dir, DataDir: h.DataDir(), RunDir: h.RunDir(papers.Current.Network), WitnessDir: h.MarkDir(),
 		GenerationFile: h.generationFile(device.IsVirtual()),
 		Listen:         h.Listen().Peer, Via: h.Config.Via, Small: h.Config.Small, Log: log,

@@ -10,7 +10,7 @@ import (
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
-// Papers are a verified charter with its amendments. Their file is the signed
+// Papers are a verified charter with its amendments and swaps. Their file is the signed
 // documents one after another, so anyone can check it from the founding on.
 type Papers struct {
 	Founding, Current *charter.Charter
@@ -35,7 +35,7 @@ func ReadPapers(path string) (*Papers, error) {
 func OpenPapers(text []byte) (*Papers, error) {
 	documents := [][]byte{nil}
 	for line := range bytes.Lines(text) {
-		if charter.IsAmendment(line) {
+		if charter.Changes(line) {
 			documents = append(documents, nil)
 		}
 		last := &documents[len(documents)-1]
@@ -46,12 +46,23 @@ func OpenPapers(text []byte) (*Papers, error) {
 		return nil, err
 	}
 	papers := &Papers{Founding: founding, Current: founding, founding: documents[0]}
-	return papers, papers.Amend(documents[1:]...)
+	if err := papers.Amend(documents[1:]...); err != nil {
+		return papers, err
+	}
+	for _, document := range documents {
+		if _, err := papers.Current.Swap(document); charter.IsSwap(document) && !errors.Is(err, charter.ErrAlreadySwapped) {
+			return papers, fmt.Errorf("a swap: %w", err)
+		}
+	}
+	return papers, nil
 }
 
-// Amend adds amendments, given in order, and passes over those already held.
-func (p *Papers) Amend(amendments ...[]byte) error {
-	for _, amendment := range amendments {
+// Documents returns the amendments, and then the swaps.
+func (p *Papers) Documents() [][]byte { return slices.Concat(p.Amendments, p.Current.SignedSwaps()) }
+
+// Amend adds amendments and swaps, each given in order. It passes over those already held, and swaps that do not fit.
+func (p *Papers) Amend(documents ...[]byte) error {
+	for _, amendment := range slices.DeleteFunc(slices.Clone(documents), charter.IsSwap) {
 		amended, err := p.Current.Amend(amendment)
 		if errors.Is(err, charter.ErrAlreadyAmended) {
 			continue
@@ -60,13 +71,14 @@ func (p *Papers) Amend(amendments ...[]byte) error {
 		}
 		p.Current, p.Amendments = amended, append(p.Amendments, amendment)
 	}
+	p.Current = p.Current.WithSwaps(documents)
 	return nil
 }
 
-// Replace takes a whole run of amendments, from the first, in place of those held.
+// Replace takes a whole run of amendments, from the first, in place of those held. It keeps the swaps that still fit.
 func (p *Papers) Replace(amendments [][]byte) error {
 	replaced := Papers{Founding: p.Founding, Current: p.Founding, founding: p.founding}
-	if err := replaced.Amend(amendments...); err != nil {
+	if err := replaced.Amend(slices.Concat(amendments, p.Current.SignedSwaps())...); err != nil {
 		return err
 	}
 	*p = replaced
@@ -87,7 +99,7 @@ func (p *Papers) extend(other *Papers) error {
 			amendments[i] = other.Amendments[i]
 		}
 	}
-	return p.Replace(amendments)
+	return p.Replace(slices.Concat(amendments, other.Current.SignedSwaps()))
 }
 
 // SameFounding reports whether both began with the same charter.
@@ -97,5 +109,5 @@ func (p *Papers) SameFounding(other *Papers) bool {
 
 // Write replaces a charter file.
 func (p *Papers) Write(path string) error {
-	return durable.WriteFile(path, slices.Concat(p.founding, slices.Concat(p.Amendments...)), public)
+	return durable.WriteFile(path, slices.Concat(p.founding, slices.Concat(p.Documents()...)), public)
 }

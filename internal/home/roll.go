@@ -15,7 +15,7 @@ import (
 //
 //	authority.crt
 //	*trustee*.pub
-//	REGION/*.card
+//	REGION/*.card, of which *spare*.card are the spares
 //	REGION/*registrar*.pub, *treasurer*.pub, *operator*.pub
 //	REGION/*follower*.pub
 //
@@ -114,7 +114,7 @@ func (r Roll) Regions(roll string, authority []byte) (regions []charter.Region, 
 	return regions, nil
 }
 
-// Region returns a region's entry with the name, nodes, follower and officers that its directory gives it.
+// Region returns a region's entry with the name, nodes, spares, follower and officers that its directory gives it.
 func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ charter.Region, err error) {
 	if region.Hostname, err = Hostname(authority, RegionName(dir)); err != nil {
 		return region, err
@@ -124,7 +124,7 @@ func (r Roll) Region(dir string, region charter.Region, authority []byte) (_ cha
 
 // Members is Region without the hostname, for which it takes the authority.
 func (r Roll) Members(dir string, region charter.Region) (charter.Region, error) {
-	region.Name, region.Nodes, region.Follower = RegionName(dir), nil, charter.Key{}
+	region.Name, region.Nodes, region.Spares, region.Follower = RegionName(dir), nil, nil, charter.Key{}
 	if err := charter.CheckRegionName(region.Name); err != nil {
 		return region, fmt.Errorf("%s is taken for a region's directory, but %w", dir, err)
 	}
@@ -153,14 +153,20 @@ func (r Roll) Members(dir string, region charter.Region) (charter.Region, error)
 			if err != nil {
 				return region, fmt.Errorf("%s: %w", entry.path, err)
 			}
-			region.Nodes, sites[site] = append(region.Nodes, card.Node), append(sites[site], card.Node.ID)
+			if strings.Contains(entry.name, "spare") {
+				region.Spares = append(region.Spares, card.Node)
+			} else {
+				region.Nodes, sites[site] = append(region.Nodes, card.Node), append(sites[site], card.Node.ID)
+			}
 		default:
 			if err := r.leaveOut(entry, `here a card's name ends in .card, and a key's contains "registrar", "treasurer", "operator" or "follower" and ends in .pub`); err != nil {
 				return region, err
 			}
 		}
 	}
-	slices.SortFunc(region.Nodes, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
+	for _, machines := range [][]charter.Node{region.Nodes, region.Spares} {
+		slices.SortFunc(machines, func(a, b charter.Node) int { return cmp.Compare(a.ID, b.ID) })
+	}
 	var errs [3]error
 	region.Registrars, errs[0] = rollKeys(dir, entries, "registrar")
 	region.Treasurers, errs[1] = rollKeys(dir, entries, "treasurer")

@@ -247,7 +247,7 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Clus
 	if newest.NetworkLevel() < charter.Floor {
 		return consensus.Founding{}, ErrBelowFloor
 	}
-	source = fmt.Sprintf("%s, and amendments %x", source, sha256.Sum256(slices.Concat(lacking...)))
+	source = fmt.Sprintf("%s, and amendments %x", source, sha256.Sum256(slices.Concat(slices.Concat(lacking, c.ownSwaps())...)))
 	founding, err := c.founding(source, newest, share, absent)
 	if err != nil {
 		return consensus.Founding{}, err
@@ -259,31 +259,29 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Clus
 	var refused error
 	err = books.Apply(store.Position{Index: index, Consensus: appliedState}, func(l *ledger.Ledger) {
 		first(l)
-		for _, amendment := range lacking {
-			refused = errors.Join(refused, replica.AmendOffline(l, amendment))
-		}
+		refused = c.catchUpBooks(l, lacking)
 	})
 	return founding, errors.Join(refused, err)
 }
 
-// newerCharter returns the node's own charter or that in the books, and the amendments
-// that the books lack. Books on a rival branch are refused.
+// newerCharter returns the charter that the books will have once they have all that the node's does, and the
+// amendments that they lack. Books on a rival branch are refused.
 func (c Config) newerCharter(books *store.Store) (newer *charter.Charter, lacking [][]byte, err error) {
 	own, err := c.amended()
 	if err != nil {
 		return nil, nil, err
 	}
 	var theirs *charter.Charter
-	if err := books.Read(func(l *ledger.Ledger) { theirs = l.Charter() }); err != nil {
+	var decided []charter.Swap
+	if err := books.Read(func(l *ledger.Ledger) { theirs, decided = l.Charter(), l.OwnSwaps() }); err != nil {
 		return nil, nil, err
 	}
 	if err := own.CheckSameRoute(theirs); err != nil {
 		return nil, nil, fmt.Errorf("the backup's charter is a rival to this node's: %w", err)
 	}
-	if theirs.Number > own.Number {
-		return theirs, nil, nil
-	}
-	return own, c.Amendments[theirs.Number:], nil
+	lacking = c.Amendments[min(theirs.Number, own.Number):]
+	newer, err = c.caughtUp(theirs, decided, lacking)
+	return newer, lacking, err
 }
 
 func restore(config Config, backup io.Reader, then func(*store.Store) error) error {

@@ -53,6 +53,9 @@ func (c Config) founding(source string, by *charter.Charter, share consensus.Clu
 	if by.Region(c.Region).Node(c.ID) == nil && by.LastEntry(c.Region, c.ID) != nil {
 		return consensus.Founding{}, fmt.Errorf("node %d has been replaced, so it cannot be a founder", c.ID)
 	}
+	if by.Region(c.Region).Spare(c.ID) != nil {
+		return consensus.Founding{}, fmt.Errorf("machine %d is a spare, and can be a founder only once the trustees have named it as a node", c.ID)
+	}
 	var left []consensus.NodeID
 	for _, id := range absent {
 		left = append(left, consensus.NodeID(id))

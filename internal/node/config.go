@@ -30,6 +30,8 @@ type Config struct {
 	// begins with all that it has.
 	Charter    *charter.Charter
 	Amendments [][]byte
+	// Swaps are those that the node has heard of, signed.
+	Swaps [][]byte
 	// Departed is what Node.Departed last returned, kept away from DataDir.
 	Departed []charter.NodeID
 	Region   charter.RegionID
@@ -163,7 +165,7 @@ func (c Config) amended() (*charter.Charter, error) {
 	if amended.Region(c.Region) == nil {
 		return nil, fmt.Errorf("the charter has no region %d", c.Region)
 	}
-	return amended, nil
+	return amended.WithSwaps(c.Swaps), nil
 }
 
 // Dir returns the node's data directory.

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
@@ -17,7 +18,8 @@ import (
 // ledger's: a node must know its peers before it can follow their log. A node
 // that the charter has dropped is still a peer, since it votes until its
 // successor has caught up. Once this node has seen it leave the voters it has
-// departed, and its key never works again, whatever an old disk says.
+// departed, and its key never works again, whatever an old disk says. A node
+// that the region has swapped out is no peer from the moment that the ledger says so.
 type Directory struct {
 	replica *replica.Replica
 	// arrival is the charter just before it admitted this node, or the founding one.
@@ -59,7 +61,7 @@ func (d *Directory) current() *charter.Charter {
 	}
 	d.compared = applied
 	if applied.Number >= d.newest.Number || d.newest.At(applied.Number).Hash() != applied.Hash() {
-		d.newest = applied
+		d.newest = applied.WithSwaps(standingSwaps(d.newest, d.replica.Region()))
 		d.heard = nil
 	}
 	return d.newest
@@ -70,6 +72,10 @@ func (d *Directory) Find(id charter.NodeID) *charter.Node {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	newest := d.current()
+	// An amendment that crossed a swap names the dead node again, and this node's disk may be new.
+	if ledger.Barred(d.replica.OwnSwaps(), id) || slices.Contains(d.departed, id) && newest.SwappedOut(d.replica.Region(), id) {
+		return nil
+	}
 	if present := newest.Region(d.replica.Region()).Node(id); present != nil {
 		return present
 	}
@@ -82,26 +88,30 @@ func (d *Directory) Find(id charter.NodeID) *charter.Node {
 // mayStillVote judges a node that the charter has dropped. One that was dropped
 // before this node was admitted most likely left long ago, and a newcomer that
 // replays the log passes through times when it voted. So it must be a voter now.
+// So must a spare that only a swap from the past speaks for, since retired keys can sign one.
 func (d *Directory) mayStillVote(id charter.NodeID) bool {
 	if slices.Contains(d.departed, id) {
 		return false
 	}
 	region := d.replica.Region()
 	droppedEarlier := d.arrival.LastEntry(region, id) != nil && d.arrival.Region(region).Node(id) == nil
-	return !droppedEarlier || slices.Contains(d.voters, consensus.NodeID(id))
+	served := d.newest.Named().LastEntry(region, id) != nil ||
+		slices.ContainsFunc(d.replica.OwnSwaps(), func(swap charter.Swap) bool { return swap.Spare == id })
+	return served && !droppedEarlier || slices.Contains(d.voters, consensus.NodeID(id))
 }
 
 // Identify returns the peer that holds a TLS key.
 func (d *Directory) Identify(key charter.Key) (charter.NodeID, bool) {
 	holds := func(node charter.Node) bool { return node.TLSKey == key }
-	for c := range d.Newest().History() {
+	for c := range d.Newest().Named().History() {
 		region := c.Region(d.replica.Region())
 		if region == nil {
 			break
 		}
-		if at := slices.IndexFunc(region.Nodes, holds); at >= 0 {
-			peer := d.Find(region.Nodes[at].ID)
-			return region.Nodes[at].ID, peer != nil && holds(*peer)
+		machines := region.Machines()
+		if at := slices.IndexFunc(machines, holds); at >= 0 {
+			peer := d.Find(machines[at].ID)
+			return machines[at].ID, peer != nil && holds(*peer)
 		}
 	}
 	return 0, false
@@ -136,7 +146,7 @@ func (d *Directory) Review(status consensus.Status) {
 		return
 	}
 	members := slices.Concat(status.Voters, status.Learners)
-	for _, id := range droppedBy(applied, d.replica.Region()) {
+	for _, id := range d.droppedBy(applied) {
 		if !slices.Contains(members, consensus.NodeID(id)) && !slices.Contains(d.departed, id) {
 			d.departed = append(d.departed, id)
 		}
@@ -150,21 +160,27 @@ func (d *Directory) Departed() []charter.NodeID {
 	return slices.Clone(d.departed)
 }
 
-// droppedBy returns the nodes that a region once had, and has no longer.
-func droppedBy(c *charter.Charter, id charter.RegionID) (dropped []charter.NodeID) {
-	region := c.Region(id)
+// droppedBy returns the nodes that the region once had, and by a charter has no longer.
+func (d *Directory) droppedBy(c *charter.Charter) (dropped []charter.NodeID) {
+	region := c.Region(d.replica.Region())
 	if region == nil {
 		return nil
 	}
-	for past := range c.History() {
-		if past.Region(id) == nil {
+	note := func(id charter.NodeID) {
+		if region.Node(id) == nil && c.LastEntry(region.ID, id) != nil && !slices.Contains(dropped, id) {
+			dropped = append(dropped, id)
+		}
+	}
+	for past := range c.Named().History() {
+		if past.Region(region.ID) == nil {
 			break
 		}
-		for _, node := range past.Region(id).Nodes {
-			if region.Node(node.ID) == nil && !slices.Contains(dropped, node.ID) {
-				dropped = append(dropped, node.ID)
-			}
+		for _, node := range past.Region(region.ID).Nodes {
+			note(node.ID)
 		}
+	}
+	for _, swap := range d.replica.OwnSwaps() {
+		note(swap.Spare)
 	}
 	return dropped
 }

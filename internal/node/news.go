@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
@@ -15,7 +16,7 @@ import (
 // verify alone, so nodes that do not hear each other swap them as strangers.
 //
 // News is the number of amendments that its sender knows, and then some of those
-// that the other end lacks, each after its length.
+// that the other end lacks, each after its length. Its region's standing swaps come last.
 
 // maxNewsBytes bounds what a stranger can make a node read, check or send at once.
 const maxNewsBytes = 2 * charter.MaxAmendmentBytes
@@ -24,7 +25,7 @@ const maxNewsBytes = 2 * charter.MaxAmendmentBytes
 // or all of them if this node is not ready, since it may be the one not heard.
 func (d *Directory) Unheard(status consensus.Status) (unheard []*charter.Node) {
 	newest := d.Newest()
-	ids := droppedBy(newest, d.replica.Region())
+	ids := d.droppedBy(newest)
 	for _, node := range newest.Region(d.replica.Region()).Nodes {
 		ids = append(ids, node.ID)
 	}
@@ -41,7 +42,7 @@ func (d *Directory) Unheard(status consensus.Status) (unheard []*charter.Node) {
 // SwapNews brings this node and another up to date with each other, as far as two
 // questions can. The other end answers each with AnswerNews.
 func (d *Directory) SwapNews(ask func(news []byte) ([]byte, error)) error {
-	answer, err := ask(binary.AppendUvarint(nil, d.Newest().Number))
+	answer, err := ask(d.newsFor(math.MaxUint64))
 	if err != nil {
 		return err
 	}
@@ -64,56 +65,92 @@ func (d *Directory) AnswerNews(news []byte) ([]byte, error) {
 
 // learn returns how many amendments the sender knows.
 func (d *Directory) learn(news []byte) (theirs uint64, err error) {
-	r := wire.NewReader(news)
-	theirs = r.Uvarint()
-	for r.Len() > 0 {
-		if err := d.amend(r.Bytes(charter.MaxAmendmentBytes)); err != nil {
-			return 0, err
-		}
+	theirs, documents, err := readNews(news)
+	for i := 0; i < len(documents) && err == nil; i++ {
+		err = d.take(documents[i])
 	}
-	return theirs, r.Close()
+	return theirs, err
 }
 
-// amend verifies outside the lock, which every new connection needs.
-func (d *Directory) amend(amendment []byte) error {
-	before := d.Newest()
-	amended, err := before.Amend(amendment)
+func readNews(news []byte) (known uint64, documents [][]byte, err error) {
+	r, swaps := wire.NewReader(news), 0
+	known = r.Uvarint()
+	for r.Len() > 0 && r.Err() == nil {
+		document := r.Bytes(charter.MaxAmendmentBytes)
+		if charter.IsSwap(document) {
+			if swaps++; swaps > charter.MaxSwaps {
+				r.Fail("too many swaps")
+			}
+		}
+		documents = append(documents, document)
+	}
+	if err := r.Close(); err != nil {
+		return 0, nil, err
+	}
+	return known, documents, nil
+}
+
+// take verifies an amendment or a swap outside the lock, which every new connection needs.
+func (d *Directory) take(document []byte) error {
+	before, isSwap := d.Newest(), charter.IsSwap(document)
+	next, err := before.Amend(document)
+	if isSwap {
+		next, err = before.WithSwaps([][]byte{document}), nil // It may be of an earlier or a later charter than this.
+	}
 	if errors.Is(err, charter.ErrAlreadyAmended) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	home := d.replica.Region()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.current().Hash() == before.Hash() {
-		d.newest = amended
-		d.heard = append(d.heard, slices.Clone(amendment))
+	switch {
+	case d.current() != before: // It is sent again.
+	case !isSwap:
+		d.newest, d.heard = next, append(d.heard, slices.Clone(document))
+	case next.Region(home).Epoch > before.Region(home).Epoch:
+		d.newest = next
 	}
 	return nil
 }
 
 func (d *Directory) newsFor(theirs uint64) []byte {
 	d.mu.Lock()
-	known := d.current().Number
-	amendments := d.heard
+	newest, amendments := d.current(), d.heard
 	d.mu.Unlock()
-	news := binary.AppendUvarint(nil, known)
-	if theirs >= known {
-		return news
-	}
-	if inLedger := known - uint64(len(amendments)); theirs < inLedger {
-		applied := d.replica.Amendments()
-		if uint64(len(applied)) < inLedger {
-			return news
-		}
-		amendments = slices.Concat(applied[:inLedger], amendments)
-	}
-	for _, amendment := range amendments[uint64(len(amendments))-(known-theirs):] {
-		longer := wire.AppendBytes(news, amendment)
+	news := binary.AppendUvarint(nil, newest.Number)
+	for _, document := range slices.Concat(d.amendmentsAfter(theirs, newest.Number, amendments), standingSwaps(newest, d.replica.Region())) {
+		longer := wire.AppendBytes(news, document)
 		if len(longer) > maxNewsBytes {
 			break
 		}
 		news = longer
 	}
 	return news
+}
+
+// amendmentsAfter returns those from one number up to another. heard are the last of them, and the ledger has the rest.
+func (d *Directory) amendmentsAfter(theirs, known uint64, heard [][]byte) [][]byte {
+	if theirs >= known {
+		return nil
+	}
+	if inLedger := known - uint64(len(heard)); theirs < inLedger {
+		applied := d.replica.Amendments()
+		if uint64(len(applied)) < inLedger {
+			return nil
+		}
+		heard = slices.Concat(applied[:inLedger], heard)
+	}
+	return heard[uint64(len(heard))-(known-theirs):]
+}
+
+// standingSwaps returns those of a region's standing swaps that are signed.
+func standingSwaps(c *charter.Charter, region charter.RegionID) (signed [][]byte) {
+	for _, swap := range c.StandingSwaps(region) {
+		if document := c.SwapDocument(swap); document != nil {
+			signed = append(signed, document)
+		}
+	}
+	return signed
 }

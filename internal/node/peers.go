@@ -15,7 +15,8 @@ import (
 // peers puts a Directory's decisions into TLS.
 type peers struct {
 	*Directory
-	via map[string]string
+	via        map[string]string
+	spareCalls spareCalls
 }
 
 var errStranger = errors.New("that key is not the one in the charter")
@@ -26,10 +27,17 @@ func (p *peers) transport(listener net.Listener) transport.Config {
 	return transport.Config{
 		Listener:  listener,
 		Server:    charter.MutualTLS(p.OwnSecret, anyKey),
-		Strangers: transport.Strangers{Answer: p.AnswerNews, MaxBytes: maxNewsBytes},
+		Strangers: transport.Strangers{Answer: p.answerStranger, MaxBytes: maxNewsBytes},
 		Identify:  p.identify,
 		Locate:    p.locate,
 	}
+}
+
+func (p *peers) answerStranger(state tls.ConnectionState, news []byte) ([]byte, error) {
+	if key, err := charter.PeerKey(state); err == nil {
+		p.spareCalls.note(p.Newest().Region(p.replica.Region()), key)
+	}
+	return p.AnswerNews(news)
 }
 
 func (p *peers) identify(state tls.ConnectionState) (id uint64, ok bool) {

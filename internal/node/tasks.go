@@ -45,6 +45,7 @@ func (n *Node) startTasks() {
 	n.every(250*time.Millisecond, func(ctx context.Context) { _ = n.imports.AnswerLeftParts(ctx) })
 	n.every(repair.SnapshotLife, func(context.Context) { n.Store.ExpireTransfers() })
 	n.every(250*time.Millisecond, n.lead)
+	n.every(250*time.Millisecond, n.signSwap)
 	n.every(250*time.Millisecond, n.closeFullVolume)
 	n.every(500*time.Millisecond, n.sealVolume)
 	n.every(500*time.Millisecond, n.compareSeal)

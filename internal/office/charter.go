@@ -20,10 +20,10 @@ func (o *Office) SwitchBranch(amendments [][]byte) error {
 	return o.Papers.Write(o.Path("charter"))
 }
 
-// KeepAmendments verifies those of the notices that are amendments, and adds
+// KeepAmendments verifies those of the notices that are amendments or swaps, and adds
 // them to the office's charter and its file.
 func (o *Office) KeepAmendments(notices ...[]byte) error {
-	amendments := slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return !charter.IsAmendment(notice) })
+	amendments := slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return !charter.Changes(notice) })
 	if err := o.Papers.Amend(amendments...); err != nil || o.Papers.Current == o.Charter {
 		return err
 	}

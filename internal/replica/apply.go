@@ -159,6 +159,8 @@ func (r *Replica) read(work *preparation, now charter.Time, proposal []byte, ahe
 		next, err = prepareFollowerNote(payload)
 	case kindNameFollower:
 		next, err = prepareFollower(payload)
+	case kindSwap:
+		next, err = prepareSwap(now, payload)
 	case kindPause:
 		next, err = preparePause(payload)
 	case kindSeal:

@@ -56,6 +56,9 @@ func (r *Replica) isNews(raw []byte) (news bool, err error) {
 	if charter.IsAmendment(raw) {
 		return r.isNewAmendment(raw)
 	}
+	if charter.IsSwap(raw) {
+		return r.isNewSwap(raw)
+	}
 	network := r.Charter()
 	if certificate.IsLine(raw) {
 		return r.isNewLine(network, raw)

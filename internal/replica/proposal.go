@@ -26,6 +26,7 @@ const (
 	kindNoteCancels  = 16 // a slice of control records, some of which cannot be answered yet
 	kindFollower     = 20 // the note of the backup follower as it was, and as it is to be
 	kindNameFollower = 21 // the backup follower as it was, and as it is to be, in JSON; from level 4
+	kindSwap         = 26 // a dead node, a spare and the lineage; from level 4
 )
 
 // Every replica must make the same of every proposal, whatever its version. So a version

@@ -95,6 +95,9 @@ func (r *Replica) sign(held *charter.Charter, note certificate.Note) (certificat
 	if r.Disputed() {
 		return certificate.Signature{}, errDisputed
 	}
+	if _, unsigned := held.UnsignedSwap(r.region); unsigned {
+		return certificate.Signature{}, errSwapUnsigned
+	}
 	return certificate.Sign(held, note, r.id, r.keys)
 }
 

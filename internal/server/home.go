@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
 )
@@ -21,11 +23,11 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 	}
 	_, err := h.EndFounding()
 	savedDeparted := 0
-	for saved := uint64(0); ; err = nil {
+	for saved := papers.Founding; ; err = nil {
 		changed := n.Changed() // At once: a restore names its founders from the home's charter.
-		if applied := n.Charter().Number; applied > saved && applied >= papers.Current.Number {
+		if applied := n.Charter(); goesBeyond(applied, saved) && applied.Number >= papers.Current.Number {
 			if err = keepCharter(h, papers, n); err == nil {
-				saved = papers.Current.Number
+				saved = applied
 			}
 		}
 		if departed := n.Departed(); err == nil && len(departed) > savedDeparted {
@@ -45,13 +47,17 @@ func keepHome(ctx context.Context, h *home.Home, papers *home.Papers, n *node.No
 	}
 }
 
+func goesBeyond(c, other *charter.Charter) bool {
+	return c != other && (c.Number > other.Number || len(c.SignedSwaps()) > len(other.SignedSwaps()))
+}
+
 // keepCharter follows the ledger, even onto another branch than the home's.
 func keepCharter(h *home.Home, papers *home.Papers, n *node.Node) error {
 	amendments := n.Amendments()
 	if len(amendments) < len(papers.Amendments) {
 		return nil // The store has stopped.
 	}
-	if err := papers.Replace(amendments); err != nil {
+	if err := papers.Replace(slices.Concat(amendments, n.Charter().SignedSwaps())); err != nil {
 		return err
 	}
 	if err := papers.Write(h.CharterFile()); err != nil {

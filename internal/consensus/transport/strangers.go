@@ -12,7 +12,7 @@ const forStrangers Purpose = 255
 
 // Strangers says how to answer those whom Identify may not know.
 type Strangers struct {
-	Answer func(question []byte) ([]byte, error)
+	Answer func(from tls.ConnectionState, question []byte) ([]byte, error)
 	// MaxBytes bounds a question.
 	MaxBytes uint32
 }
@@ -26,7 +26,7 @@ func (t *Transport) answerStranger(conn *Conn) error {
 	if err != nil {
 		return err
 	}
-	answer, err := strangers.Answer(question)
+	answer, err := strangers.Answer(conn.tls.ConnectionState(), question)
 	if err != nil {
 		return err
 	}

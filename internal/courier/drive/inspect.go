@@ -91,6 +91,9 @@ func (c *Contents) readNotices(notices [][]byte) cargo.Spans {
 			c.Amendments++
 			continue
 		}
+		if _, err := c.Charter.Swap(notice); errors.Is(err, charter.ErrAlreadySwapped) {
+			continue
+		}
 		note, err := certificate.OpenNotice(c.Charter, notice)
 		switch {
 		case err == nil:

@@ -99,7 +99,7 @@ func (m *missingControl) forgetKnownKeys(ctx context.Context, destination Harbou
 	}
 	maps.DeleteFunc(m.unknownKeys, func(of pair, epoch uint32) bool {
 		source := network.Region(of.source)
-		return source != nil && epoch <= source.Epoch
+		return source != nil && source.NodesAt(epoch) != nil
 	})
 }
 

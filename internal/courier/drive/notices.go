@@ -18,7 +18,7 @@ const maxNoticeBytes = 128 << 20
 // noticeOverhead is what each costs beyond its bytes, in the list and the set that hold it.
 const noticeOverhead = 128
 
-// Notices returns each amendment and statement on the drive once, in
+// Notices returns each amendment, swap and statement on the drive once, in
 // the order in which they apply. They have not been verified.
 func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	type placed struct {
@@ -54,18 +54,21 @@ func (d *Drive) Notices() (notices [][]byte, skipped cargo.Delivery) {
 	return notices, skipped
 }
 
-// placeOf sorts amendments by number, and then statements.
+// placeOf sorts amendments by number, then swaps, and then statements.
 // The newest of those goes first, so that the rest cost the region nothing.
 func placeOf(notice []byte) [3]uint64 {
 	if amendment, err := charter.ReadAmendment(notice); err == nil {
 		return [3]uint64{0, amendment.Number}
 	}
+	if swap, err := charter.ReadSwap(notice); err == nil {
+		return [3]uint64{1, uint64(swap.Epoch)}
+	}
 	note, err := certificate.ReopenNotice(notice)
 	if err != nil {
-		return [3]uint64{2}
+		return [3]uint64{3}
 	}
 	statement := note.(*certificate.Statement)
-	return [3]uint64{1, ^uint64(statement.Epoch), ^statement.Number}
+	return [3]uint64{2, ^uint64(statement.Epoch), ^statement.Number}
 }
 
 // amended returns the office's charter, brought up to date by what the drive
@@ -77,5 +80,5 @@ func (d *Drive) amended(notices [][]byte) *charter.Charter {
 			network = next
 		}
 	}
-	return network
+	return network.WithSwaps(notices)
 }

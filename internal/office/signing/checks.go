@@ -42,9 +42,9 @@ func CheckOldMachines(held *charter.Charter, region charter.RegionID, lift order
 // AskForOldMachines lists every node that the region has had, since one that was replaced votes until its successor does.
 func AskForOldMachines(held *charter.Charter, region charter.RegionID) string {
 	nodes := map[charter.NodeID]bool{}
-	for past := range held.History() {
+	for past := range held.Named().History() {
 		if then := past.Region(region); then != nil {
-			for _, node := range then.Nodes {
+			for _, node := range then.Machines() { // A spare may have been swapped in, and that forgotten.
 				nodes[node.ID] = true
 			}
 		}

@@ -20,6 +20,9 @@ func DescribeCharter(c *charter.Charter) string {
 	describeTerms(&p, c)
 	for _, region := range c.Regions {
 		describeRegion(&p, &charter.Region{}, &region)
+		for _, swap := range c.StandingSwaps(region.ID) {
+			p.Line("  It has swapped spare %d in for node %d, which the trustees still name.", swap.Spare, swap.Dead)
+		}
 		if c.Number == 0 && c.Level >= charter.GateFollowerCard && region.Follower == (charter.Key{}) {
 			p.Line("  It has %s.", noFollower)
 		}
@@ -87,7 +90,7 @@ func DescribeAmendment(before *charter.Charter, amendment charter.Amendment) str
 			sha256.Sum256([]byte(amendment.Authority)))
 	}
 	if next := amendment.Region; next != nil {
-		held := before.Region(next.ID)
+		held := before.Named().Region(next.ID)
 		if held == nil {
 			held = &charter.Region{}
 			p.Line("It adds a region.")
@@ -127,14 +130,17 @@ func describeRegion(p *describe.Page, held, next *charter.Region) {
 		p.Line("  Its streams with every other region begin afresh, as generation %d.", next.Generation)
 		describeKeptKeys(p, held, next)
 	}
-	for _, node := range held.Nodes {
-		if next.Node(node.ID) == nil {
-			p.Line("  node %d\tis retired", node.ID)
+	for _, node := range held.Machines() {
+		if next.Machine(node.ID) == nil {
+			p.Line("  %s\tis retired", nameIn(held, node.ID))
 		}
 	}
-	for _, node := range next.Nodes {
-		if !slices.Contains(held.Nodes, node) {
-			p.Line("  node %d\tAPI %q, peer %q, link %q", node.ID, node.API, node.Peer, node.Link)
+	for _, node := range next.Machines() {
+		if held.Spare(node.ID) != nil && next.Node(node.ID) != nil {
+			p.Line("  spare %d\tis named as a node", node.ID)
+		}
+		if !slices.Contains(held.Machines(), node) {
+			p.Line("  %s\tAPI %q, peer %q, link %q", nameIn(next, node.ID), node.API, node.Peer, node.Link)
 			p.Line("\tcheckpoint %s", node.CheckpointKey)
 			p.Line("\tTLS        %s", node.TLSKey)
 			p.Line("\tcargo      %s", node.CargoKey)
@@ -160,12 +166,19 @@ func describeRegion(p *describe.Page, held, next *charter.Region) {
 	}
 }
 
+func nameIn(region *charter.Region, id charter.NodeID) string {
+	if region.Spare(id) != nil {
+		return fmt.Sprint("spare ", id)
+	}
+	return fmt.Sprint("node ", id)
+}
+
 // describeKeptKeys tells a restart from the cure for stolen keys. No signer knows the
 // old keys by sight, so a list of keys would not.
 func describeKeptKeys(p *describe.Page, held, next *charter.Region) {
 	var kept uint64
 	for _, node := range next.Nodes {
-		if slices.ContainsFunc(held.Nodes, func(old charter.Node) bool { return old.CheckpointKey == node.CheckpointKey }) {
+		if slices.ContainsFunc(held.Machines(), func(old charter.Node) bool { return old.CheckpointKey == node.CheckpointKey }) {
 			kept++
 		}
 	}

@@ -28,7 +28,7 @@ func (sv *Surveyor) RegionsAmendments() ([][]byte, error) {
 	if err != nil {
 		return nil, AnotherWillDo(from, err)
 	}
-	return slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.IsAmendment(notice) }), nil
+	return slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.Changes(notice) }), nil
 }
 
 // AnotherWillDo explains the failure of such an errand.

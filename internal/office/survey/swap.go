@@ -1,0 +1,53 @@
+package survey
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/keyring"
+)
+
+// Swap puts a spare in a dead node's place, and keeps that in the office's charter. It returns once the spare votes.
+func (sv *Surveyor) Swap(by *keyring.Actor, dead, spare charter.NodeID) error {
+	ctx := sv.Patience()
+	if err := by.Swap(ctx, dead, spare); err != nil {
+		return err
+	}
+	for sv.Charter.Region(by.Region.ID).Node(spare) == nil {
+		notices, _ := by.Notices(ctx) // It is asked again.
+		if err := sv.KeepAmendments(notices...); err != nil {
+			return err
+		}
+		if !pause(ctx) {
+			return unfinished(dead, "three nodes have yet to sign the swap")
+		}
+	}
+	return sv.awaitVote(ctx, by.Region.ID, dead, spare)
+}
+
+func (sv *Surveyor) awaitVote(ctx context.Context, region charter.RegionID, dead, spare charter.NodeID) error {
+	by, err := sv.keys.Officer(keyring.Operator) // by the new charter
+	if err != nil {
+		return err
+	}
+	place := slices.IndexFunc(sv.Charter.Region(region).Nodes, func(node charter.Node) bool { return node.ID == spare })
+	if by.Pin(place).Ready(ctx) != nil { // A node is not ready until it votes.
+		return unfinished(dead, "the spare has yet to catch up")
+	}
+	return nil
+}
+
+func unfinished(dead charter.NodeID, why string) error {
+	return failure.Newf("node %d is out, but %s", dead, why).Hinting(`that goes on by itself. Repeat this command to wait for it, or see "islandline status"`)
+}
+
+func pause(ctx context.Context) bool {
+	select {
+	case <-time.After(250 * time.Millisecond):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
