@@ -240,6 +240,7 @@ func (r *region) doChores() {
 			m.propose(replica.ProposeStatement(), consensus.Urgent, func(any) {})
 		}
 	}), "looking for chores")
+	m.signSwap()
 	m.tendVolumes()
 	statement, err := m.boot.Unsigned()
 	r.must(err, "looking for an unsigned statement")

@@ -28,6 +28,9 @@ func (r *region) keepBackup() {
 func (r *region) loseAndRestore() {
 	r.forgetErrands()
 	r.books.strike(r.id)
+	if len(r.charter.StandingSwaps(r.id)) > 0 {
+		r.note("restore forgot a swap")
+	}
 	r.restore()
 	r.loss = 0 // The backup is older than any reconciliation.
 	pay := order.Pay{To: charter.Address{Region: r.anyOther().id}, Amount: 1}

@@ -42,6 +42,8 @@ type member struct {
 	changing bool
 	// replacesDead is set until it votes in place of a node that is gone.
 	replacesDead bool
+	// idle is set on a spare until it has been swapped in.
+	idle bool
 	// astray is set while its ledger is not what the log would make it.
 	astray bool
 	// verdict is what such a node has noted on its disk, and build the program that a node runs.
@@ -105,7 +107,7 @@ func (m *member) diskConfig() consensus.DiskConfig {
 }
 
 func (m *member) start() {
-	if m.boot != nil || m.retired || m.refusesDisk() {
+	if m.boot != nil || m.retired || m.idle || m.refusesDisk() {
 		return
 	}
 	if m.disk.rotten {
@@ -180,7 +182,7 @@ func (r *region) storeConfig(fs vfs.FS) store.Config {
 
 // papers are what a node of the region is given by its operator.
 func (r *region) papers() node.Config {
-	return node.Config{Charter: r.network.Charter, Amendments: r.amendments, Region: r.id}
+	return node.Config{Charter: r.network.Charter, Amendments: r.amendments, Swaps: r.charter.SignedSwaps(), Region: r.id}
 }
 
 func (m *member) ownPapers() node.Config {

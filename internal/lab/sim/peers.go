@@ -16,11 +16,12 @@ import (
 // homeFiles are what a node keeps apart from its data.
 type homeFiles struct {
 	amendments uint64 // how many
+	swaps      [][]byte
 	departed   []charter.NodeID
 }
 
 func (m *member) openDirectory(local *replica.Replica) *node.Directory {
-	known := m.editions[m.kept.amendments].charter
+	known := m.editions[m.kept.amendments].charter.WithSwaps(m.kept.swaps)
 	if known.Region(m.region.id).Node(m.id) == nil {
 		m.note("node restarted while being replaced", m)
 	}
@@ -54,6 +55,7 @@ func (m *member) keepInTouch(b *boot) {
 	m.checkDeparted(b, status)
 	if status.Ready {
 		m.kept.amendments = max(m.kept.amendments, b.Charter().Number)
+		m.kept.swaps = b.Charter().WithSwaps(m.kept.swaps).SignedSwaps()
 		m.kept.departed = b.directory.Departed()
 	}
 	for _, entry := range b.directory.Unheard(status) {

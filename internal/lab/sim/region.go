@@ -110,7 +110,7 @@ func (w *world) addRegion() {
 
 func (r *region) hire(id charter.NodeID, keys *charter.NodeKeys) *member {
 	m := &member{region: r, id: id, keys: keys, disk: &disk{log: vfs.NewCrashableMem(), store: vfs.NewCrashableMem()}}
-	m.kept.amendments = r.charter.Number
+	m.kept.amendments, m.kept.swaps = r.charter.Number, r.charter.SignedSwaps()
 	r.members = append(r.members, m)
 	return m
 }

@@ -7,7 +7,7 @@
 // A run has two acts. In the storm, members trade while things break, and each
 // region's witness checks every entry as it is first applied. In the calm, all
 // is mended, and everything must settle and add up. Then a forger has a try.
-// Some runs go on to worse: one replica goes astray, a whole region is rolled
+// Some runs go on to worse: spares are swapped in, one replica goes astray, a whole region is rolled
 // back unawares, or one is lost and restored from a backup. Some end in a
 // run of such losses, which the trustees correct, some with old disks under all nodes but one,
 // and some with an ordeal, which a region need not come through so long as it loses nothing.
@@ -129,6 +129,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.judge()
 	w.audit()
 	w.forge()
+	if swapsSpares(seed) {
+		w.regions[0].swapSpares()
+	}
 	if w.settings.ChangesShifts {
 		w.anyRegion().changeShifts()
 		w.anyRegion().replaceLivingAndDead()

@@ -69,6 +69,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"slice of an earlier epoch taken in", "forgery with retired keys skipped", "wreck unloaded", "node died for good",
 		"replacements overlap", "node restarted while being replaced", "keyless leader handed over", "amendment learnt from a stranger",
 		"departed node shut out of an old disk", "shifts changed", "dead leaver's successor came first", "living leaver's successor came first",
+		"spare swapped in", "amendment crossed a swap", "swapped node shut out while it had a vote", "restore forgot a swap",
 		"keys rotated with cargo at a relay", "every node replaced with cargo at a relay",
 		"lone order refused", "lone order not_now", "rejection withheld, since a copy may follow", "refused order sent again",
 		"foreign disk refused", "foreign disk set aside", "stray spare shut out", "stale mark", "old disk back with its mark",
