@@ -4,20 +4,18 @@ import (
 	"net/netip"
 	"slices"
 
+	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/httpd/poller"
 	"kestrelsound.coop/islandline/internal/limit/fair"
 )
-
-// A loop is behind once it has accepted so many without emptying the kernel's queue: a second of a node's usual dials.
-const behindAfter = 1000
 
 // accept takes every connection, even when the server is full. Otherwise
 // a member who dials now would wait in the kernel, behind all that a stall has left there.
 func (l *loop) accept(socket poller.Socket, from netip.AddrPort) {
 	address := from.Addr().Unmap()
 	var c *conn
-	if l.unbroken++; l.unbroken > behindAfter && !l.forProxies && l.refusesAtOnce(socket) {
-		socket.Close()
+	if !l.forProxies && l.server.dials.isSwamped() && l.refusesAtOnce(socket) {
+		l.resets.add(socket)
 		return
 	}
 	if !l.forProxies || slices.Contains(l.proxies, address) { // Nothing is read from a stranger.
@@ -32,15 +30,19 @@ func (l *loop) accept(socket poller.Socket, from netip.AddrPort) {
 	c.knock()
 }
 
-// refusesAtOnce spends the least on a dial that the door would only hold. Three in four that a stall
-// leaves in the kernel are such, and every new member waits until the loop is through with them.
+// refusesAtOnce spends the least on a dial that the door has no use for. Three in four that a stall
+// or a crush brings are such, and every new member waits until the loop is through with them.
 func (l *loop) refusesAtOnce(socket poller.Socket) bool {
 	n, err := socket.Peek(l.peeked[:])
 	if err != nil {
 		return false
 	}
 	tried := l.server.config.Tried(l.peeked[:n])
-	return tried != 0 && l.server.dials.refusesIfHeld(tried, socket.Age())
+	if tried&^door.None == 0 {
+		return false
+	}
+	l.lastDialWaited = socket.Age()
+	return l.server.dials.turnsAway(tried, l.lastDialWaited)
 }
 
 // enter makes room for a new connection. Until its turn that is sidelined, so that a backlog displaces nobody who is paying.
@@ -73,8 +75,8 @@ func (c *conn) knock() {
 	case l.forProxies:
 		hello = nil
 	}
-	c.state = dialling
-	c.dial = l.server.dials.add(c, hello, c.socket.Age())
+	c.state, l.lastDialWaited = dialling, c.socket.Age()
+	c.dial = l.server.dials.add(c, hello, l.lastDialWaited)
 	l.hasDials = true
 }
 

@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/httpd/door"
@@ -26,6 +27,10 @@ type dials struct {
 	server *Server
 	cores  int
 	now    func() time.Duration
+	// While any loop is behind, each of its beats allows one handshake. With none, whoever kept it behind would shut everyone out.
+	loopsBehind atomic.Int32
+	// crushedUntil is the door's, as of the last beat.
+	crushedUntil atomic.Int64
 
 	mu       sync.Mutex
 	door     *door.Door[dial]
@@ -59,15 +64,20 @@ func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial
 	return d.door.Add(dial{c, now - waited, now}, c.host, tried, now-waited, now)
 }
 
-// refusesIfHeld leaves the closing to its caller.
-func (d *dials) refusesIfHeld(tried door.Nodes, waited time.Duration) bool {
+func (d *dials) isGivingWay() bool { return d.loopsBehind.Load() > 0 }
+
+// isSwamped reports whether dials are worth a look before anything is spent on them.
+func (d *dials) isSwamped() bool { return d.isGivingWay() || int64(d.now()) < d.crushedUntil.Load() }
+
+// turnsAway leaves the closing to its caller.
+func (d *dials) turnsAway(tried door.Nodes, waited time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	held := d.door.WouldHold(tried, waited)
-	if held {
+	refused := d.door.TurnsAway(tried, waited, d.now())
+	if refused {
 		d.refused++
 	}
-	return held
+	return refused
 }
 
 func (d *dials) remove(dial *door.Dial[dial]) {
@@ -103,7 +113,12 @@ func (d *dials) attend() {
 	for dial, ok := d.door.Expired(now); ok; dial, ok = d.door.Expired(now) {
 		d.refuse(dial.conn)
 	}
-	for ; d.greeters < min(d.cores, (d.door.Len()+dialsPerGreeter-1)/dialsPerGreeter); d.greeters++ {
+	d.crushedUntil.Store(int64(d.door.CrushedUntil()))
+	wanted := min(d.cores, (d.door.Len()+dialsPerGreeter-1)/dialsPerGreeter)
+	if d.isGivingWay() {
+		wanted = min(wanted, 1)
+	}
+	for ; d.greeters < wanted; d.greeters++ {
 		d.server.workers.run(d.greetAll)
 	}
 	if d.door.Len() > 0 {
@@ -115,8 +130,8 @@ func (d *dials) attend() {
 // scheduler, where no queue of ours sees it, and this is its backpressure.
 func (d *dials) greetAll() {
 	yielded := d.now()
-	for {
-		dial, isUrgent, ok := d.next()
+	for isFirst := true; ; isFirst = false {
+		dial, isUrgent, ok := d.next(isFirst)
 		if !ok {
 			return
 		}
@@ -128,12 +143,15 @@ func (d *dials) greetAll() {
 	}
 }
 
-// next dismisses the greeter if there is no dial for it.
-func (d *dials) next() (next dial, isUrgent, ok bool) {
+// next dismisses the greeter if there is no dial for it, or it is to give way.
+func (d *dials) next(isFirst bool) (next dial, isUrgent, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	isUrgent = d.door.Fresh() > 0
-	if next, ok = d.door.Next(d.now()); !ok {
+	if isFirst || !d.isGivingWay() {
+		next, ok = d.door.Next(d.now())
+	}
+	if !ok {
 		d.greeters--
 	}
 	return next, isUrgent, ok

@@ -108,6 +108,52 @@ func TestALoopThatIsBehindRefusesAtOnceOnlyOldSpareDials(t *testing.T) {
 	}
 }
 
+func TestALoopThatIsBehindAllowsOneHandshakeInABeatUntilItHasCaughtUp(t *testing.T) {
+	p := serve(t, 8, echo)
+	p.stopClock()
+	unjam := p.jam()
+	knocks := []knock{p.knock(1, "skerry.test"), p.knock(2, "skerry.test"), p.knock(3, "skerry.test")}
+	eventually(t, "all to wait", func() bool { return p.Usage().DialsWaiting == len(knocks) })
+	l := &loop{server: p.Server, lastDialWaited: 2 * behindAfter}
+	l.noteBacklog(true)
+	p.dials.mu.Lock()
+	p.dials.greeters++
+	p.dials.mu.Unlock()
+	if p.dials.greetAll(); p.Usage().DialsWaiting != len(knocks)-1 {
+		t.Errorf("a greeter left %+v", p.Usage())
+	}
+	if l.noteBacklog(false); p.dials.isGivingWay() || !l.hasDials {
+		t.Error("the greeters were not called back")
+	}
+	unjam()
+	for _, k := range knocks {
+		if err := <-k.greeted; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+type closingSocket struct {
+	poller.Socket
+	closed *sync.WaitGroup
+}
+
+func (s closingSocket) Close() { s.closed.Done() }
+
+func TestRefusedSocketsAreAllClosedAndFewAreLeftOpenMeanwhile(t *testing.T) {
+	var r resets
+	var closed sync.WaitGroup
+	closed.Add(2 * mostUnclosed)
+	for range 2 * mostUnclosed {
+		r.add(closingSocket{closed: &closed})
+	}
+	if len(r.inBeat) != mostUnclosed {
+		t.Errorf("%d were left open", len(r.inBeat))
+	}
+	r.flush(newWorkers(t.Context()))
+	closed.Wait()
+}
+
 // jam keeps greeters from the door, until it is ended.
 func (p pair) jam() (end func()) {
 	setCores := func(cores int) {

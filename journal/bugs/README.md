@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 334 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
 | Security | 99 | 5 | 2 |
-| Under load | 38 | 1 | 0 |
+| Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -864,10 +864,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 ## Under load
 
-**Open**
-
-- [Two silent nodes leave no slack](two-silent-nodes-leave-no-slack.md)
-
 **Fixed**
 
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
@@ -901,10 +897,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
 - [Sales waited behind a flood at the tills of traders who had a purse abroad](sales-waited-behind-a-flood-if-the-trader-had-a-purse.md)
+- [Scans went unanswered after a crush](scans-went-unanswered-after-a-crush.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+- [Two silent nodes left no slack](two-silent-nodes-leave-no-slack.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
 - [Work went on after its caller had hung up](work-went-on-after-its-caller-had-hung-up.md)

@@ -1,22 +1,23 @@
-# Two silent nodes leave no slack
+# Two silent nodes left no slack
 
 - Kind: load
-- State: open
+- State: fixed
 - Test: `door.TestMembersDoNotNoticeTwoSilentNodesWithLittleSlack`, `door.TestTwoSilentNodesOnABusyHostLeaveNoBacklogAtTheUsualRate`
 
 ## How it showed
 
 With two of five nodes down in a flood, the worst ten seconds had a p99 of 259 ms in one run and 2.7 s in the next.
-The door's model shows the same edge: 305 ms at 4,500 payments a second, and 4.0 s at 4,000 on a busy host.
+The door's model showed the same edge: 305 ms at 4,500 payments a second, and 4.0 s at 4,000 on a busy host.
 
 ## What caused it
 
-Two fifths of the members who had scanned before the failure must make a second handshake to pay. For four seconds three nodes therefore greet 5,600 phones a second, which takes nearly all their cores.
+Two fifths of the members who had scanned before the failure must make a second handshake to pay, so for four seconds three nodes are nearly full.
+A first dial that then waited 80 ms was followed by a hedge that looked needed, and both were greeted. So a queue doubled the work that had caused it.
 
-## What was tried
+## How it was fixed
 
-[The door](../needed-hedges.md) cut the wait from 7 to 13 s, by greeting each phone about once. It cannot make a handshake cheaper. With [`own_handshake`](../own-handshake.md), one run gave 244 ms.
+While a node is absent, a first dial that has waited 50 ms gives way to its hedge: see [one handshake](../one-handshake.md).
 
-## Known issue
+## What it cost
 
-Under a full load, some members wait for seconds just after two nodes fail. Nobody goes unanswered, and no money is lost.
+A program, or a phone on a slow link, whose dial waits that long at such a time is greeted only when the node has time to spare.

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 // These run the model. With -v they print its figures, and with -shrink 1 they are of a full region.
@@ -52,9 +50,6 @@ func forEachCrowd(t *testing.T, test func(*testing.T, *region, func(*phone))) {
 func TestMembersDoNotNoticeTwoSilentNodes(t *testing.T) { twoFallSilent(t, usual) }
 
 func TestMembersDoNotNoticeTwoSilentNodesWithLittleSlack(t *testing.T) {
-	if knownbug.StillFails(t, "two-silent-nodes-leave-no-slack", "the worst window is") {
-		return
-	}
 	twoFallSilent(t, 4500) // That takes three quarters of three nodes.
 }
 
@@ -87,9 +82,6 @@ func TestTwoSilentNodesOnABusyHostLeaveNoBacklog(t *testing.T) {
 }
 
 func TestTwoSilentNodesOnABusyHostLeaveNoBacklogAtTheUsualRate(t *testing.T) {
-	if knownbug.StillFails(t, "two-silent-nodes-leave-no-slack", "(the worst window|the last ten seconds) is") {
-		return
-	}
 	twoFallSilentOnABusyHost(t, usual)
 }
 
@@ -119,19 +111,32 @@ func TestACrushKeepsItsGoodputAnswersReadsRefusesPromptlyAndEnds(t *testing.T) {
 	t.Parallel()
 	for _, times := range []int{2, 3} {
 		t.Run(fmt.Sprint(times, " times the peak"), func(t *testing.T) {
-			const end = 20 * second
 			r := newRegion()
-			r.members(times*peak, 0, end)
-			r.members(peak/20, 0, end, func(p *phone) { p.onlyReads = true })
-			r.members(usual, end, end+20*second)
-			r.run()
-			wantAtMost(t, "recovery", r.recovery(end), 3*second)
-			r.wantCrushBorne(t, end)
+			r.resetCost, r.quickResetCost = closeCost, closeCost
+			r.bearCrush(t, times, 0.8)
 		})
 	}
 }
 
-func (r *region) wantCrushBorne(t *testing.T, end time.Duration) {
+func TestWhoeverComesAfterACrushIsAnsweredThoughResetsAreCostly(t *testing.T) {
+	t.Parallel()
+	newRegion().bearCrush(t, 3, 0.7)
+}
+
+func (r *region) bearCrush(t *testing.T, timesThePeak int, leastGoodput float64) {
+	const end = 20 * second
+	r.members(timesThePeak*peak, 0, end)
+	r.members(peak/20, 0, end, func(p *phone) { p.onlyReads = true })
+	r.members(usual, end, end+20*second)
+	r.run()
+	wantAtMost(t, "recovery", r.recovery(end), 3*second)
+	r.wantCrushBorne(t, end, leastGoodput)
+	if r.lastAnswer(end, never) == never {
+		t.Error("a member who came after the crush went unanswered")
+	}
+}
+
+func (r *region) wantCrushBorne(t *testing.T, end time.Duration, leastGoodput float64) {
 	var due, answered [2]float64 // payments, and reads
 	var longestSilence time.Duration
 	for _, p := range r.dueIn(0, end) {
@@ -147,7 +152,7 @@ func (r *region) wantCrushBorne(t *testing.T, end time.Duration) {
 	}
 	goodput := answered[0] * float64(*shrink) / end.Seconds() / float64(peak)
 	payments, reads := answered[0]/due[0], answered[1]/due[1]
-	if t.Logf("goodput: %.2f of the peak; answered: %.2f of payments, %.2f of reads", goodput, payments, reads); goodput < 0.8 || reads < 0.8*payments {
+	if t.Logf("goodput: %.2f of the peak; answered: %.2f of payments, %.2f of reads", goodput, payments, reads); goodput < leastGoodput || reads < 0.8*payments {
 		t.Error("too few were answered")
 	}
 	wantAtMost(t, "the longest wait to hear busy", longestSilence.Round(ms), 1500*ms)

@@ -7,21 +7,26 @@
 // has tried. It is needed if all of those are absent, and otherwise spare. So each request
 // has one needed dial: its first to a node that serves.
 //
-// Dials wait in five lines, and each line has the time that those before it leave.
+// A phone cannot name the node to which the region's own hostname led, so while any node is
+// absent, that one is taken to be. A dial at that hostname which has waited until its phone hedges
+// is then overtaken, and only the hedge is needed. So a slow node passes its phones to the others.
+//
+// Dials wait in four lines, and each line has the time that those before it leave.
 //
 //   - Fresh: needed, and new.
-//   - Likely: new, and needed if the region's own hostname led to an absent node. It most likely
-//     did, because fresh dials go first, and so are answered before their phones hedge.
-//   - Late: needed, but left by a stall or a burst. They delay nobody who came after that.
+//   - Late: needed, but left by a stall or a crush. They delay nobody who came after that.
 //   - Spare: new, and most likely for a request that another node is answering.
-//   - Held: spare, and no longer new. A reset would only bring another dial, and the roll
-//     may yet make this one needed.
+//   - Held: overtaken, or spare and no longer new. A reset would only bring another dial, and
+//     the roll may yet make this one needed.
+//
+// A node is crushed once fresh dials grow late. It then puts first the dials that it can greet before
+// their phones hedge, and resets spare ones as they come, which has their phones stand back.
 //
 // In a line, hosts take turns, and a few turns are kept for the later lines. So a
 // client that lies, or dials without end, gains one turn in each round for each address that it has.
 //
-// A dial is reset when it is too old to be of use, or when there is no room for it. A wallet
-// takes that for "busy".
+// Otherwise a dial is reset when it is too old to be of use, or when there is no room for it.
+// A wallet takes that for "busy".
 package door
 
 import (
@@ -32,21 +37,33 @@ import (
 
 // The model in this package's tests chose these: see journal/needed-hedges.md.
 const (
-	// Dials go in order for freshFor, which shares a short deficit among all. A crush takes half as long again to clear.
+	// Dials go in order for freshFor, which shares a short deficit among all.
 	freshFor = time.Second
+	// A phone hedges at 80 ms. After promptly, there is no time for its handshake and its request before that.
+	promptly = 50 * time.Millisecond
+	// crushLasts is longer than a crush takes to fill the fresh line again, after a garbage collection has held the dials up.
+	crushLasts = 200 * time.Millisecond
 	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
 	heldFor = 5 * time.Second
-	// One turn in so many is kept for each line, or a liar could starve it. The first bears two absent nodes
-	// at the usual load. A crowded node wastes most of the last, which costs it a hundredth of its payments.
-	likelyTurnEvery, lateTurnEvery, spareTurnEvery = 4, 8, 64
-	// The first two are kept only while some host has more than a till's fewDials. First dials that wait bring hedges.
+	// One turn in so many is kept for each line, or a liar could starve it. A crowded
+	// node wastes most of the second, which costs it a hundredth of its payments.
+	lateTurnEvery, spareTurnEvery = 8, 64
+	// The first is kept only while some host has more than a till's fewDials. First dials that wait bring hedges.
 	fewDials = 3
+	// A liar with fewHosts addresses can crush a node, but cannot have others' hedges turned away.
+	fewHosts = 256
 )
 
 // Nodes is a set of a region's nodes, with a bit for each.
 type Nodes uint32
+
+// None is what a first dial has tried if it asks for this node by name. One at the region's hostname has tried 0.
+const None Nodes = 1 << 29
+
+// overtaken is never absent, so a dial that has tried it is spare.
+const overtaken Nodes = 1 << 28
 
 // These stand for nodes that a client cannot name. Each counts as absent while any node is.
 const (
@@ -67,12 +84,14 @@ type Dial[C any] struct {
 
 // A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
 type Door[C any] struct {
-	fresh, likely, late, spare, held line[C]
+	fresh, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
 	absent  Nodes
-	turns   uint
-	now     time.Duration
+	// crushedUntil is put off whenever a fresh dial has to be made late.
+	crushedUntil time.Duration
+	turns        uint
+	now          time.Duration
 }
 
 // New returns an empty Door, at which no node is absent.
@@ -86,19 +105,22 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 	return dial
 }
 
-func (d *Door[C]) isNeeded(dial *Dial[C]) bool { return dial.tried&^d.absent == 0 }
+func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.absent|None) == 0 }
 
-// WouldHold reports whether a dial of some age is spare, and no longer new.
-func (d *Door[C]) WouldHold(tried Nodes, age time.Duration) bool {
-	return tried&^d.absent != 0 && age > freshFor
+// TurnsAway reports whether a dial of some age is best reset as it comes, which costs least. It is spare, and either
+// no longer new, or at a node that a crowd has crushed. A hedge that does not say is kept, since more would follow it.
+func (d *Door[C]) TurnsAway(tried Nodes, age, now time.Duration) bool {
+	isCrowd := now < d.crushedUntil && len(d.late.hosts) > fewHosts
+	return !d.isNeeded(tried) && (age > freshFor || isCrowd && tried != Unknown)
 }
 
+// CrushedUntil is in the future while the node has far more dials than it can greet.
+func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
+
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
-	switch age, needed := d.now-dial.came, d.isNeeded(dial); {
-	case needed && age <= freshFor && dial.tried&(Front|Unknown) == 0:
-		return &d.fresh
+	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
 	case needed && age <= freshFor && dial.tried&Unknown == 0:
-		return &d.likely
+		return &d.fresh
 	case needed && age <= lateFor:
 		return &d.late
 	case !needed && age <= freshFor:
@@ -112,8 +134,11 @@ func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 // age moves on the dials that have grown too old for their lines.
 func (d *Door[C]) age(now time.Duration) {
 	d.now = now
+	waiting := d.fresh.len()
 	d.fresh.passOlder(now-freshFor, &d.late)
-	d.likely.passOlder(now-freshFor, &d.late)
+	if d.fresh.len() < waiting {
+		d.crushedUntil = now + crushLasts
+	}
 	d.late.passOlder(now-lateFor, &d.refused)
 	d.spare.passOlder(now-freshFor, &d.held)
 	d.held.passOlder(now-heldFor, &d.refused)
@@ -131,7 +156,7 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 	}
 	for _, from := range [...]*line[C]{&d.held, &d.spare} {
 		for dial := range from.all {
-			if d.isNeeded(dial) {
+			if d.isNeeded(dial.tried) {
 				from.remove(dial)
 				d.lineFor(dial).add(dial)
 			}
@@ -143,12 +168,33 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	d.age(now)
 	d.turns++
-	for _, from := range [...]*line[C]{d.keptFor(d.turns), &d.fresh, &d.likely, &d.late, &d.spare, &d.held} {
-		if from.len() > 0 {
-			return d.release(from.next())
+	for _, from := range [...]*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held} {
+		for from.len() > 0 {
+			dial := from.next()
+			if from != &d.fresh || !d.passOver(dial) {
+				return d.release(dial)
+			}
 		}
 	}
 	return conn, false
+}
+
+// passOver moves a fresh dial to a later line if it is to give way. A hedge never is, since its phone has nowhere else to go.
+func (d *Door[C]) passOver(dial *Dial[C]) bool {
+	to := &d.late
+	switch {
+	case d.now-dial.came <= promptly:
+		return false
+	case dial.tried == 0 && d.absent != 0:
+		dial.tried, to = overtaken, &d.held
+	case dial.tried&^None == 0 && d.now < d.crushedUntil:
+		d.crushedUntil = d.now + crushLasts
+	default:
+		return false
+	}
+	d.fresh.remove(dial)
+	to.add(dial)
+	return true
 }
 
 // keptFor returns the line that has first call on a turn.
@@ -156,10 +202,7 @@ func (d *Door[C]) keptFor(turn uint) *line[C] {
 	switch {
 	case turn%spareTurnEvery == 0:
 		return &d.spare
-	case max(d.fresh.mostOfOneHost(), d.likely.mostOfOneHost()) <= fewDials:
-	case turn%likelyTurnEvery == likelyTurnEvery-1:
-		return &d.likely
-	case turn%lateTurnEvery == 0:
+	case turn%lateTurnEvery == 0 && d.fresh.mostOfOneHost() > fewDials:
 		return &d.late
 	}
 	return &d.fresh
@@ -180,7 +223,7 @@ func (d *Door[C]) Evict() (conn C, ok bool) {
 		}
 	}
 	from := &d.spare
-	for _, other := range [...]*line[C]{&d.late, &d.likely, &d.fresh} {
+	for _, other := range [...]*line[C]{&d.late, &d.fresh} {
 		if other.mostOfOneHost() > from.mostOfOneHost() {
 			from = other
 		}
@@ -209,4 +252,4 @@ func (d *Door[C]) Held() int { return d.held.len() + d.refused.len() }
 func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
 
 // Fresh counts those of them that can still be answered in time.
-func (d *Door[C]) Fresh() int { return d.fresh.len() + d.likely.len() }
+func (d *Door[C]) Fresh() int { return d.fresh.len() }

@@ -57,24 +57,24 @@ func (b *bench) addOneOfEach() {
 	b.add("held", 0b010, 2*second)
 	b.add("late", 0, 10*second)
 	b.add("spare", 0b011, 0)
-	b.add("likely", Front|0b001, 0)
+	b.add("front", Front|0b001, 0)
 	b.add("needed", 0b001, 0)
 	b.add("unknown", Unknown, 0)
 	b.add("first", 0, 0)
 }
 
-func TestFreshDialsGoFirstAndThenTheLikelyTheLateTheSpareAndTheHeld(t *testing.T) {
+func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
 	b := newBench()
 	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 3 {
 		t.Errorf("%d wait, %d are needed and %d fresh", b.Len(), b.Needed(), b.Fresh())
 	}
-	wantOrder(t, b.next, "needed first likely late unknown spare held")
+	wantOrder(t, b.next, "front needed first late unknown spare held")
 }
 
 func TestNeededDialsAreTheLastToBeEvicted(t *testing.T) {
 	b := newBench()
 	b.addOneOfEach()
-	wantOrder(t, b.Evict, "held spare late unknown likely needed first")
+	wantOrder(t, b.Evict, "held spare late unknown front needed first")
 }
 
 func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
@@ -88,7 +88,7 @@ func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
 		t.Errorf("%d are needed while all serve", b.Needed())
 	}
 	b.SetAbsent(0b001)
-	wantOrder(t, b.next, "one front held unknown both")
+	wantOrder(t, b.next, "front one held unknown both")
 }
 
 func TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst(t *testing.T) {
@@ -106,7 +106,7 @@ func TestAHostThatDialsWithoutEndStarvesNoLine(t *testing.T) {
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
 	b.SetAbsent(0b10)
-	b.add("likely", Front, 0)
+	b.add("hedge", Front, 0)
 	for range spareTurnEvery {
 		b.addFromOneHost("liar", "liar")
 		b.next()
@@ -114,15 +114,59 @@ func TestAHostThatDialsWithoutEndStarvesNoLine(t *testing.T) {
 	wantOrder(t, b.next, strings.Repeat("liar ", spareTurnEvery+3))
 }
 
-func TestFirstDialsOfManyHostsAllGoBeforeTheLikelyAndTheLate(t *testing.T) {
+func TestFirstDialsOfManyHostsAllGoBeforeTheLate(t *testing.T) {
 	b := newBench()
-	b.SetAbsent(1)
 	b.add("late", 0, 10*second)
-	b.add("likely", Front, 0)
 	for range 2 * lateTurnEvery {
 		b.add("first", 0, 0)
 	}
-	wantOrder(t, b.next, strings.Repeat("first ", 2*lateTurnEvery)+"likely late")
+	wantOrder(t, b.next, strings.Repeat("first ", 2*lateTurnEvery)+"late")
+}
+
+func TestWhileANodeIsAbsentADialAtTheFrontGivesWayOnceItsPhoneHasHedged(t *testing.T) {
+	for absent, want := range map[Nodes]string{0: "waited named prompt late hedge", 1: "named hedge prompt late waited"} {
+		b := newBench()
+		b.SetAbsent(absent)
+		b.add("late", 0, 10*second)
+		b.add("waited", 0, 2*promptly)
+		b.add("named", None, 2*promptly)
+		b.add("hedge", Front, 2*promptly)
+		b.add("prompt", 0, promptly)
+		wantOrder(t, b.next, want)
+	}
+}
+
+func TestACrushedNodeGreetsFirstThoseWhoHaveYetToHedgeUntilItHasCaughtUp(t *testing.T) {
+	b := newBench()
+	b.add("oldest", 0, freshFor)
+	b.add("older", None, freshFor/2)
+	b.now += promptly
+	b.add("new", 0, 0)
+	wantOrder(t, b.next, "new oldest older")
+	b.now += crushLasts
+	b.add("older", 0, freshFor/2)
+	b.add("new", 0, 0)
+	wantOrder(t, b.next, "older new")
+}
+
+func TestOnlyACrowdHasNewHedgesTurnedAway(t *testing.T) {
+	for hosts, want := range map[int]bool{fewHosts: false, 2 * fewHosts: true} {
+		b := newBench()
+		for i := range 2 * fewHosts {
+			b.Add("first", hostAt(i%hosts), 0, b.now, b.now)
+		}
+		if b.TurnsAway(1, 0, b.now) {
+			t.Error("a hedge was turned away in a burst")
+		}
+		b.now += freshFor + 1
+		b.next()
+		if got := b.TurnsAway(1, 0, b.now); got != want {
+			t.Errorf("crushed by %d hosts, it turns hedges away: %t", hosts, got)
+		}
+		if b.TurnsAway(0, 0, b.now) || b.TurnsAway(None, 0, b.now) || b.TurnsAway(Unknown, 0, b.now) || b.TurnsAway(1, 0, b.now+crushLasts) {
+			t.Error("it turned away a first dial, a hedge that does not say, or one that came after the crush")
+		}
+	}
 }
 
 func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
@@ -154,7 +198,7 @@ func TestAHelloSaysWhichNodesItsClientHasTried(t *testing.T) {
 	for _, host := range []string{"skerry.test", strings.Repeat("s", '.'-len("node3..test")) + ".test"} {
 		nodeOf := func(id uint64) Nodes { return map[uint64]Nodes{2: 1, 3: 2, 4294967295: 4}[id] }
 		for prefix, want := range map[string]Nodes{
-			"": 0, "first.node3.": 0, "node3.": Unknown, "node13.": 0, "tried.node3.": 0, "other-2.node3.": 0,
+			"": 0, "first.node3.": None, "node3.": Unknown, "node13.": 0, "tried.node3.": 0, "other-2.node3.": 0,
 			"tried-2.node3.": 1, "tried-2-3-4294967295.node3.": 7, "tried-0-2-7.node3.": Front | 1, "tried--99999999999999999999-3.node3.": 2,
 		} {
 			hello := helloFor(prefix + host)

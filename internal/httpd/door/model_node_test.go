@@ -25,6 +25,8 @@ const (
 	acceptQueue = 65536
 	// A beat has so many handshakes at most, and stops at the smaller number once no fresh dial waits.
 	handshakesInABeat, idleHandshakesInABeat = 16, 4
+	// The loop has one core, and leaves a third of its work, the closing, to another.
+	acceptingInABeat = handshakesInABeat * handshakeCost * 3 / 2
 )
 
 type span struct{ from, until time.Duration }
@@ -45,7 +47,7 @@ type request struct {
 	answer  func()
 }
 
-// A node is an event loop. In each beat it accepts all that has come, answers requests, and then greets a few dials.
+// A node is an event loop. In each beat it accepts what has come, answers requests, and then greets a few dials.
 type node struct {
 	*region
 	bit    Nodes
@@ -113,7 +115,11 @@ func (n *node) beat() {
 		}
 	}
 	n.requests = nil
-	for i := 0; i < max(1, idleHandshakesInABeat / *shrink) || i < handshakesInABeat / *shrink && n.door.Fresh() > 0; i++ {
+	most := handshakesInABeat / *shrink
+	if len(n.kernel) > 0 { // The loop is behind, and has a core to itself.
+		most /= cores
+	}
+	for i := 0; i < max(1, idleHandshakesInABeat / *shrink) || i < most && n.door.Fresh() > 0; i++ {
 		if c, ok := n.door.Next(n.now); ok {
 			done = append(done, c.greeted)
 			n.owed += handshakeCost + closeCost
@@ -132,8 +138,15 @@ func (n *node) beat() {
 }
 
 func (n *node) accept() {
-	for _, c := range n.kernel {
+	for until := n.owed + acceptingInABeat/time.Duration(*shrink); len(n.kernel) > 0 && n.owed < until; {
+		c := n.kernel[0]
+		n.kernel = n.kernel[1:]
 		n.owed += acceptCost
+		if n.door.TurnsAway(c.tried, n.now-c.came, n.now) {
+			n.owed += n.quickResetCost
+			n.after(oneWay, c.refused)
+			continue
+		}
 		n.door.Add(c, c.host, c.tried, c.came, n.now)
 		for limit := files / *shrink; n.door.Len()+n.kept > limit; {
 			if n.door.Len() > limit/8 {
@@ -145,14 +158,13 @@ func (n *node) accept() {
 			}
 		}
 	}
-	n.kernel = nil
 	for c, ok := n.door.Expired(n.now); ok; c, ok = n.door.Expired(n.now) {
 		n.refuse(c)
 	}
 }
 
 func (n *node) refuse(c *connection) {
-	n.owed += closeCost
+	n.owed += n.resetCost
 	n.after(oneWay, c.refused)
 }
 

@@ -15,7 +15,10 @@ const (
 	firstStep, stepsApart = 80 * ms, 50 * ms
 	// nodesAsked are by name, and so beside the front door.
 	nodesAsked               = 3
-	firstPause, longestPause = 6 * time.Second, 12 * time.Second
+	firstPause, longestPause = 50 * ms, 3 * time.Second
+	// A phone stands back once a dial that had queued is reset, or mostRefusals are while another waits.
+	firstCrushPause, laterCrushPause = 6 * time.Second, 12 * time.Second
+	queuedAfter, mostRefusals        = 500 * ms, 2
 	// After leastLife a copy no longer keeps another from being sent.
 	leastLife                        = 12 * time.Second
 	readLasts, scanLasts, orderLasts = 8 * time.Second, 30 * time.Second, 2 * time.Minute
@@ -64,6 +67,9 @@ type hedge struct {
 	tried   Nodes
 	// inFlight are the moments at which copies were sent by name, oldest first.
 	inFlight []time.Duration
+	// atFront is when the copy at the front door was sent, or never once that has failed.
+	atFront  time.Duration
+	refusals int
 	pause    time.Duration
 	// timers counts those that have been set. Only the last is heeded.
 	timers int
@@ -71,7 +77,7 @@ type hedge struct {
 
 // hedge sends its first copy to the node of open, or if that is nil to the front door.
 func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answered func(*connection)) {
-	h := &hedge{phone: p, isOrder: isOrder, until: p.now + lasts, answered: answered, pause: firstPause}
+	h := &hedge{phone: p, isOrder: isOrder, until: p.now + lasts, answered: answered, atFront: never, pause: firstPause}
 	for _, i := range p.rand.Perm(len(p.nodes)) {
 		h.untried = append(h.untried, p.nodes[i])
 	}
@@ -82,41 +88,54 @@ func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answe
 	if open != nil {
 		h.sendNext(open)
 	} else {
+		h.atFront = p.now
 		h.send(p.nodes[p.rand.IntN(len(p.nodes))], Front, nil)
 	}
 	h.stepAfter(firstStep)
 }
 
-func (h *hedge) hasAskedEnough() bool { return bits.OnesCount(uint(h.tried&^Front)) >= nodesAsked }
+func (h *hedge) nextIsUntried() bool { return len(h.untried) > 0 && h.tried&h.untried[0].bit == 0 }
+
+func (h *hedge) hasRoom() bool {
+	return len(h.inFlight) < nodesAsked || h.now-h.inFlight[len(h.inFlight)-nodesAsked] >= leastLife
+}
 
 func (h *hedge) step() {
 	if h.over = h.over || h.now > h.until; h.over {
 		return
 	}
-	hasRoom := len(h.inFlight) < nodesAsked || h.now-h.inFlight[len(h.inFlight)-nodesAsked] >= leastLife
-	if hasRoom && len(h.untried) > 0 {
+	if h.hasRoom() && len(h.untried) > 0 {
 		h.sendNext(nil)
 	}
-	if !h.hasAskedEnough() {
+	if h.pause <= firstPause*5/2 && h.nextIsUntried() && h.hasRoom() {
 		h.stepAfter(stepsApart)
 	} else {
 		h.backOff()
 	}
 }
 
-func (h *hedge) stepAfter(wait time.Duration) {
+func (h *hedge) stepAfter(wait time.Duration) { h.setTimer(wait, h.step) }
+
+func (h *hedge) setTimer(wait time.Duration, do func()) {
 	h.timers++
 	mine := h.timers
 	h.after(wait, func() {
 		if mine == h.timers {
-			h.step()
+			do()
 		}
 	})
 }
 
+// backOff makes the next pause longer only if this one runs its course.
 func (h *hedge) backOff() {
-	h.stepAfter(h.pause/2 + time.Duration(h.rand.Int64N(int64(h.pause))))
-	h.pause = min(h.pause*2, longestPause)
+	h.setTimer(h.pause/2+time.Duration(h.rand.Int64N(int64(h.pause))), func() {
+		if h.pause > longestPause {
+			h.pause = laterCrushPause
+		} else {
+			h.pause = min(h.pause*5/2, longestPause)
+		}
+		h.step()
+	})
 }
 
 func (h *hedge) sendNext(open *connection) {
@@ -131,6 +150,8 @@ func (h *hedge) send(to *node, name Nodes, open *connection) {
 	c, sent := &connection{host: h.host, tried: h.tried}, h.now
 	if h.isOld && h.tried != 0 {
 		c.tried = Unknown
+	} else if h.tried == 0 && name != Front {
+		c.tried = None
 	}
 	h.tried |= name
 	c.greeted = func() { h.ask(c) }
@@ -167,18 +188,33 @@ func (h *hedge) ask(c *connection) {
 	h.after(oneWay, func() { c.node.ask(request{h.isOrder, answer}) })
 }
 
-// refused goes at once to a node that has not been tried, if there is one.
+func (h *hedge) oldestInFlight() time.Duration {
+	return slices.Min(append(slices.Clone(h.inFlight), h.atFront))
+}
+
+// refused goes at once to a node that has not been tried, unless the region seems crushed.
 func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 	if h.over {
 		return
 	}
 	h.heardBusy = min(h.heardBusy, h.now)
-	if name != Front {
+	hasQueued := h.now-h.oldestInFlight() >= queuedAfter && bits.OnesCount(uint(h.tried)) >= nodesAsked
+	if name == Front {
+		h.atFront = never
+	} else {
 		i := slices.Index(h.inFlight, sent)
 		h.inFlight = slices.Delete(h.inFlight, i, i+1)
 		h.untried = append(h.untried, by)
+		h.refusals++
 	}
-	if !h.hasAskedEnough() {
+	isTurnedAway := !h.isOld && (h.refusals >= mostRefusals && h.oldestInFlight() != never || h.pause > longestPause)
+	switch {
+	case hasQueued || isTurnedAway:
+		h.pause = max(h.pause, firstCrushPause)
+		h.backOff()
+	case h.nextIsUntried():
 		h.step()
+	default:
+		h.backOff()
 	}
 }

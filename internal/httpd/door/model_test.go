@@ -35,10 +35,13 @@ type region struct {
 	phones []*phone
 	// absent is what the roll says.
 	absent Nodes
+	// resetCost is of a dial that has waited at the door, and quickResetCost of one that is turned away as it comes.
+	resetCost, quickResetCost time.Duration
 }
 
 func newRegion() *region {
 	r := &region{rand: rand.New(rand.NewPCG(*seed, 0))}
+	r.resetCost, r.quickResetCost = 35*time.Microsecond, 20*time.Microsecond // With the accept, what a stall's dials took in a drill.
 	for i := range r.nodes {
 		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection]()}
 	}

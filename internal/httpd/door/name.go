@@ -9,8 +9,9 @@ import (
 // node's name, and nodeOf returns the node with an id, or none.
 //
 //   - tried-2-5.own has tried nodes 2 and 5. Node 0 is the Front.
+//   - first.own has tried None.
 //   - own alone is a hedge that does not say: see Unknown.
-//   - Any other name is a first dial's.
+//   - Any other name is a first dial's, most likely the region's hostname.
 //
 // It does not parse the hello. Whoever hides a name gains only what any first dial has.
 func Tried(hello, own []byte, nodeOf func(id uint64) Nodes) (tried Nodes) {
@@ -22,6 +23,9 @@ func Tried(hello, own []byte, nodeOf func(id uint64) Nodes) (tried Nodes) {
 		return Unknown
 	}
 	label, isLabel := bytes.CutSuffix(before, []byte("."))
+	if isLabel && bytes.HasSuffix(label, []byte("first")) {
+		return None
+	}
 	word := bytes.TrimRight(label, "-0123456789")
 	if !isLabel || !bytes.HasSuffix(word, []byte("tried")) {
 		return 0

@@ -38,8 +38,10 @@ func (b *backoff) shorten() { b.usual = 0 }
 
 func (b *backoff) standBack() { b.usual = max(b.usual, firstPauseInACrush) }
 
+func (b *backoff) isStandingBack() bool { return b.usual > longestPause }
+
 func (b *backoff) grow() {
-	if b.usual > longestPause {
+	if b.isStandingBack() {
 		b.usual = laterPauseInACrush
 		return
 	}

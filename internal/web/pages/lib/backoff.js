@@ -40,8 +40,12 @@ export class Backoff {
     return this.#usual <= firstPause * growth;
   }
 
+  get isStandingBack() {
+    return this.#usual > longestPause;
+  }
+
   grow() {
-    this.#usual = this.#usual > longestPause ? pausesInACrush.later : Math.min(this.#usual * growth, longestPause);
+    this.#usual = this.isStandingBack ? pausesInACrush.later : Math.min(this.#usual * growth, longestPause);
   }
 
   /** Takes to the long pauses of a crush. */

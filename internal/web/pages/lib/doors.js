@@ -65,6 +65,11 @@ export class Doors {
     this.#isTrialDue = !labels && lastTrial !== undefined && Math.abs(Date.now() - lastTrial) > trialsApart;
   }
 
+  /** Whether the latest request does. */
+  get usesLabels() {
+    return this.#usesLabels;
+  }
+
   get #nodes() {
     return [...this.#origins.keys()].filter((door) => door !== front);
   }
@@ -97,7 +102,7 @@ export class Doors {
       this.#memory.favourite = undefined;
       this.#promote(front);
     }
-    if (!this.#isTrialDue) return;
+    if (!this.#isTrialDue || this.#idle.has(this.#queue[0])) return; // A trial is not worth a handshake of its own.
     this.#isTrialDue = false;
     this.#onTrial = this.#queue.find((door) => door !== front);
     this.#remember({ lastTrial: Date.now() });
@@ -149,9 +154,8 @@ export class Doors {
     }
   }
 
-  /** Notes that dials of so many nodes have failed at once. If that is all of them, the labels may be to blame. @param {number} count */
-  failedAtOnce(count) {
-    if (!this.#memory.labels || count < this.#nodes.length) return;
+  doubtLabels() {
+    if (!this.#memory.labels) return;
     this.#isTrialDue = true;
     this.#remember({ labels: undefined, lastTrial: 0 });
   }

@@ -88,11 +88,16 @@ export class Hedge {
     return atNodes.length < nodesAsked || performance.now() - atNodes[0][1].sent >= longestStall;
   }
 
-  /** Whether a dial that fails now has most likely been reset by a region that is overloaded. */
+  /**
+   * Whether a dial that fails now has most likely been reset by a region that is overloaded. That is so if a dial had queued,
+   * or if two nodes have turned hedges away while a copy still waits. Were both of them down, that copy would be at a live one.
+   */
   get #seemsCrushed() {
+    const { backoff, signal } = this.#manner;
     const [oldest] = this.#inFlight.values();
     const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
-    return hasQueued && this.#tried.size >= nodesAsked && !this.#manner.signal?.aborted;
+    const isTurnedAway = backoff.isStandingBack || (this.#failedAtOnce.size >= nodesAsked - 1 && this.#inFlight.size > 1);
+    return !signal?.aborted && ((hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels));
   }
 
   #awaitStep() {
@@ -155,7 +160,8 @@ export class Hedge {
       this.#doors.heard(door, origin, { node, level });
       if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
     } else if (door !== front && wait < queuedAfter) {
-      this.#doors.failedAtOnce(this.#failedAtOnce.add(door).size);
+      // So many cannot all be down, so the labels may be to blame.
+      if (this.#failedAtOnce.add(door).size >= nodesAsked) this.#doors.doubtLabels();
     }
     if (fromRegion(reply)) {
       const asked = [...this.#inFlight.keys()];

@@ -1,0 +1,11 @@
+# One handshake
+
+[The door](needed-hedges.md) left two faults. With two nodes down a short queue doubled its own work, and a crush outlasted itself.
+
+## Two nodes down
+
+A first dial that has waited 50 ms gives way to its hedge.
+
+## A crush
+
+A wallet stands back after two resets.
