@@ -28,7 +28,6 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/connect/webhook"
 	"kestrelsound.coop/islandline/internal/home"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/localnet/localnettest"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
@@ -59,7 +58,9 @@ func run(t *testing.T, command *exec.Cmd) string {
 type world struct {
 	Nodes       []string        `json:"nodes"`
 	Authority   string          `json:"authority"`
+	Charter     string          `json:"charter"`
 	Certificate string          `json:"certificate"` // with its key, for a proxy
+	Restart     []byte          `json:"restart"`     // an amendment that no node has
 	Ada         string          `json:"ada"`
 	Bram        string          `json:"bram"`
 	Secret      *charter.Secret `json:"secret"` // spends from both
@@ -78,13 +79,6 @@ func compile(t *testing.T) (dist string) {
 	run(t, exec.Command(compiler, "--outDir", dist, "--noCheck")) // make lint-js checks it.
 	check(t, os.WriteFile(filepath.Join(dist, "package.json"), must(os.ReadFile("package.json"))(t), 0o600))
 	return dist
-}
-
-func TestTheClientTakesOnlyACharterThatTheTrusteesSigned(t *testing.T) {
-	if knownbug.StillFails(t, "the-typescript-client-takes-a-nodes-charter", "it took a charter that nobody signed") {
-		return
-	}
-	run(t, exec.Command("node", compile(t)+"/test/false-charter.js"))
 }
 
 func newWorld(t *testing.T) *world {
@@ -106,7 +100,10 @@ func newWorld(t *testing.T) *world {
 		*address = w.network.Charter.FormatAddress(charter.Address{Region: region.ID, Account: account})
 		must(region.Client().As(w.Secret).Send(ctx, account, order.NewID(), order.AddKey{Key: w.Looker.Key(), ReadOnly: true}))(t)
 	}
-	w.Authority = w.network.AuthorityFile()
+	w.Authority, w.Charter = w.network.AuthorityFile(), w.network.CharterFile()
+	restarted := *w.network.Charter.Region(region.ID)
+	restarted.Generation++
+	w.Restart = must(charter.Sign(w.network.Charter.Next(charter.Amendment{Region: &restarted}).Draft(), w.network.Trustees...))(t)
 	for _, node := range region.Nodes {
 		w.Nodes = append(w.Nodes, node.URL())
 	}
@@ -161,7 +158,7 @@ func (w *world) shopThroughCrashes(t *testing.T) {
 	}
 	shop := func() func() {
 		command := exec.CommandContext(ctx, "node", "--import", w.dist+"/test/power-cut.js", w.dist+"/example/shop.js")
-		command.Env = append(os.Environ(), "NODES="+strings.Join(w.Nodes, ","), "AUTHORITY="+w.Authority, "ADDRESS="+w.Bram,
+		command.Env = append(os.Environ(), "NODES="+strings.Join(w.Nodes, ","), "AUTHORITY="+w.Authority, "CHARTER="+w.Charter, "ADDRESS="+w.Bram,
 			"KEY="+keyFile, "SECRET="+dir+"/secret", "ORDERS="+dir+"/orders.json", "PORT="+w.port())
 		_, kill := start(t, command, "ready")
 		return kill

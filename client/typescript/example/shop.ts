@@ -18,6 +18,7 @@ const price = 12_40;
 const account = await Account.open({
   nodes: setting("NODES").split(","),
   authority: readFileSync(setting("AUTHORITY")),
+  charter: readFileSync(setting("CHARTER")),
   address: setting("ADDRESS"),
   key: new Key(readFileSync(setting("KEY"), "utf8")),
   wallet: process.env.WALLET,

@@ -1,6 +1,7 @@
 import { randomBytes } from "node:crypto";
-import { type Address, canonicalAddress, type Charter, formatAmount, parseAddress } from "./charter.js";
+import { type Address, canonicalAddress, formatAmount, parseAddress } from "./charter.js";
 import { firstGeneration, type Key, newID, pay, refund, type SignedOrder, signOrder } from "./order.js";
+import { amended, openCharter, type SignedCharter } from "./papers.js";
 import { type Call, type Outcome, type Receipt, Region, RegionError } from "./region.js";
 import { requestOf, type Sale } from "./sale.js";
 
@@ -9,6 +10,8 @@ export interface Options {
   nodes: string[];
   /** The cooperative's authority.crt. No other authority is trusted. */
   authority: string | Buffer;
+  /** The cooperative's file `charter`, from its office. A node can add only amendments that the trustees signed. */
+  charter: string | Buffer;
   address: string;
   /** A key that may only look will do for all but payments and refunds. */
   key: Key;
@@ -68,24 +71,34 @@ async function read<Value>(region: Region, call: Call): Promise<Value> {
   return reply.value;
 }
 
+async function withAmendments(charter: SignedCharter, region: Region): Promise<SignedCharter> {
+  const { notices } = await read<{ notices: string[] }>(region, { path: "/v1/notices" });
+  return amended(charter, notices.map((notice) => Buffer.from(notice, "base64").toString()));
+}
+
 /** One account, through one of its keys. Amounts are whole numbers of minor units. */
 export class Account {
   readonly #own: Address;
   #generationKnownSince = Date.now();
+  /** What the nodes called their charter when its amendments were last read. */
+  #version: string | undefined;
 
   private constructor(
     private readonly options: Options,
     private readonly region: Region,
-    private charter: Charter,
+    private charter: SignedCharter,
   ) {
     this.#own = parseAddress(charter, options.address);
   }
 
   /** Throws unless the region answers, and the key may read the account. */
   static async open(options: Options): Promise<Account> {
+    const charter = openCharter(options.charter);
     const region = new Region(options.nodes, options.authority, options.patienceMs ?? 30_000, options.generation ?? 0);
     await region.learnGeneration();
-    const account = new Account({ ...options }, region, await read<Charter>(region, { path: "/v1/charter" }));
+    const { version } = region; // It is read first, since an amendment may come meanwhile.
+    const account = new Account({ ...options }, region, await withAmendments(charter, region));
+    account.#version = version;
     // The buyers pay this address, so it is never a node's word.
     account.options.address = canonicalAddress(options.address);
     await account.summary();
@@ -166,9 +179,11 @@ export class Account {
   }
 
   async #refreshCharter(): Promise<void> {
-    if (this.region.version === this.charter.version) return;
+    const { version } = this.region;
+    if (version === this.#version) return;
     const known = this.#entry()?.generation;
-    this.charter = await read(this.region, { path: "/v1/charter" });
+    this.charter = await withAmendments(this.charter, this.region);
+    this.#version = version;
     if (this.#entry()?.generation !== known) this.#generationKnownSince = Date.now();
   }
 

@@ -1,9 +1,8 @@
 import { crc32 } from "node:zlib";
 
-/** What this client needs of GET /v1/charter. */
+/** What this client needs of a charter. */
 export interface Charter {
   network: string;
-  version: string;
   currency: { code: string; decimals: number };
   regions: { id: number; name: string; hostname: string; generation?: number }[];
 }

@@ -8,17 +8,16 @@ import { createServer, request } from "node:https";
 import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
-import type { Charter } from "../src/charter.js";
 import { Account, Key, newID, type Options, type Outcome } from "../src/index.js";
 import { refund } from "../src/order.js";
 import { type Call, Region } from "../src/region.js";
 
-const world = JSON.parse(process.env.WORLD ?? "") as { nodes: string[]; authority: string; certificate: string; ada: string; bram: string; secret: string; looker: string };
+const world = JSON.parse(process.env.WORLD ?? "") as { nodes: string[]; authority: string; charter: string; certificate: string; restart: string; ada: string; bram: string; secret: string; looker: string };
 const authority = readFileSync(world.authority);
 const keyOf = (secret: string) => new Key(JSON.stringify({ secret }));
 
 async function open(t: TestContext, options: Partial<Options> = {}): Promise<Account> {
-  const account = await Account.open({ nodes: world.nodes, authority, address: world.ada, key: keyOf(world.secret), patienceMs: 120_000, ...options });
+  const account = await Account.open({ nodes: world.nodes, authority, charter: readFileSync(world.charter), address: world.ada, key: keyOf(world.secret), patienceMs: 120_000, ...options });
   t.after(() => account.close());
   return account;
 }
@@ -139,12 +138,8 @@ test("after a restore, only an id that is surely new is signed for the new gener
   const [ada, saved, used] = [await open(t), "0a".repeat(16), newID()];
   const before = [await ada.signPayment({ ...payment, id: saved }), await ada.signPayment({ ...payment, id: used })];
 
-  const region = new Region(world.nodes, authority, 120_000, 0);
-  const reply = await region.call<Charter>({ path: "/v1/charter" });
-  region.close();
-  assert.ok(reply.answer === "applied");
-  const charter = { ...reply.value, regions: reply.value.regions.map((entry) => ({ ...entry, generation: 1 })) };
-  t.mock.method(Region.prototype, "call", ({ path }: Call) => Promise.resolve({ answer: "applied", value: path === "/v1/charter" ? charter : { address: world.ada } }));
+  const notices = [world.restart];
+  t.mock.method(Region.prototype, "call", ({ path }: Call) => Promise.resolve({ answer: "applied", value: path === "/v1/notices" ? { notices } : { address: world.ada } }));
   const restored = await open(t);
   for (const order of before) assert.deepEqual(await restored.signPayment({ ...payment, id: order.id }), order);
   for (const attempt of [{}, { id: newID() }, { id: saved, generation: await restored.generation() }])
@@ -176,14 +171,11 @@ test("a node of another authority, or of an earlier generation, is not believed"
 
 /** Returns options that lead to made-up nodes in some generations. Each gives its generation as the balance, and another's address. */
 async function madeUpNodes(t: TestContext, ...generations: number[]): Promise<Partial<Options>> {
-  const [pem, region] = [readFileSync(world.certificate), new Region(world.nodes, authority, 120_000, 0)];
-  const charter = await region.call<Charter>({ path: "/v1/charter" });
-  region.close();
-  assert.ok(charter.answer === "applied");
+  const pem = readFileSync(world.certificate);
   const nodes = generations.map(async (generation) => {
     const node = createServer({ cert: pem, key: pem }, ({ url }, response) => {
       response.writeHead(200, { "Region-Generation": generation });
-      response.end(JSON.stringify(url === "/v1/charter" ? charter.value : { address: world.bram, balance: generation }));
+      response.end(JSON.stringify(url === "/v1/notices" ? { notices: [] } : { address: world.bram, balance: generation }));
     });
     await once(node.listen(0, "127.0.0.1"), "listening");
     t.after(() => node.close().closeAllConnections());
