@@ -280,7 +280,9 @@ export function reminders({ outbox }, signal) {
     const payee = about.payee && h("small.whose", "To ", h("bdi", name ?? address), memo && [" · ", memoText(memo)]);
     return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words, payee);
   }
-  const unseen = () => outbox.entries.filter(({ seen }) => !seen);
+  // Cargo may bring a removal just before the device that spreads it does.
+  const wasNeedless = ({ about, receipt }) => about.spread && receipt?.refusal === "unknown_key";
+  const unseen = () => outbox.entries.filter((entry) => !entry.seen && !wasNeedless(entry));
   poll(signal, askEvery, () => Promise.all(unseen().filter(isMemory).map(({ id }) => outbox.recheck(id))));
   return live(h("div.stack", { role: "status" }), outbox, signal, () => unseen().map(reminder));
 }

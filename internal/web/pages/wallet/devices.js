@@ -6,11 +6,12 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { go, link, replace } from "/lib/router.js";
+import { withinReach } from "/wallet/reach.js";
 
 export async function devices(wallet, _, signal) {
   const { network, home, names } = wallet;
-  await home.refresh();
-  const { keys } = home.summary;
+  const reached = await withinReach(wallet);
+  const { keys } = reached.summary;
   function row({ key, read_only }) {
     const mine = key === wallet.key.id;
     return h(
@@ -33,13 +34,15 @@ export async function devices(wallet, _, signal) {
   }
   return [
     heading("Devices"),
+    reached !== home &&
+      note("plain", `${home.region.title} cannot be reached. These are the devices that can use your purse on ${reached.region.title}. You can remove one here.`),
     h("ul.card.rows", keys.map(row)),
     h("p.aside", "Choose a device to name it."),
     home.spends &&
       keys.filter(({ read_only }) => !read_only).length === 1 &&
       note("plain", "With a second device that can pay, you keep your account if this one is lost."),
     !home.spends && moreRights(wallet),
-    home.spends && h(
+    home.spends && reached === home && h(
       "section.card.stack",
       h("h2", "Add a device"),
       h(
@@ -112,17 +115,23 @@ export function removeDevice(wallet, { key }, signal) {
     removes: key,
     facts: [["Name", wallet.names.device(key)], ["Check code", fingerprint(key)]],
   };
+  async function compose() {
+    // If no island answers, the order waits on this device for home.
+    const account = await withinReach(wallet, key).catch(() => wallet.home);
+    const where = account === wallet.home ? [] : [["Removed from", wallet.describe(account.region)]];
+    return [account, orders.revokeKey(key), { ...about, facts: [...about.facts, ...where] }];
+  }
   return [
     heading("Remove a device", "#devices"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose: () => [wallet.home, orders.revokeKey(key), about], consent: "I want that device removed", signal },
+        { compose, consent: "I want that device removed", signal },
         facts(...about.facts),
         h(
           "p",
-          "It stops working here at once, and for your travel purses when the next link or boat tells their islands. Any mandate that it gave ends too, and can be given again under Mandates.",
+          "It stops working at once on each island that this device can reach. The others hear of it by the next link or boat. Any mandate that it gave ends too, and can be given again under Mandates.",
         ),
         h("button", "Remove it"),
       ),

@@ -21,6 +21,7 @@ import { unlessRemoved } from "/wallet/rights.js";
 import { Safeguards } from "/wallet/safeguards.js";
 import { changePin, forgottenPin, safety } from "/wallet/safety.js";
 import { scan } from "/wallet/scan.js";
+import { spreadRemovals } from "/wallet/spread.js";
 import { Wallet } from "/wallet/wallet.js";
 
 start(async (network) => {
@@ -34,6 +35,7 @@ start(async (network) => {
   const wallet = await Wallet.open(network, held);
   [wallet.pin, wallet.names] = await Promise.all([Pin.open(network.shelf, held.key), Names.open(network.shelf, held.address)]);
   keepRemoved(wallet);
+  spreadRemovals(wallet);
   wallet.safeguards = new Safeguards(wallet);
   return route(wallet, {
     "": home,

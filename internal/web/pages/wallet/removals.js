@@ -26,10 +26,12 @@ export function keepRemoved(wallet) {
 }
 
 // What an earlier key of this device ordered may have been a thief's doing, and gets no signature from the present one.
-function removals({ outbox, key }) {
+export function removalsAnywhere({ outbox, key }) {
   const isOwn = ({ about, bytes }) => about.removes && signerOf(bytes) === key.id;
   return outbox.entries.filter((entry) => isOwn(entry) && !["refused", "declined"].includes(entry.state));
 }
+
+const removals = (wallet) => removalsAnywhere(wallet).filter(({ address }) => address === wallet.home.address);
 
 async function removeAgain(wallet, generation = 0, signal) {
   const { home } = wallet;
