@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/wire"
@@ -18,8 +19,11 @@ type columns [columnCount][]uint64
 
 var columnWidths = [columnCount]int{payerColumn: 32, payeeColumn: 32, amountColumn: 63, madeColumn: 63, idHashColumn: 32}
 
-// version returns that of a slice with these exports.
-func (c *columns) version() byte {
+// version returns that of a slice with these exports, any of which may say that a key is confined.
+func (c *columns) version(confines bool) byte {
+	if confines {
+		return reportsVersion
+	}
 	if slices.ContainsFunc(c[idHashColumn], func(hash uint64) bool { return hash != 0 }) {
 		return idHashesVersion
 	}
@@ -28,7 +32,7 @@ func (c *columns) version() byte {
 
 // columnsIn counts those of a slice of some version.
 func columnsIn(format byte) int {
-	if format == idHashesVersion {
+	if format == idHashesVersion || format == reportsVersion {
 		return columnCount
 	}
 	return idHashColumn
@@ -40,7 +44,10 @@ type exportWriter struct {
 	start, made uint64
 	details     []byte
 	gap         uint64
+	confines    bool
 }
+
+func (w *exportWriter) version() byte { return w.columns.version(w.confines) }
 
 func (w *exportWriter) add(leaf []byte) error {
 	r := wire.NewReader(leaf)
@@ -56,14 +63,17 @@ func (w *exportWriter) add(leaf []byte) error {
 	if r.Len() == 0 {
 		w.gap++
 	} else {
-		w.details, w.gap = append(appendNumbers(w.details, w.gap), r.Rest()...), 0
+		details := r.Rest()
+		purpose, _ := binary.Uvarint(details)
+		w.confines = w.confines || purpose&confinedFollow != 0
+		w.details, w.gap = append(appendNumbers(w.details, w.gap), details...), 0
 	}
 	return r.Err()
 }
 
 func (w *exportWriter) append(b []byte) []byte {
 	b = appendNumbers(b, w.start)
-	for _, column := range w.columns[:columnsIn(w.columns.version())] {
+	for _, column := range w.columns[:columnsIn(w.version())] {
 		b = appendColumn(b, column)
 	}
 	return append(b, w.details...)

@@ -90,6 +90,8 @@ type PurseDetails struct {
 	Trip  uint64
 	Deed  Deed
 	Limit Limit
+	// Confined is as in a [VisitorChange].
+	Confined Places
 }
 
 func (p *PurseDetails) append(b []byte, of *Export) []byte {

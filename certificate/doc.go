@@ -49,7 +49,7 @@
 // # Exports
 //
 //	leaf    = payer:n payee:n amount:n made:n [0x07 id_hash:u32] [details]
-//	details = purpose:n deliver_by:n ref:n keys_as_of:n list(key:[32]) memo:bytes [sale:n] [ref_mark:u64 ref_amount:n] [list(key_hash:[8])] [anchor:[16] [trip:n deed limit]] [home_region:n home_account:n]
+//	details = purpose:n deliver_by:n ref:n keys_as_of:n list(key:[32]) memo:bytes [sale:n] [ref_mark:u64 ref_amount:n] [list(key_hash:[8])] [anchor:[16] [trip:n deed limit]] [confined:n] [home_region:n home_account:n]
 //
 // Accounts fit 32 bits. The amount is from 1 to 2⁶³−1. `made` is in seconds, and fits 63 bits as
 // milliseconds. There are at most 16 keys and 256 bytes of memo. The keys were true when the
@@ -71,6 +71,8 @@
 //   - Flag 64 is only on a refund. It adds `ref_mark`, `ref_amount`.
 //   - From level 2, flag 128 is on an export that loads a purse or that a purse makes. It adds
 //     `anchor`, which is not zero.
+//   - From level 4, flag 256 is on a load or a grant that has flag 128, if any of its keys is
+//     confined. It adds `confined`, which has a bit set for each such key, the lowest for the first.
 //
 // An order pays a till's code if its id begins with `"sale"`. The next eight bytes are the sale, or
 // 1 if they are zero. A refund's `sale` is the mark that it had when it first left.
@@ -137,6 +139,11 @@
 //     here, and at that index of its exports.
 //   - 16, cancel request that needs the slice: as 1. From level 4, it follows an outcome that gave a
 //     stranded export as credited under a later root, which the source does not have.
+//   - 17, visitor change with confined keys: as 13, with `confined:n` after the limit, as in a load.
+//   - 18, revocation report: `home:n order:bytes`. A key was revoked at the purse of that account of
+//     the destination's, by that signed order of at most 384 bytes.
+//   - 19, revocation decline: `home:n report:n key:[32]`. Home will not obey the report at that index.
+//   - 20, keyless report: `home:n anchor:[16]`. That purse has no key.
 //
 // Four of those need more explanation:
 //
@@ -152,7 +159,7 @@
 //   - Recall. It ends every trip of that purse below `stamp`. The stamp is home's generation × 2⁴⁴
 //     plus the date in milliseconds, and is above home's last.
 //
-// Records 12 to 15 need level 2, and a region that has switched writes no 7, 10 or 11. A stamp or
+// Records 16 to 20 need level 4. Records 12 to 15 need level 2, and a region that has switched writes no 7, 10 or 11. A stamp or
 // trip is capped at the last value of the generation that home had at that record's index. A new
 // generation repeats standing allowances, visitor changes and recalls. `number` is the index of the
 // record that first said it.
@@ -197,8 +204,8 @@
 //
 // A slice holds the 1 to 4,096 records from `first` on, all below the checkpoint's size. It is at
 // most 512 KiB, and its leaves together at most 256 KiB. A certificate is a slice of one export. A
-// signed refusal is a slice of one outcome. The version is 6 if any export has an `id_hash`, 7 if any
-// control record is a 16, and otherwise 5. A higher one is a newer format and a lower one an older,
+// signed refusal is a slice of one outcome. The version is 8 if any export has flag 256, or any control
+// record is a 17 to 20. Otherwise it is 6 if any export has an `id_hash`, 7 if any control record is a 16, and otherwise 5. A higher one is a newer format and a lower one an older,
 // to be refused as such.
 //
 // If `count` is 1, `salt` is that record's salt. Otherwise it is the stream's secret, from which
@@ -230,7 +237,7 @@
 //     significant bit first, padded with zeros to a whole byte.
 //   - `start` is the first export's `made`. Each step is the difference from the `made` before,
 //     mapped as a `z` is. The first step is 0.
-//   - Only version 6 has `id_hashes`, with 0 for an export that has none.
+//   - Only versions 6 and 8 have `id_hashes`, with 0 for an export that has none.
 //   - Details run to the end of the slice, in order. `gap` counts the exports without details since
 //     the last with them.
 //

@@ -16,7 +16,9 @@ const (
 	idHashesVersion = 6
 	// And this one if any of its cancel requests needs the slice.
 	secondRequestsVersion = 7
-	statementVersion      = 5
+	// And this one if any of its records marks a confined key, or is a purse's report or the answer to one.
+	reportsVersion   = 8
+	statementVersion = 5
 	// A region at level 2 writes this one, and cuts lines from it. Both are read.
 	divisibleVersion    = 6
 	confirmationVersion = 7
@@ -37,7 +39,7 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	current := byte(version)
 	switch tag {
 	case sliceTag:
-		if len(raw) > 1 && (raw[1] == idHashesVersion || raw[1] == secondRequestsVersion) {
+		if len(raw) > 1 && idHashesVersion <= raw[1] && raw[1] <= reportsVersion {
 			current = raw[1]
 		}
 	case statementTag:

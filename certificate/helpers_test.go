@@ -134,3 +134,24 @@ func damage(raw []byte, try func(damaged []byte)) {
 		raw[bit/8] ^= 1 << (bit % 8)
 	}
 }
+
+// reporting has each control record by which a purse and its home speak of keys at level 4.
+func reporting() *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Controls)
+	source.Control(
+		certificatetest.FoundingChange(1, certificate.VisitorChange{Home: 7, Keys: []charter.Key{{3}, {4}}, Confined: 2}),
+		certificate.RevocationReport{Home: 7, Order: []byte("any bytes, which home then judges")},
+		certificate.RevocationDecline{Home: 7, Report: 1, Key: charter.Key{3}},
+		certificate.KeylessReport{Home: 7, Anchor: charter.Anchor{5}},
+	)
+	return source
+}
+
+// confiningGrant has no id's hash, and needs level 4 all the same.
+func confiningGrant() *certificatetest.Source {
+	source := certificatetest.NewSource(network, 1, 2, certificate.Exports)
+	grant := certificatetest.FoundingLoad(1, certificate.Export{Payer: 7, Amount: 40, Purpose: certificate.Grant, Keys: []charter.Key{{3}, {4}}})
+	grant.Purse.Confined = 2
+	source.Export(grant)
+	return source
+}

@@ -5,7 +5,7 @@ import "kestrelsound.coop/islandline/charter"
 // Level returns the lowest level whose programs can read all the slice's records. A control
 // record that level 1 may be unable to read says so by a method of the same name.
 func (s *Slice) Level() charter.Level {
-	if s.exports.columns.version() == idHashesVersion {
+	if s.exports.version() >= idHashesVersion {
 		return charter.GateExportsCarryIDs
 	}
 	level := charter.Level1
@@ -25,6 +25,9 @@ func (e *Export) Level() charter.Level {
 	if e.IDHash != 0 {
 		return charter.GateExportsCarryIDs
 	}
+	if e.Confined() != 0 {
+		return charter.GatePursesReportHome
+	}
 	return levelOf(e.Purpose == Adjustment || e.Purse != nil)
 }
 
@@ -43,13 +46,21 @@ func (Recall) Level() charter.Level { return charter.Level2 }
 func (Switched) Level() charter.Level { return charter.Level2 }
 
 // Level returns the lowest level whose programs can read the record.
-func (v VisitorChange) Level() charter.Level { return levelOf(v.anchored()) }
+func (v VisitorChange) Level() charter.Level {
+	if v.tag() == confiningChangeTag {
+		return charter.GatePursesReportHome
+	}
+	return levelOf(v.anchored())
+}
 
 // Level returns the lowest level whose programs can read the record.
 func (o Outcome) Level() charter.Level { return levelOf(o.anchored()) }
 
 // versionOfControl returns the lowest version of a slice that can carry a control leaf.
 func versionOfControl(leaf []byte) byte {
+	if len(leaf) > 0 && leaf[0] >= confiningChangeTag {
+		return reportsVersion
+	}
 	if len(leaf) > 0 && leaf[0] == cancelFromSliceTag {
 		return secondRequestsVersion
 	}

@@ -160,7 +160,7 @@ func TestOnlyACancelRequestThatNeedsTheSliceNeedsLevel4(t *testing.T) {
 }
 
 func TestANewerFormatIsNamedAsSuch(t *testing.T) {
-	raw := askingAgain().Slice(0, 2)
+	raw := reporting().Slice(0, 2)
 	raw[1]++
 	if _, err := certificate.Verify(network.Charter, raw); !errors.Is(err, certificate.ErrNewerFormat) {
 		t.Error(err)

@@ -43,7 +43,11 @@ func sliceVector(name string, source *certificatetest.Source, first, end uint64)
 		}
 		v.Salts = append(v.Salts, hex.EncodeToString(referenceSalt(source, first+uint64(len(v.Salts)))))
 		v.Leaves = append(v.Leaves, hex.EncodeToString(leaf))
-		v.Meaning = append(v.Meaning, strings.TrimPrefix(fmt.Sprintf("%T%+v", record, record), "certificate."))
+		meaning := fmt.Sprintf("%T%+v", record, record)
+		if export, _ := record.(certificate.Export); export.Purse != nil {
+			meaning = strings.Replace(meaning, fmt.Sprintf("%p", export.Purse), fmt.Sprintf("%+v", *export.Purse), 1)
+		}
+		v.Meaning = append(v.Meaning, strings.TrimPrefix(meaning, "certificate."))
 		return true
 	})
 	return v
@@ -77,6 +81,8 @@ func vectors() []vector {
 		sliceVector("exports from both sides of the switch to level 4", switchedSource(), 9, uint64(2*len(everyExport))),
 		invalid("version 6 with no id's hash", needless),
 		sliceVector("a cancel request that needs the slice", askingAgain(), 0, 2),
+		sliceVector("a purse's reports, and its home's answers", reporting(), 0, 4),
+		sliceVector("a grant with a confined key", confiningGrant(), 0, 1),
 	}
 }
 
@@ -116,7 +122,7 @@ func TestTheKeptVectorsAreJudgedByTheKeptCharterAlone(t *testing.T) {
 // So -update does not rewrite these. A digest may be changed in place only for a new example of an old record,
 // or for a version that has not yet reached main, since no program in use reads that.
 func TestRecordsChangeOnlyWithTheVersionOfSlices(t *testing.T) {
-	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07", 6: "0e82ff81a0409bcf", 7: "21a1f7cc6a65c715"}
+	digests := map[byte]string{3: "77ae2f0fc48eea1e", 4: "c64fe033e39d27af", 5: "9338091d20e48d07", 6: "0e82ff81a0409bcf", 7: "21a1f7cc6a65c715", 8: "8b6995fd5b4e294e"}
 	leaves := map[byte][]string{}
 	for _, v := range vectors() {
 		if raw, _ := hex.DecodeString(v.Bytes); len(v.Leaves) > 0 {

@@ -59,7 +59,7 @@ func (w *sliceWriter) err() error {
 
 // finish returns the slice, with a proof made of the hashes that it asks for.
 func (w *sliceWriter) finish(salt saltField, hashOf func(Subtree) Hash) []byte {
-	b := w.under.append([]byte{sliceTag, max(w.version, w.exports.columns.version())})
+	b := w.under.append([]byte{sliceTag, max(w.version, w.exports.version())})
 	b = appendNumbers(b, w.records.First, w.records.Len())
 	b = append(b, salt[:]...)
 	for subtree := range proofSubtrees(w.records, w.under.Size) {

@@ -56,6 +56,15 @@ const (
 
 	// GateSweptBalances saves balances a few at a time while a volume fills, and at its close only those that changed since.
 	GateSweptBalances = Level4
+
+	// GateFormerPursesOpen lets the keys of a member's current purse read her retired ones, and cancel what those sent.
+	GateFormerPursesOpen = Level4
+
+	// GateKeysGivenConfined lets an order add a key that is confined from the start.
+	GateKeysGivenConfined = Level4
+
+	// GateTopUpsCount counts one treasurer's standing allowance against the treasury's limit as it is drawn.
+	GateTopUpsCount = Level4
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.
@@ -71,6 +80,9 @@ const (
 
 	// GateRecalledPursesForward has a recalled purse send home all that it gets until its next load.
 	GateRecalledPursesForward = Level4
+
+	// GatePursesReportHome has a purse tell its home of each revocation, and of having no key. Home says which keys are confined.
+	GatePursesReportHome = Level4
 
 	// GateOldPursesRetired has home retire each purse that has no anchor, and ignores the recalls of level 1.
 	GateOldPursesRetired = Level4

@@ -70,11 +70,45 @@ func readEnrol(r *wire.Reader) Body     { return Enrol{readKey(r)} }
 type AddKey struct {
 	Key      charter.Key
 	ReadOnly bool
+	// Confined gives it only the rights that a [ConfineKey] would leave. It counts for nothing beside ReadOnly.
+	Confined bool
+}
+
+// The rights of an added key.
+const (
+	allRights = iota
+	readingRights
+	confinedRights
+)
+
+func (a AddKey) rights() byte {
+	switch {
+	case a.ReadOnly:
+		return readingRights
+	case a.Confined:
+		return confinedRights
+	}
+	return allRights
+}
+
+// Level returns the lowest level whose programs can read the order.
+func (a AddKey) Level() charter.Level {
+	if a.rights() == confinedRights {
+		return charter.GateKeysGivenConfined
+	}
+	return charter.Level1
 }
 
 func (AddKey) Kind() Kind                { return KindAddKey }
-func (a AddKey) append(to []byte) []byte { return wire.AppendBool(append(to, a.Key[:]...), a.ReadOnly) }
-func readAddKey(r *wire.Reader) Body     { return AddKey{Key: readKey(r), ReadOnly: r.Bool()} }
+func (a AddKey) append(to []byte) []byte { return append(append(to, a.Key[:]...), a.rights()) }
+
+func readAddKey(r *wire.Reader) Body {
+	key, rights := readKey(r), r.Byte()
+	if rights > confinedRights {
+		r.Fail("no key has the rights %d", rights)
+	}
+	return AddKey{Key: key, ReadOnly: rights == readingRights, Confined: rights == confinedRights}
+}
 
 // RevokeKey ends a key's rights for good.
 type RevokeKey struct{ Key charter.Key }

@@ -51,7 +51,7 @@
 //   - 2, cancel: `destination:u16 index:u64`. From level 3 a purse may name an export of one that it replaced.
 //   - 3, pay_many: `list(account:u32 amount memo:text)`.
 //   - 4, refund: `posting:u64 amount memo:text`. From level 4 it is refused, unless it is a retry. Use kind 16.
-//   - 5, add_key: `key:[32] read_only:flag`.
+//   - 5, add_key: `key:[32] rights:u8`, which is 0 for all, 1 to read only, and from level 4, 2 for a confined key.
 //   - 6, revoke_key: `key:[32]`.
 //   - 7, load_purse: `region:u16 amount`.
 //   - 8, send_home: `region:u16`.

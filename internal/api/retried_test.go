@@ -47,9 +47,11 @@ func TestAConflictBringsTheFirstReceiptIfOnlyTheDeadlineDiffers(t *testing.T) {
 func TestAPurseReplaysTheOrdersOfTheOneItReplacedAndShowsItsBalanceOnlyToItsKeys(t *testing.T) {
 	r := start(t)
 	const old, successor = dave + 1, dave + 2
-	kept, later := r.Network.Secret("kept"), r.Network.Secret("later")
-	found := r.purseFounder(t)
-	found(kept.Key())
+	kept, later, gone := r.Network.Secret("kept"), r.Network.Secret("later"), r.Network.Secret("gone")
+	found, decline := r.purseHome(t)
+	found(kept.Key(), later.Key(), gone.Key())
+	must(r.client.As(gone).Send(r.ctx, old, order.NewID(), order.RevokeKey{Key: later.Key()}))(t) // So it may not read the old purse.
+	decline(later.Key())
 	r.give(alice, order.Pay{To: r.at(old), Amount: 7})
 	id, pay := order.NewID(), order.Pay{To: r.at(bob), Amount: 5}
 	first := must(r.client.As(kept).Send(r.ctx, old, id, pay))(t)

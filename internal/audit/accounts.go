@@ -191,7 +191,7 @@ func (a *account) matchesRow() bool {
 	var keys, readers []charter.Key
 	for _, held := range a.row.Keys {
 		switch {
-		case held.Confined != a.isConfined(held.Key):
+		case !a.mayMark(held):
 			return false
 		case held.Revoked:
 		case held.ReadOnly:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -79,8 +78,10 @@ func TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse(t *testing.T) {
 		n.gets(purse.Pay(n.cai, 1), ledger.Accepted)
 		n.gets(purse.Order(order.ConfineKey{Key: purse.Secret.Key()}), ledger.NotForVisitors)
 		purse.Secret = phone.Secret
-		n.gets(purse.Order(order.AddKey{Key: n.Secret("thief").Key()}), ledger.NotForVisitors)
-		n.gets(purse.Order(order.SetLimit{}), ledger.NotForVisitors)
+		n.isRejected(purse, order.AddKey{Key: n.Secret("thief").Key()}, ledger.ErrNotEntitled)
+		n.isRejected(purse, order.SetLimit{}, ledger.ErrNotEntitled)
+		n.isRejected(purse, order.SendHome{Region: 2}, ledger.ErrNotEntitled)
+		n.gets(purse.Pay(n.cai, 1), ledger.Accepted)
 		n.gets(n.ada.Order(order.RevokeKey{Key: phone.Secret.Key()}), ledger.Accepted)
 		n.Settle()
 		n.isRejected(purse, order.Pay{To: n.cai.Address(), Amount: 1}, ledger.ErrNotEntitled)
@@ -89,9 +90,6 @@ func TestAConfinedKeyAddsNoKeyAndEndsNoLimitAtAPurse(t *testing.T) {
 }
 
 func TestAConfinedKeyIsConfinedAtAPurseToo(t *testing.T) {
-	if knownbug.StillFails(t, "a-purse-does-not-know-that-a-key-is-confined", `(?s)paid with no limit.*revoke_key gets`) {
-		return
-	}
 	n := limitAda(t)
 	phone := n.addPhone()
 	n.confine(phone)
@@ -102,6 +100,7 @@ func TestAConfinedKeyIsConfinedAtAPurseToo(t *testing.T) {
 		t.Error("the phone's key paid with no limit")
 	}
 	n.isRejected(phone.In(n.holm), order.RevokeKey{Key: n.ada.Secret.Key()}, ledger.ErrNotEntitled)
+	n.isSound()
 }
 
 func TestARestoreRevokesAPhoneOnlyIfItWasRevoked(t *testing.T) {
@@ -153,8 +152,8 @@ func TestAPurseKeepsAConfinedKeyIfItHasNoOther(t *testing.T) {
 	n.confine(n.ada)
 	n.Settle()
 	purse := n.ada.In(n.holm)
-	n.gets(purse.Order(order.AddKey{Key: n.Secret("thief").Key()}), ledger.NotForVisitors)
-	n.gets(purse.Order(order.SetLimit{}), ledger.NotForVisitors)
+	n.isRejected(purse, order.AddKey{Key: n.Secret("thief").Key()}, ledger.ErrNotEntitled)
+	n.isRejected(purse, order.SetLimit{}, ledger.ErrNotEntitled)
 	n.gets(purse.Pay(n.cai, 1), ledger.Accepted)
 
 	n.ada.Secret = n.Secret("new phone")

@@ -28,6 +28,8 @@ func (d *deep) exported(to charter.RegionID, index uint64, due certificate.Expor
 			d.find(UnorderedEntry, "export %d to region %d misstates which keys account %d had revoked", index, to, due.Payer)
 		} else if payer != nil && due.Purse != nil && due.Limit() != payer.limit {
 			d.find(UnorderedEntry, "export %d to region %d misstates the daily limit of account %d", index, to, due.Payer)
+		} else if payer != nil && payer.misstatesConfined(&e.Record) {
+			d.find(UnorderedEntry, "export %d to region %d misstates which keys of account %d are confined", index, to, due.Payer)
 		}
 	} else if payer := d.account(due.Payer); payer != nil {
 		due.Purse = payer.row.AsPayer()
@@ -64,7 +66,8 @@ func (d *deep) checkUnorderedExport(p *ledger.Posting) {
 		allowed = to == payer.row.Home.Region && due.Ref <= payer.purse.lastAsked && payer.sendsHome(due.Amount, d.pursesForward())
 	default:
 		due = certificate.Export{Amount: -p.Amount, Purpose: certificate.Grant, Ref: e.Record.Ref, Keys: payer.keys}
-		allowed = !payer.closed && d.grant(allowanceKey{p.Account, to}, due) && payer.spend(due.Amount, d.dayOfTopUp(p.Time))
+		of, day := allowanceKey{p.Account, to}, d.dayOfTopUp(p.Time)
+		allowed = !payer.closed && d.grant(of, due) && payer.spend(due.Amount, day) && d.drawAlone(of, due.Amount, day)
 	}
 	due.Payer = p.Account
 	if !allowed || payer.frozen || !sameLine(p, d.exported(to, p.Index, due, order.ID{}, p.Time)) {

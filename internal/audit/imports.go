@@ -55,6 +55,7 @@ func (d *deep) checkImport(p *ledger.Posting) {
 			load = &word{
 				purse: a, rank: min(export.KeysAsOf, certificate.Ceiling(p.Index)),
 				keys: slices.Clone(export.Keys), revoked: slices.Clone(export.Revoked), limit: export.Limit(),
+				confined: export.Confined().Among(export.Keys),
 			}
 		} else if export.Payer != charter.Treasury {
 			d.find(NeverExported, "%s is a load, and there is no purse for it", describe(p))

@@ -31,6 +31,7 @@ func (d *deep) checkIndexes() {
 	homes := d.homelands()
 	demand(d.namedKeysStand(held.NamedKeys, homes), "the keys that purses' homes have revoked")
 	demand(d.memoriesStand(homes), "what purses remember for their homes")
+	demand(d.reportsStand(), "the revocations that purses report")
 	demand(d.pastsStand(), "which regions were restored or robbed")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")
@@ -68,7 +69,7 @@ func (d *deep) pastsStand() bool {
 // exceedsItsTerms lets an allowance have less left than its lines show, since corrections count against it too.
 func (d *deep) exceedsItsTerms(s ledger.Standing) bool {
 	terms := d.allowances[allowanceKey{s.Account, s.Region}]
-	return !s.Ended && (terms == nil || s.High != terms.high || s.Cap-s.Granted > terms.left)
+	return !s.Ended && (terms == nil || s.High != terms.high || s.Alone != terms.alone || s.Cap-s.Granted > terms.left)
 }
 
 func (d *deep) refundsStand() bool {

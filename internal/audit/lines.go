@@ -47,6 +47,8 @@ func (d *deep) disown(lines int, next *word) {
 		case ledger.KeyAdded, ledger.KeyRevoked, ledger.Frozen, ledger.Thawed, ledger.Closed:
 			if p.Memo == ledger.InheritedMemo || p.Memo == ledger.FrozenWithMemo || p.Memo == ledger.ThawedWithMemo || p.Kind == ledger.Closed {
 				d.checkInherited(p)
+			} else if a := d.account(p.Account); a != nil && a.purse == nil {
+				d.checkObeyed(a, p)
 			} else {
 				d.checkNewsFromHome(p, next)
 			}

@@ -139,7 +139,7 @@ func TestALossThatVoidsKeysRevivesNoKeyAtAPurseThatHomeRemembers(t *testing.T) {
 
 // An account is stopped only once after a loss, so nothing may be left for a second stop.
 func TestAProvedStopTakesTheDoubtedKeysToo(t *testing.T) {
-	d := beforeDisaster(t)
+	d := beforeDisasterIn(t, ledgertest.NewAtLevel3(2)) // From level 4 the purse's report leaves nothing to prove.
 	spare := d.Secret("spare").Key()
 	d.ada.Order(order.AddKey{Key: spare})
 	thief := d.secondKey()

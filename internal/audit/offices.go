@@ -30,7 +30,7 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 			r.by.drop(body.Key)
 			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
 		} else {
-			r.by.revoke(body.Key)
+			d.revokeAtHome(r.by, body.Key, d.past4)
 		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
 	case order.ConfineKey:
@@ -109,6 +109,9 @@ func (d *deep) addKey(r *ruling, add order.AddKey) {
 		r.by.readers = append(r.by.readers, add.Key)
 	} else {
 		r.by.keys = append(r.by.keys, add.Key)
+	}
+	if add.Confined && !add.ReadOnly {
+		r.by.confined = append(r.by.confined, add.Key)
 	}
 	d.note(r, r.Account, ledger.KeyAdded, add.Key.String())
 }

@@ -15,6 +15,8 @@ type ruling struct {
 	receipt ledger.Receipt
 	by      *account
 	alone   charter.Amount // what it takes from the treasury on one officer's word, if the charter limits that
+	// countsWhenDrawn is set if it is one officer's allowance, whose top-ups count against that limit.
+	countsWhenDrawn bool
 
 	lines  []ledger.Posting
 	number uint64 // for its receipt
@@ -53,9 +55,11 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 		return
 	}
 	r.alone = d.takenAlone(signed)
+	r.countsWhenDrawn = d.past4 && signed.Body.Kind() == order.KindStanding && d.isOneOfficers(signed)
 	if receipt.Refusal == ledger.Accepted {
 		d.spendAlone(&r)
 		d.rule(&r, signed.Keys())
+		d.checkReported(&r, signed)
 	} else {
 		d.checkRefusal(&r)
 	}

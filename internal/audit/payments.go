@@ -103,6 +103,7 @@ type allowance struct {
 	left, high charter.Amount
 	// firstExport is the lowest index that a grant under these terms can have.
 	firstExport uint64
+	alone       bool // so its top-ups count against the treasury's limit
 }
 
 type allowanceKey struct {
@@ -113,7 +114,7 @@ type allowanceKey struct {
 func (d *deep) beginAllowance(r *ruling, terms order.Standing) {
 	d.mayCommit(r)
 	r.by.notePurse(terms.Region)
-	d.allowances[allowanceKey{r.Account, terms.Region}] = &allowance{terms.Cap, terms.High, d.tradeWith(terms.Region).nextExport}
+	d.allowances[allowanceKey{r.Account, terms.Region}] = &allowance{terms.Cap, terms.High, d.tradeWith(terms.Region).nextExport, r.countsWhenDrawn}
 }
 
 // export expects the order to have made one, under the index that its receipt gives.

@@ -48,12 +48,13 @@ type purse struct {
 
 // A word is the state of a purse's home account, from a load or a visitor change.
 type word struct {
-	purse   *account
-	rank    uint64
-	keys    []charter.Key
-	revoked []charter.KeyHash
-	frozen  bool
-	limit   certificate.Limit
+	purse    *account
+	rank     uint64
+	keys     []charter.Key
+	revoked  []charter.KeyHash
+	frozen   bool
+	limit    certificate.Limit
+	confined []charter.Key
 
 	// These are of a visitor change only.
 	fenced   bool
@@ -150,10 +151,12 @@ func (d *deep) notePurses(s *certificate.Slice, archived uint64) {
 			if step := d.levels.Switch4; !step.Taken || archived < step.Archived { // Later ones are ignored.
 				mentioned(record.Home, charter.Anchor{}).purse.noteSendHome(index, record)
 			}
+		case certificate.RevocationReport:
+			d.hearReport(source, record)
 		case certificate.Recall:
 			mentioned(record.Home, record.Anchor).purse.noteRecall(d.stampWithin(source, index, record.Stamp))
 		case certificate.VisitorChange:
-			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Limit, record.Fenced, archived, index}
+			w := &word{mentioned(record.Home, record.Anchor), index + 1, record.Keys, record.Revoked, record.Frozen, record.Limit, record.Confined.Among(record.Keys), record.Fenced, archived, index}
 			d.readDeed(w.purse, d.mayBeOfLevel1(s.Stream(), index), record.Keys, record.Deed)
 			w.purse.purse.unheard = append(w.purse.purse.unheard, w)
 			w.purse.purse.cure.noteWord(w.rank, w.keys)

@@ -21,7 +21,7 @@ func (d *deep) stop(r *ruling, stop order.Stop) {
 	leavesNone := len(left) == 0 || slices.ContainsFunc(taken, a.manages) && !slices.ContainsFunc(left, a.manages)
 	for _, key := range taken {
 		if !leavesNone {
-			a.revoke(key)
+			d.revokeAtHome(a, key, d.past4)
 			d.note(r, stop.Account, ledger.KeyRevoked, key.String())
 		}
 	}

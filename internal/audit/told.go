@@ -40,7 +40,8 @@ func (a *account) briefingOf(peer charter.RegionID) *briefing {
 
 func (a *account) is(told certificate.VisitorChange) bool {
 	sameLimit := told.Anchor.IsZero() || told.Limit == a.limit
-	return sameLimit && sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
+	confined := among(told.Confined.Among(told.Keys), a.confined) // A word from before level 4 names none.
+	return sameLimit && confined && sameKeys(told.Keys, a.keys) && told.Frozen == a.frozen && a.hasRevoked(told.Revoked)
 }
 
 // hasRevoked reports whether some keys are all revoked, and lack none that could spend. Once the
@@ -68,8 +69,11 @@ func (d *deep) readBriefings() {
 		for generation := range peer.Generation + 1 {
 			index := certificate.Floor(generation)
 			for record := range d.view.Told(peer.Region, generation) {
-				if change, is := record.(certificate.VisitorChange); is {
-					d.brief(peer.Region, toldAt{change, index})
+				switch record := record.(type) {
+				case certificate.VisitorChange:
+					d.brief(peer.Region, toldAt{record, index})
+				case certificate.RevocationReport:
+					d.noteToldReport(peer.Region, index, record)
 				}
 				index++
 			}
@@ -96,6 +100,7 @@ func (d *deep) brief(peer charter.RegionID, change toldAt) {
 func (a *account) noteLoad(peer charter.RegionID) {
 	if a.briefingOf(peer) == nil {
 		load := certificate.VisitorChange{Keys: slices.Clone(a.keys), Revoked: slices.Collect(maps.Keys(a.revoked))}
+		load.Confined = certificate.PlacesOf(a.keys, a.isConfined)
 		a.briefings = append(a.briefings, &briefing{peer: peer, last: load})
 	}
 	a.notePurse(peer)
@@ -145,7 +150,7 @@ func (d *deep) checkBriefings(a *account) {
 		switch {
 		case len(b.unmatched) > 0:
 			d.find(ForgedAccount, "region %d was told of keys or a state that account %d did not then have", b.peer, a.row.ID)
-		case !a.is(b.last):
+		case !a.is(b.last), d.hidesConfinement(a, b.last):
 			d.find(ForgedAccount, "region %d was not told of a change to the keys or the state of account %d", b.peer, a.row.ID)
 		}
 	}

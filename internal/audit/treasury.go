@@ -7,11 +7,10 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// takenAlone is zero for an order that two officers signed, and under a charter that sets no limit.
-func (d *deep) takenAlone(signed *order.Signed) charter.Amount {
+func (d *deep) isOneOfficers(signed *order.Signed) bool {
 	home := d.inForce.Region(d.report.Region)
-	if signed.Account != charter.Treasury || d.inForce.TreasuryLimit == 0 || home == nil {
-		return 0
+	if signed.Account != charter.Treasury || home == nil {
+		return false
 	}
 	officers := map[charter.Key]bool{}
 	for _, key := range signed.Keys() {
@@ -19,7 +18,12 @@ func (d *deep) takenAlone(signed *order.Signed) charter.Amount {
 			officers[key] = true
 		}
 	}
-	if len(officers) > 1 {
+	return len(officers) <= 1
+}
+
+// takenAlone is zero for an order that two officers signed, and under a charter that sets no limit.
+func (d *deep) takenAlone(signed *order.Signed) charter.Amount {
+	if d.inForce.TreasuryLimit == 0 || !d.isOneOfficers(signed) {
 		return 0
 	}
 	if terms, is := signed.Body.(order.Standing); is {
@@ -35,7 +39,21 @@ func (d *deep) needsApproval(r *ruling) bool {
 
 func (d *deep) spendAlone(r *ruling) {
 	d.forbid(r, d.needsApproval(r), "it needed a second officer")
-	if r.alone > 0 {
+	if r.alone > 0 && !r.countsWhenDrawn {
 		r.by.debit(r.alone, d.today(r.receipt.Time))
 	}
+}
+
+// drawAlone counts a top-up against the treasury's limit if it must, and reports whether that had room. A top-up
+// has no place among the amendments since the treasury's last order, so the limit of any of them will do.
+func (d *deep) drawAlone(of allowanceKey, amount charter.Amount, t today) bool {
+	if !d.allowances[of].alone {
+		return true
+	}
+	treasury := d.account(charter.Treasury)
+	treasury.debit(amount, t)
+	return slices.ContainsFunc(d.charters[slices.Index(d.charters, d.inForce):], func(then *charter.Charter) bool {
+		fits := then.TreasuryLimit == 0 || treasury.debited(t) <= then.TreasuryLimit
+		return fits && (then == d.inForce || d.view.InForceAfter(then.Number) <= d.official)
+	})
 }

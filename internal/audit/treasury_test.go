@@ -42,6 +42,7 @@ func TestEveryWayOutOfATreasuryTakesTwoOfficersAboveTheLimit(t *testing.T) {
 	}
 	each(ledger.Accepted, officers.Treasurer, officers.Registrars[0]) // It uses none of the limit.
 	each(ledger.Accepted, officers.Treasurer)
+	n.gets(treasury.Pay(n.ben, 16), ledger.Accepted) // The allowance has yet to be drawn.
 	each(ledger.NeedsApproval, officers.Treasurer)
 	each(ledger.NeedsApproval, officers.Treasurer, officers.Operator, n.Trustees[0], n.Regions[2].Treasurer, n.ben.Secret)
 	each(ledger.Accepted, officers.Treasurer, officers.Registrars[1])
@@ -129,5 +130,40 @@ func TestOneTreasurerCannotBuryTheOthersInProposals(t *testing.T) {
 	if recent := listed(); len(recent) != 1 || n.skerry.View.Proposed(recent[0]).Title != "wages" {
 		t.Errorf("a week later, these are listed: %v", recent)
 	}
+	n.isSound()
+}
+
+func TestOneTreasurersAllowanceCountsAgainstHisLimitAsItIsDrawn(t *testing.T) {
+	n := limitTreasury(t)
+	treasury, abroad := n.skerry.Treasury(), n.holm.Treasury()
+	drawn := func(want charter.Amount) {
+		t.Helper()
+		carriedOut(abroad, order.Pay{To: n.cai.Address(), Amount: 9000}) // To be refused makes it ask.
+		if n.Settle(); abroad.Balance() != want {
+			t.Fatalf("the other treasury has drawn %d, want %d", abroad.Balance(), want)
+		}
+	}
+	n.gets(treasury.Order(order.Standing{Region: 2, Cap: 100, Low: 100, High: 100}), ledger.Accepted)
+	n.Now += 25 * anHour
+	n.gets(treasury.Pay(n.ben, 70), ledger.Accepted)
+	n.gets(abroad.Order(order.Standing{Region: 1, Cap: 1, Low: 1, High: 1}), ledger.Accepted)
+	n.skerry.Restart(n.skerry.Books.Clone())
+	n.holm.Sail(n.skerry)
+	n.skerry.Sail(n.holm)
+	n.Settle()
+	if abroad.Balance() != 30 {
+		t.Fatalf("the other treasury has drawn %d, and the limit left 30", abroad.Balance())
+	}
+	n.gets(treasury.Pay(n.ben, 1), ledger.NeedsApproval)
+
+	n.Now += 25 * anHour
+	n.gets(abroad.Pay(n.cai, 1), ledger.Accepted)
+	drawn(99)
+	n.gets(treasury.Pay(n.ben, 31), ledger.NeedsApproval)
+
+	officers := n.Regions[1]
+	n.gets(n.skerry.Order(charter.Treasury, order.Standing{Region: 2, Cap: 900, Low: 500, High: 500}, officers.Treasurer, officers.Registrars[0]), ledger.Accepted)
+	drawn(500)
+	n.gets(treasury.Pay(n.ben, 30), ledger.Accepted)
 	n.isSound()
 }

@@ -153,7 +153,8 @@ func (c keyChange) resolve(s *session) (*keyring.Actor, charter.Key, error) {
 
 type addKeyCommand struct {
 	Change   keyChange `embed:""`
-	ReadOnly bool      `help:"Let it read and not spend, as for a till or a bookkeeper."`
+	ReadOnly bool      `xor:"rights" help:"Let it read and not spend, as for a till or a bookkeeper."`
+	Confined bool      `xor:"rights" help:"Let it only read and pay, under the daily limit, as for a plain phone. It needs level 4."`
 }
 
 func (c addKeyCommand) Run(s *session) error {
@@ -161,7 +162,7 @@ func (c addKeyCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := s.outbox.Send(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly})
+	receipt, err := s.outbox.Send(member, c.Change.Order, order.AddKey{Key: key, ReadOnly: c.ReadOnly, Confined: c.Confined})
 	if err != nil {
 		return err
 	}
@@ -208,7 +209,13 @@ func isUnknownKey(err error) bool {
 
 const revoked = "Revoked. A travel purse hears of it by the next link or boat."
 
-// revokeAbroad revokes a key at a purse, which cannot wait for a boat, and then at its home, which never hears from a purse.
+// reportCameFirst reports whether home turned a revocation away because it had had it from the purse.
+func reportCameFirst(member *keyring.Actor, key charter.Key, err error) bool {
+	revokedItself := member != nil && member.Key.Public() == key && failure.Of(err).Code == client.CodeNotEntitled
+	return isUnknownKey(err) || revokedItself
+}
+
+// revokeAbroad revokes a key at a purse, which cannot wait for a boat, and then at its home, which the purse's report may take weeks to reach.
 func (s *session) revokeAbroad(purse *keyring.Actor, home string, flags outbox.Flags, revoke order.RevokeKey) error {
 	// The purse may have done so on an earlier try, and may hear from home in any case.
 	abroad := s.revoke(purse, flags, revoke, "The purse in %s no longer takes that key.", purse.Region.Name)
@@ -222,6 +229,12 @@ func (s *session) revokeAbroad(purse *keyring.Actor, home string, flags outbox.F
 			flags.Generation = &member.Region.Generation // That given was the purse's region's, and to revoke twice does no harm.
 		}
 		err = s.revoke(member, flags, revoke, revoked)
+	}
+	if abroad == nil && err != nil && reportCameFirst(member, revoke.Key, err) {
+		return s.report(fields{"revoked": revoke.Key}, revoked)
+	}
+	if isUnknownKey(abroad) && isUnknownKey(err) {
+		return err
 	}
 	if err != nil {
 		if abroad != nil {

@@ -151,7 +151,7 @@ func (c phoneKeyCommand) Run(s *session, u *ussdCommand) error {
 		return err
 	}
 	return s.report(fields{"key": key, "checksum": checksumOf(key)},
-		"%s\nIts checksum is %s. Have the account take this key and a daily limit, and then run \"islandline ussd link\".", key, checksumOf(key))
+		"%s\nIts checksum is %s. Have the account take this key, as by \"islandline key add --confined\", and a daily limit, and then run \"islandline ussd link\".", key, checksumOf(key))
 }
 
 type linkPhoneCommand struct {

@@ -3,13 +3,14 @@ package ledger
 import (
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
 
 // A confined key is one that a gateway holds for a member. Whoever steals it can take no more than each day's
-// limit at home, and can do nothing there that outlasts its revocation. A purse is given it as any other key,
-// since a restore takes a key that a purse has lost for one that was revoked. No key of a purse can add a key or set a limit.
+// limit, at home and at each purse, and can do nothing that outlasts its revocation. Home's words list it with the
+// other keys and mark it, since a restore takes a key that a purse has lost for one that was revoked.
 
 func (k AccountKey) isConfined() bool { return k.Confined }
 
@@ -38,8 +39,26 @@ func (l *Ledger) confineKey(o *order.Order, confine order.ConfineKey) Refusal {
 	if refusal == Accepted && account.manages(confine.Key) {
 		account.key(confine.Key).Confined = true
 		l.saveAccount(account)
+		if l.pursesReport() {
+			l.tellPurses(account)
+		}
 	}
 	return refusal
+}
+
+// confinedPlaces marks the confined ones among an account's spending keys, if its purses can read that.
+func (l *Ledger) confinedPlaces(account *Account) certificate.Places {
+	if !l.pursesReport() {
+		return 0
+	}
+	return certificate.PlacesOf(account.spendingKeys(), func(key charter.Key) bool { return !account.manages(key) })
+}
+
+// confineOnly has a purse follow its home, even to free a key: the word that confined it may have been a thief's.
+func (a *Account) confineOnly(confined []charter.Key) {
+	for i := range a.Keys {
+		a.Keys[i].Confined = slices.Contains(confined, a.Keys[i].Key)
+	}
 }
 
 // LacksLimit reports whether only confined keys have signed for an account that has no daily limit.

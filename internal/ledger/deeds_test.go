@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
 
 func TestAPurseFollowsARecoveryThoughARegistrarHasSinceRetired(t *testing.T) {
-	if knownbug.StillFails(t, "a-purse-misses-a-recovery-if-a-registrar-retires", "her new key is not the purse's") {
-		return
-	}
 	s := tell(t)
 	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 40}))
 	s.Settle()
@@ -30,9 +26,6 @@ func TestAPurseFollowsARecoveryThoughARegistrarHasSinceRetired(t *testing.T) {
 }
 
 func TestARevocationAtAPurseOutlastsThePurseAndItsSigner(t *testing.T) {
-	if knownbug.StillFails(t, "a-replaced-purse-forgets-a-revocation", "the revoked key pays from the next purse") {
-		return
-	}
 	s := tell(t)
 	stolen := with(s.ada, s.Secret("stolen phone"))
 	s.accepted(s.ada.Order(order.AddKey{Key: stolen.Secret.Key()}))
@@ -61,13 +54,17 @@ func TestAPurseThatIsCurrentAgainTakesOverARevocation(t *testing.T) {
 }
 
 func TestACancelForAReplacedPursePassesItsBudget(t *testing.T) {
-	s := tellOf(t, ledgertest.New(3))
-	dan := s.Ledgers[2].Member("dan", 0)
-	cancel := order.Cancel{Destination: dan.Region.ID, Index: s.accepted(s.newPurse().Pay(dan, 20))}
-	newest := s.outgrowDeed()
-	s.skerry.Sail(s.holm)
-	asked := &order.Order{Account: s.ada.In(s.holm).Account, Body: cancel}
-	if !s.holm.View.Protects(s.Now, asked, s.ada.Secret.Key()) || s.holm.View.Protects(s.Now, asked, newest.Key()) {
-		t.Error("the cancel must pass for a key that can make it, and for no other")
+	for network, newestMay := range map[*ledgertest.Network]bool{ledgertest.NewAtLevel3(3): false, ledgertest.New(3): true} {
+		s := tellOf(t, network)
+		dan := s.Ledgers[2].Member("dan", 0)
+		cancel := order.Cancel{Destination: dan.Region.ID, Index: s.accepted(s.newPurse().Pay(dan, 20))}
+		newest := s.outgrowDeed()
+		s.skerry.Sail(s.holm)
+		passes := func(key charter.Key) bool {
+			return s.holm.View.Protects(s.Now, &order.Order{Account: s.ada.In(s.holm).Account, Body: cancel}, key)
+		}
+		if !passes(s.ada.Secret.Key()) || passes(newest.Key()) != newestMay || passes(s.ben.Secret.Key()) {
+			t.Errorf("at level %d the cancel must pass for a key that can make it, and for no other", s.holm.Level())
+		}
 	}
 }

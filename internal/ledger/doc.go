@@ -413,8 +413,8 @@
 // the account has a new key.
 //
 // The purses of one address share the ids of the orders that move money or cancel
-// an export. Each purse decides any other order anew. The current one may cancel what a
-// retired one sent, by a key that both have had.
+// an export. Each purse decides any other order anew. The current one's keys may read a
+// retired one, and cancel what it sent, unless they were revoked there. Below level 4 both must have had the key.
 //
 // A retired purse that home names again takes over a freeze or closure too. A freeze of
 // a retired purse also freezes the current one, and a thaw of the current one also thaws the retired
@@ -432,11 +432,35 @@
 // Each load carries the home account's spending keys, and names the revoked ones. Each later key
 // change, freeze or thaw is sent as a visitor change, which holds the whole state. A change at
 // control index i has rank i+1. A load has rank `keys_as_of`, and says "not frozen". The purse
-// adopts any state that ranks at least as high as its own. It is not told that a key is confined.
+// adopts any state that ranks at least as high as its own. From the switch to level 4 the state
+// says which keys are confined, and those only pay there, and only under a limit.
 //
 // A key that was revoked, at home or at the purse, stays revoked, unless a thief (see "Stolen
 // keys") revoked it. A key that is merely missing from home's first record after a loss of history
 // works again when home lists it again. A key that any record has named as revoked does not.
+//
+// # A purse reports home
+//
+// From the switch to level 4, a purse that accepts a `revoke_key` sends home a report with that
+// order. The key is then barred at every purse that the address has or gets in that region, unless
+// home declines. A cure of home voids a decline, and lifts the bar if home's new keys know
+// nothing of the signer. In each new generation, the report is repeated
+// if home's visitor change still lists the key. The purse that took the order never takes the key back.
+//
+// Home ignores a report of a key that it has revoked, and one that is not validly signed for the
+// reporting region. It obeys one whose signer
+//
+//   - may manage the account: it spends, and is not confined; or
+//   - could manage it until a revocation at level 4, at which the reported key was already the
+//     account's. The account must have a purse in the reporting region. A recovery's key is newer
+//     than all that it revokes, so no report undoes a recovery.
+//
+// To obey is to revoke the key, and to tell every purse. But if that would leave no spending key, or only
+// confined ones, home freezes the account until two registrars recover it. So when two keys revoke each
+// other, one at home and one at a purse, neither spends. Home declines any other report, and restates the purse.
+//
+// A purse that a visitor change leaves with no key reports that too. If the account's keys are no
+// longer that purse's founders, home founds another on them, and so the old one's money comes home.
 //
 // # Sending a purse home
 //
@@ -478,7 +502,8 @@
 //     request's number is its index.
 //  2. The payer's region answers once. It grants the least of the amount asked, the high mark, what
 //     is left of the cap, and the payer's balance. It declines if that is nothing, if the allowance
-//     has ended, or if the account is frozen or closed.
+//     has ended, or if the account is frozen or closed. A grant must also fit the payer's daily limit,
+//     and counts against it. From level 4 that holds for the treasury's, if one officer gave the allowance.
 //  3. The request ends when the decline arrives, or when the grant has arrived and has been
 //     decided. A grant that is refunded restores the cap.
 package ledger

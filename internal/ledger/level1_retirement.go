@@ -15,13 +15,17 @@ func (l *Ledger) beginRetiring() {
 	}
 }
 
-// retireOldPurses goes through the next few purses.
+// retireOldPurses goes through the next few purses. It also restates those that have yet
+// to hear of a confined key, or may have failed to follow a link and have had no way to say so.
 func (l *Ledger) retireOldPurses() {
 	var next []purse
 	next, l.summary.Unretired = l.view.pursesFrom(l.summary.Unretired)
 	for _, abroad := range next {
-		if len(abroad.deed.Founders) == 0 {
-			l.foundAnew(l.accounts.get(abroad.account), l.peer(abroad.region))
+		switch account := l.accounts.get(abroad.account); {
+		case len(abroad.deed.Founders) == 0:
+			l.foundAnew(account, l.peer(abroad.region))
+		case l.confinedPlaces(account) != 0 || len(abroad.deed.Links) > 0:
+			l.tellOf(account, abroad)
 		}
 	}
 }

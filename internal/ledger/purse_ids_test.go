@@ -3,10 +3,10 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -83,7 +83,7 @@ func TestAnIDPaysOnceHoweverOftenThePurseIsReplaced(t *testing.T) {
 }
 
 func TestAPurseCancelsWhatTheOneBeforeItSent(t *testing.T) {
-	s := tellOf(t, ledgertest.New(3))
+	s := tellOf(t, ledgertest.NewAtLevel3(3)) // From level 4 a newer key may too.
 	dan := s.Ledgers[2].Member("dan", 0)
 	s.accepted(s.ben.Order(order.AddKey{Key: s.ada.Secret.Key()}))
 	s.accepted(s.ben.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
@@ -102,21 +102,34 @@ func TestAPurseCancelsWhatTheOneBeforeItSent(t *testing.T) {
 }
 
 func TestAReplacedPurseOutlastsAllItsOwnersOldKeys(t *testing.T) {
-	if knownbug.StillFails(t, "a-newer-key-cannot-read-a-replaced-purse", "her only key cannot read") {
-		return
-	}
-	s := tell(t)
+	s := tellOf(t, ledgertest.New(3))
+	dan := s.Ledgers[2].Member("dan", 0)
+	s.accepted(s.ben.Order(order.LoadPurse{Region: s.holm.ID, Amount: 1}))
 	old := s.newPurse()
+	cancel := order.Cancel{Destination: dan.Region.ID, Index: s.accepted(old.Pay(dan, 20))}
 	newest := s.outgrowDeed()
 	s.accepted(s.skerry.Order(s.ada.Account, order.RevokeKey{Key: s.ada.Secret.Key()}, newest))
-	s.Settle()
-	if purse, _ := s.holm.View.Account(old.Account); !s.holm.View.MayReadRetired(purse, newest.Key()) {
-		t.Error("her only key cannot read the old purse")
+	s.skerry.Sail(s.holm)
+
+	current := with(s.ada, newest).In(s.holm)
+	purse, _ := s.holm.View.Account(old.Account)
+	if former := s.holm.View.FormerPurses(s.holm.View.Current(purse), newest.Key(), 4); !slices.Equal(former, []charter.AccountID{old.Account}) {
+		t.Errorf("her only key can read the purses %v", former)
 	}
+	if s.holm.View.MayReadRetired(purse, s.ada.Secret.Key()) || s.holm.View.MayReadRetired(purse, s.ben.Secret.Key()) {
+		t.Error("a revoked key, or a stranger's, can read the old purse")
+	}
+	s.refused(s.ben.In(s.holm).Order(cancel), ledger.UnknownExport)
+	s.accepted(current.Order(cancel))
+	dan.Region.Unload(s.holm.Load(dan.Region, control))
+	s.Settle()
+	s.has(dan, 0)
+	s.has(s.ada, 100)
+	s.passesTheDeepAudit()
 }
 
 func TestARevocationIsCarriedOutAnewForTheNextPurse(t *testing.T) {
-	s := tell(t)
+	s := tellOf(t, ledgertest.NewAtLevel3(2)) // From level 4 the next purse never has the key.
 	id, stolen := order.ID{7}, with(s.ada, s.Secret("stolen phone"))
 	s.accepted(s.ada.Order(order.AddKey{Key: stolen.Secret.Key()}))
 	revoke := func(by ledgertest.Member) {

@@ -149,7 +149,7 @@ func TestAPurseKeepsFewKeysInItsRowHoweverManyItsHomeHasNamed(t *testing.T) {
 }
 
 func TestALoadNeverLandsInAPurseThatNoKeyCanOpen(t *testing.T) {
-	s := tell(t)
+	s := tellOf(t, ledgertest.NewAtLevel3(2)) // From level 4 see TestTwoKeysThatRevokeEachOtherLeaveTheAccountToTheRegistrars.
 	owner := with(s.ada, s.Secret("second device"))
 	s.accepted(s.ada.Order(order.AddKey{Key: owner.Secret.Key()}))
 	s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 1}))

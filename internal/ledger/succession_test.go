@@ -125,7 +125,7 @@ func TestTheLastOfManyRecallsAtSeaLeavesOnlyTheLastLoad(t *testing.T) {
 }
 
 func TestAKeyRevokedAtThePurseCannotFoundAnotherAlone(t *testing.T) {
-	s := tell(t)
+	s := tellOf(t, ledgertest.NewAtLevel3(2)) // From level 4 home hears of it, and freezes the account.
 	loadTwice := func() {
 		for range 2 { // The first comes back, and home founds the purse anew.
 			s.accepted(s.ada.Order(order.LoadPurse{Region: 2, Amount: 10}))

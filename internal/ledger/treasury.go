@@ -51,8 +51,31 @@ func (l *Ledger) hasTwoOfficers(signed *order.Signed) bool {
 }
 
 func (l *Ledger) spendAlone(signed *order.Signed) {
-	if cost := l.costAlone(signed); cost != 0 {
+	if cost := l.costAlone(signed); cost != 0 && !l.countsWhenDrawn(signed) {
 		l.addOutgoing(charter.Treasury, cost)
+	}
+}
+
+// countsWhenDrawn reports whether an order gives an allowance whose top-ups count against the treasury's limit.
+// It does even while the charter has none, since the allowance may outlast that.
+func (l *Ledger) countsWhenDrawn(signed *order.Signed) bool {
+	allows := signed.Account == charter.Treasury && signed.Body.Kind() == order.KindStanding
+	return allows && !l.hasTwoOfficers(signed) && l.Level() >= charter.GateTopUpsCount
+}
+
+// leftToDraw returns how much more its payer's daily limit lets an allowance grant.
+func (l *Ledger) leftToDraw(standing *Standing) charter.Amount {
+	if standing.Alone && l.charter.TreasuryLimit != 0 {
+		return l.view.leftOf(l.charter.TreasuryLimit, charter.Treasury, l.countedAt(l.now))
+	}
+	return l.view.leftToday(l.accounts.get(standing.Account), l.countedAt(l.now))
+}
+
+func (l *Ledger) spendDrawn(standing *Standing, amount charter.Amount) {
+	if standing.Alone {
+		l.addOutgoing(charter.Treasury, amount)
+	} else {
+		l.spend(standing.Account, amount)
 	}
 }
 

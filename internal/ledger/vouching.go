@@ -78,7 +78,7 @@ func (l *Ledger) inDoubt(account *Account) bool {
 }
 
 // mayRevokeInDoubt lets a purse's holder make again a revocation that this region has
-// forgotten, before home's word thaws the purse. Home never knew of one that was made here.
+// forgotten, before home's word thaws the purse. Home may never have heard of it.
 func (l *Ledger) mayRevokeInDoubt(o *order.Order) bool {
 	visitor := l.accounts.get(o.Account)
 	return o.Body.Kind() == order.KindRevokeKey && !l.peer(visitor.Home.Region).doubts(visitor)

@@ -11,7 +11,9 @@ const (
 	workPerRecord = 4
 	// workPerLink is for two signatures, each checked when a load is judged and again when it is credited.
 	workPerLink = 48
-	workPerBite = certificate.MaxJudged
+	// workPerReport is for its signatures, and for a visitor change to each of the 39 other regions.
+	workPerReport = workPerLink + 39*workPerRecord
+	workPerBite   = certificate.MaxJudged
 	// bytesPerWork prices reading the archive: to hash a full slice of plain exports
 	// again comes to about one bite.
 	bytesPerWork = 64
@@ -54,6 +56,9 @@ func Work(s *certificate.Slice, run certificate.Interval) (work uint64) {
 		outcome, _ := record.(certificate.Outcome)
 		for _, decided := range outcome.Runs {
 			work += decided.Count
+		}
+		if _, reports := record.(certificate.RevocationReport); reports {
+			work += workPerReport
 		}
 		change, _ := record.(certificate.VisitorChange)
 		work += workPerRecord + workOf(change.Deed)

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 186 | 2 | 6 |
+| Money or keys lost, doubled or taken | 187 | 1 | 6 |
 | Wrong answers | 334 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 164 | 6 | 0 |
-| Security | 99 | 5 | 2 |
+| Crashes, hangs, and what stays stuck | 165 | 5 | 0 |
+| Security | 103 | 2 | 2 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -18,7 +18,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 
 **Limits**
@@ -46,6 +45,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
+- [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
 - [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
@@ -572,7 +572,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
-- [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
@@ -581,6 +580,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
+- [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
@@ -750,10 +750,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
-- [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
-- [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
 
 **Limits**
 
@@ -773,6 +770,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
+- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
+- [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
+- [A treasurer passed his daily limit by a standing allowance](a-treasurer-passed-his-limit-by-an-allowance.md)
 - [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
@@ -857,6 +857,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The gateway's thief could take over every linked account](the-gateways-thief-could-take-over-every-account.md)
 - [The leader's stolen key keeps its region's true cargo off a relay](the-leaders-stolen-key-keeps-cargo-off-a-relay.md)
 - [The limits on what strangers hold added up to more than a node has](the-limits-on-strangers-did-not-add-up.md)
+- [The TypeScript client takes a node's charter](the-typescript-client-takes-a-nodes-charter.md)
 - [TLS gathered a quarter of a megabyte for a stranger after the handshake](tls-gathered-a-long-message-after-the-handshake.md)
 - [Trustees lifted a fence without the cap that they themselves had signed](trustees-lifted-a-fence-without-the-cap-they-had-signed.md)
 - [Two rotations in one split lengthened the oldest keys' time](two-rotations-lengthened-the-oldest-keys-time.md)

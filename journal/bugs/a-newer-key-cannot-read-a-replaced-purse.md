@@ -1,7 +1,7 @@
 # A newer key cannot read a replaced purse
 
 - Kind: lost data
-- State: open
+- State: fixed
 - Test: `ledger.TestAReplacedPurseOutlastsAllItsOwnersOldKeys`
 
 ## How it showed
@@ -18,6 +18,10 @@ Home's word alone founds a successor, so its keys may be those of a thief of hom
 Nothing was built. To let in every key of the successor would show her past to that thief.
 A key that an old one has linked could be let in, but a purse that is founded anew has no links. Its deed would have to carry the signature of an old key, which is a new record between regions.
 
-## Known issue
+## How it was fixed
 
-It is in [the limits](../../docs/limits.md#known-issues).
+From level 4, any key of the current purse reads the retired ones and cancels what they sent, unless it was revoked there. See [A purse reports home](../purse-reports.md).
+
+## What it cost
+
+Until the cure, a thief of three of her home's checkpoint keys can do the same, by founding a successor.

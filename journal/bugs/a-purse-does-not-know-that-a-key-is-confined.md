@@ -1,7 +1,7 @@
 # A purse does not know that a key is confined
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `audit.TestAConfinedKeyIsConfinedAtAPurseToo`
 
 ## How it showed
@@ -17,6 +17,10 @@ Loads and visitor changes list keys, and say nothing of their rights.
 
 [Leaving the key out of the list](../gateway-keys.md#purses), which broke restores in two ways. Marking it in both records would cure it, and was not built.
 
-## Known issue
+## How it was fixed
 
-The USSD gateway's thief can spend a member's travel purse as any of her devices can, and revoke her other keys there. Revoke the phone's key at home, and call the purse home.
+From the switch to level 4, loads and visitor changes mark the confined keys, and the switch restates each purse that has one. `add_key` can give a key that is confined from the start. See [A purse reports home](../purse-reports.md).
+
+## What it cost
+
+One byte in each such record. A key that was added with every right, and confined later, has them all at a purse until that hears so.

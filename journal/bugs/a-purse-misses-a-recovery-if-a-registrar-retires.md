@@ -1,7 +1,7 @@
 # A purse misses a recovery if a registrar retires
 
 - Kind: crash or hang
-- State: open
+- State: fixed
 - Test: `ledger.TestAPurseFollowsARecoveryThoughARegistrarHasSinceRetired`
 
 ## How it showed
@@ -21,6 +21,10 @@ Nothing was built. Three ways were weighed:
 - Home could replace the purses of recovered accounts whenever a registrar leaves. It does not know which have heard, so it would empty purses that travellers are using.
 - The amendment could commit to the recoveries that the leaving registrar had signed. That is sound, but needs a new field, a proof in each deed, and home's books when the trustees sign.
 
-## Known issue
+## How it was fixed
 
-It is in [the limits](../../docs/limits.md#known-issues).
+From the switch to level 4, a purse that a word leaves with no key tells its home, which founds another on her present keys. See [A purse reports home](../purse-reports.md).
+
+## What it cost
+
+The old purse's money comes home, and she must load the new one.

@@ -1,7 +1,7 @@
 # A replaced purse forgets a revocation
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `ledger.TestARevocationAtAPurseOutlastsThePurseAndItsSigner`
 
 ## How it showed
@@ -21,6 +21,10 @@ A key that she has revoked at home may be the stolen one, whose thief revoked he
 On paper, to take over nothing that would bar every founder meets both tests. But home's list of revoked keys rests on its checkpoint keys, so their thief could name his own key there, and bar one of hers for good.
 Left to try: tell home of each revocation at a purse, so that one place orders them.
 
-## Known issue
+## How it was fixed
 
-It is in [the limits](../../docs/limits.md#known-issues).
+[A purse reports home](../purse-reports.md), from the switch to level 4. Meanwhile the key is barred from all her purses in that region.
+
+## What it cost
+
+A phone's thief can force one visit to the registrars. A revocation from before the switch is not reported, so make it at home too.

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `api.TestARetiredPurseIsReadByTheKeysThatItSharesWithItsSuccessor`
+- Test: `api.TestARetiredPurseIsReadByItsSuccessorsKeys`
 
 ## How it showed
 

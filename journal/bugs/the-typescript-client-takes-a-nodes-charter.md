@@ -1,7 +1,7 @@
 # The TypeScript client takes a node's charter
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `typescript.TestTheClientTakesOnlyACharterThatTheTrusteesSigned`
 
 ## How it showed
@@ -18,6 +18,10 @@ The payee's address no longer comes from a node. To verify the rest, `open` need
 
 A default deadline for its orders was also judged on paper. Signing again under a saved id would then give other bytes, where a shop relies on getting the same order. The Go client's `Send` sets none either.
 
-## Known issue
+## How it was fixed
 
-A stolen node that is still in `nodes` can misstate the regions, the currency and the wallet's host. Take it out, and give `wallet`.
+`open` needs the cooperative's charter file. It verifies that, and then each later amendment that a node gives, against the trustees of its time.
+
+## What it cost
+
+A shop's program must give `charter`. The client checks an amendment's network, number and signatures, and not the hash that it amends, so it cannot tell two branches of a fork apart. A node can still withhold an amendment.

@@ -109,6 +109,7 @@ func (w *world) takeBackFortunes(r *region) {
 
 // cure recovers the member's account, or has the trustees dismiss the officers.
 func (a *insider) cure() {
+	a.judgeTopUps(0)
 	officers := a.Regions[insiders]
 	entry := *a.Charter.Region(insiders)
 	switch a.role {

@@ -55,6 +55,7 @@ func (a *insider) holds(key charter.Key) bool {
 }
 
 func (a *insider) attack() {
+	a.judgeTopUps(0)
 	victim := a.region(pick(a.dice, insiders, insiders, 2))
 	a.study(victim)
 	for range ordersAtOnce {

@@ -16,6 +16,7 @@ var records = []any{
 	certificate.CancelRequest{}, certificate.Outcome{}, certificate.Standing{}, certificate.TopUpRequest{},
 	certificate.TopUpDecline{}, certificate.VisitorChange{}, certificate.SendHome{}, certificate.AllRestated{}, certificate.Switched{},
 	certificate.KeyHistory{}, certificate.NothingLeft{}, certificate.Recall{},
+	certificate.RevocationReport{}, certificate.RevocationDecline{}, certificate.KeylessReport{},
 }
 
 // bodies has one of each kind of order, but for the one that only a treasurer can give, a run's, a gateway's, and deskBodies.

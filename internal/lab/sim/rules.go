@@ -98,11 +98,23 @@ func (r *rules) followLine(view *store.View, line ledger.Posting) {
 		r.fail("in r%d, a frozen account pays or a closed one is paid: %+v", r.id, line)
 	case line.Kind == ledger.Thawed && line.Memo == ledger.ThawedWithMemo && r.frozen[line.Account]:
 		r.followSharedThaw(view, line)
+	case line.Kind == ledger.KeyRevoked && line.Counterparty.Region != r.id && r.purseHomes[line.Account].Region == 0:
+		r.followReport(line)
 	case line.Kind == ledger.Exported:
 		r.followExport(view, id)
 	case line.Kind == ledger.Returned && r.undo[id] != nil:
 		r.undo[id]()
 	}
+}
+
+// followReport holds home to a revocation that one of the account's purses has told it of.
+func (r *rules) followReport(line ledger.Posting) {
+	var key charter.Key
+	if err := key.UnmarshalText([]byte(line.Memo)); err != nil {
+		r.fail("in r%d, a purse's report revokes no key: %+v", r.id, line)
+	}
+	r.revoked[heldKey{line.Account, key}] = true
+	r.note("purse's report obeyed", line)
 }
 
 // followSharedThaw demands that a registrar has just thawed the same visitor's current purse, at level 3.

@@ -62,6 +62,9 @@ func (w *Describer) Order(o order.Order) string {
 		if body.ReadOnly {
 			return fmt.Sprintf("%s adds the key %s, to read only.", local(o.Account), body.Key)
 		}
+		if body.Confined {
+			return fmt.Sprintf("%s adds the key %s, only to pay under its daily limit.", local(o.Account), body.Key)
+		}
 		return fmt.Sprintf("%s adds the key %s.", local(o.Account), body.Key)
 	case order.RevokeKey:
 		return fmt.Sprintf("%s revokes the key %s.", local(o.Account), body.Key)
