@@ -86,3 +86,23 @@ By level 4 a payroll was a [named run](payroll-runs.md), each of whose rows stat
 | An overdrawn member was a fault, and stopped the file | She is listed, and opened with nothing. The ledger's debts are the trustees' to book, so her letter alone gives the sum |
 | Two registrars for each member | [A letter and one](claims.md) |
 | Five commands for each plain phone | `ussd link --file`. A starting code follows from the phone's key, so a second run gives the same and replaces no PIN |
+
+Single runs, with the five nodes and the command or the browser on four cores of a busy AMD EPYC. The command line ran against `islandline demo --regions 1`, on files of 3 and 22 MB.
+The console's are from `go test ./internal/web -v -run MembersAreBroughtIn -members N`, and include the previews around each step.
+
+| Step | Command, 45,000 | Command, 300,000 | Console, 45,000 | Console, 300,000 |
+|---|---|---|---|---|
+| Preview | 0.7 s | 4.4 s | 1.1 s | 4.1 s |
+| Open | 5.2 s | 36 s | 9.6 s | 61 s |
+| Fund | 1.4 s | 6.3 s | 5.4 s | 32 s |
+| Approve | 3.1 s | 21 s | 5.7 s | 44 s |
+| Letters | 5.3 s | 30 s | 1.1 s, and 1 s for each 500 | 8.7 s, and 1 s for each 500 |
+| Replace one letter | 1.6 s | 7 to 9 s | | |
+| List | 2.1 s | 14 s | | |
+| Accept a claim | 0.1 s | 0.1 s | 1.7 s | 2.0 s |
+| The largest peak of a node | 207 MB | 984 MB | 210 MB | 911 MB |
+
+`ussd link --file` took 3 s for 4,500 phones that were not ready to be linked, and 18 s for 30,000. Linking ready ones in bulk was not timed.
+Two desks then opened, funded and approved differently sorted files of 45,000 at once, and the leader was killed twice. The treasury paid the total once.
+
+Timing found two faults. At 300,000 the letters' plan was more than a node holds unsent for one host, and was cut off, so it now goes in pieces. And [each phone made the gateway slower](bugs/each-phone-made-the-gateway-slower.md).

@@ -141,7 +141,7 @@ export function roll(app, _, signal) {
   }
   const file = field("Spreadsheet, saved as CSV", { type: "file", name: "file", required: true }, "All the island's members, under a header: number, name, balance, and optionally phone and postal address.");
   const steps = "A registrar opens the accounts, a treasurer proposes the balances, and a second officer approves them. Each chooses the file here, and can choose it again to go on.";
-  return [h("div.stack.unprinted", heading("Bring in members"), h("section.card.stack", h("p", steps), form(choose, file, h("button.quiet", "Preview the file"))), progress, review), printed];
+  return [h("div.stack.unprinted", heading("Bring in members"), h("section.card.stack", h("p", steps), form(choose, file, h("button.quiet", "Preview the file"))), review, progress), printed];
 }
 
 const numberField = () => field("Member number (optional)", { name: "number", class: "code" }, "Give one to replace a lost letter, which then stops working.");
