@@ -1,7 +1,8 @@
 package ledger
 
 import (
-	"kestrelsound.coop/islandline/charter"
+	"slices"
+
 	"kestrelsound.coop/islandline/internal/sys/prefetch"
 	"kestrelsound.coop/islandline/order"
 )
@@ -14,21 +15,18 @@ func (l *Ledger) Expect(orders []*order.Signed) {
 	if len(orders) < 2 {
 		return
 	}
-	slots := l.expected[:0]
-	expect := func(account charter.AccountID) {
-		if slot, found := l.accounts.names.slots.Of(account); found {
-			slots = append(slots, uint32(slot))
-		}
-	}
+	numbers := l.expectedNumbers[:0]
 	for _, signed := range orders {
-		expect(signed.Account)
+		numbers = append(numbers, uint64(signed.Account))
 		if pay, ok := signed.Body.(order.Pay); ok {
-			expect(pay.To.Account)
+			numbers = append(numbers, uint64(pay.To.Account))
 		}
 	}
+	slots := l.accounts.names.slots.appendAll(l.expected[:0], numbers)
+	slots = slices.DeleteFunc(slots, func(slot uint32) bool { return slot == noSlot })
 	prefetch.Elements(l.accounts.entries, slots)
 	prefetch.Elements(l.accounts.names.ends, slots)
 	prefetch.Elements(l.balances, slots)
 	l.books.ExpectPostings(slots)
-	l.expected = slots
+	l.expected, l.expectedNumbers = slots, numbers
 }
