@@ -24,7 +24,7 @@ type feeder struct {
 	server *Server
 	spawn  func(func())
 
-	mu           sync.Mutex // is taken during commits, so nothing is called under it
+	mu           sync.Mutex // is taken during commits, so nothing under it may wait
 	due, resting []*feed
 	running      bool
 	alarm        *time.Timer
@@ -57,7 +57,7 @@ func (fr *feeder) place(f *feed, now time.Duration) {
 	fr.due = append(fr.due, f)
 	if !fr.running {
 		fr.running = true
-		go fr.run()
+		fr.spawn(fr.run)
 	}
 }
 
