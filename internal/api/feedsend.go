@@ -72,6 +72,9 @@ func (f *feed) send() {
 		f.next = newPiece()
 	}
 	if f.next != nil {
+		if f.next.lines > 0 {
+			f.toldAt.Store(f.server.heartbeats.steps.Load())
+		}
 		flow = f.client.Send(f.next.finish())
 		f.noteSent()
 	}

@@ -27,6 +27,7 @@ type heartbeats struct {
 	currentWithin func(time.Duration) bool
 	// confirmed is when a feed last opened, which may be before that check has first passed.
 	confirmed atomic.Pointer[time.Time]
+	steps     atomic.Int64
 
 	// These are only for step. The standbys are hurried for so much longer.
 	due     []*feed
@@ -84,7 +85,11 @@ func (h *heartbeats) run(ctx context.Context, absent func() door.Nodes) {
 // step wakes even quiet feeds if they are ending. It sends bare heartbeats itself, so that
 // they wait for no turn at a core and no second.
 func (h *heartbeats) step(ending bool) {
+	now := h.steps.Add(1)
 	h.mu.Lock()
+	if !ending && h.hurried == 0 {
+		h.standbys.putOffTold(now)
+	}
 	h.due = h.programs.step(h.due[:0], ending)
 	h.due = h.screens.step(h.due, ending)
 	for range h.standbySteps() {
@@ -115,6 +120,20 @@ func (h *heartbeats) standbySteps() int {
 	}
 	h.hurried = max(0, h.hurried-beatStep)
 	return int(client.StandbyHeartbeat / period)
+}
+
+// putOffTold moves those of the next slot that have sent lines within a beat, to a whole beat after that.
+// A busy till's standbys then need hardly any heartbeats, and are silent for no longer.
+func (w *wheel) putOffTold(now int64) {
+	next := w.last + 1
+	for f := range w.slots[next%len(w.slots)] {
+		toldAt := f.toldAt.Swap(0)
+		if wait := len(w.slots) - int(max(now-toldAt, 1)); toldAt != 0 && wait > 0 {
+			delete(f.slot, f)
+			f.slot = w.slots[(next+wait)%len(w.slots)]
+			f.slot[f] = struct{}{}
+		}
+	}
 }
 
 func (w *wheel) step(due []*feed, ending bool) []*feed {

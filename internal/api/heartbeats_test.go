@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,6 +52,40 @@ func TestStandbysBeatAsScreensDoForAWhileAfterANodeHasGone(t *testing.T) {
 		}
 		if steps != c.beats*len(h.standbys.slots) {
 			t.Errorf("%+v: the wheel made %d steps of %d to a beat", c, steps, len(h.standbys.slots))
+		}
+	}
+}
+
+func TestAStandbyBeatsTenSecondsAfterItsLastLineUnlessANodeHasGone(t *testing.T) {
+	const second = int64(time.Second / beatStep)
+	for _, c := range []struct {
+		told, beats []int64
+		loss        int64
+	}{
+		{beats: []int64{10, 20, 30}},
+		{told: []int64{3}, beats: []int64{13, 23}},
+		{told: []int64{3, 12, 21}, beats: nil},
+		{told: []int64{9, 20}, beats: []int64{19, 30}},
+		{told: []int64{28}, loss: 29, beats: []int64{10, 20, 30}},
+	} {
+		h := newHeartbeats(nil)
+		f := &feed{standby: true, watch: new(store.Watch)}
+		f.claimed.Store(true) // So a beat is only owed.
+		h.join(f)
+		var beats []int64
+		for step := int64(1); step <= 30*second; step++ {
+			if step == c.loss*second {
+				h.noteAbsent(0b10)
+			}
+			if h.step(false); f.owesBeat.Swap(false) {
+				beats = append(beats, (step+second-1)/second)
+			}
+			if step%second == 0 && slices.Contains(c.told, step/second) {
+				f.toldAt.Store(step)
+			}
+		}
+		if !slices.Equal(beats, c.beats) {
+			t.Errorf("%+v: it beat in the seconds %v", c, beats)
 		}
 	}
 }
