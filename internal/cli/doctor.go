@@ -96,7 +96,8 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 		return a.Error == "" && a.Region == h.Config.Region && a.Node == h.Config.Node
 	})
 	e.add(clockFinding(answers))
-	e.add(doctor.OwnPorts(h.Listen(), answering)...)
+	idleSpare := err == nil && s.Charter.RegionNamed(h.Config.Region).Spare(h.Config.Node) != nil
+	e.add(doctor.OwnPorts(h.Listen(), answering, idleSpare)...)
 	e.add(doctor.Links(courier.CheckBBR()))
 	var region *charter.Region
 	if err == nil {

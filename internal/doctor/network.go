@@ -18,8 +18,8 @@ import (
 // patience is long for a region's own network, where a round trip should take 20 ms.
 const patience = 3 * time.Second
 
-// OwnPorts checks that a node can listen, or if it is answering, that it does.
-func OwnPorts(listen home.Addresses, answering bool) (found []Finding) {
+// OwnPorts checks that a node can listen, or if it is answering, that it does. An idle spare listens on none.
+func OwnPorts(listen home.Addresses, answering, idleSpare bool) (found []Finding) {
 	for _, address := range []string{listen.API, listen.Peer, listen.Link} {
 		listener, err := net.Listen("tcp", address)
 		switch inUse := errors.Is(err, syscall.EADDRINUSE); {
@@ -36,6 +36,8 @@ func OwnPorts(listen home.Addresses, answering bool) (found []Finding) {
 		return found
 	case answering:
 		return []Finding{ports.is(OK, "this node answers at %s", listen.API)}
+	case idleSpare:
+		return []Finding{ports.is(OK, "its three ports are free, as a spare's are until it is swapped in")}
 	}
 	return []Finding{ports.is(Warning, "its three ports are free, so this node is not running").then("Once it has joined, run `systemctl start islandline`.")}
 }
