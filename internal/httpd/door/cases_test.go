@@ -205,3 +205,11 @@ func TestPagesThatSayNothingOfTheirHedgesBearTheLossOfTwoNodes(t *testing.T) {
 	r.silence(5*second, 15*second, r.nodes[1], r.nodes[3])
 	r.wantAllInTime(t)
 }
+
+func TestPagesThatSayNothingOfTheirHedgesBearARestartWithLittleSlack(t *testing.T) {
+	t.Parallel()
+	r := newRegion()
+	r.members(6000, 0, 20*second, func(p *phone) { p.isOld = true })
+	r.silence(5*second, never, r.nodes[0])
+	r.wantAllInTime(t)
+}

@@ -69,7 +69,7 @@ const overtaken Nodes = 1 << 28
 const (
 	// Front is whichever node the region's own hostname led to.
 	Front Nodes = 1 << 30
-	// Unknown is all that a hedge has tried if it does not say. A phone sends three such, so they wait among the late dials.
+	// Unknown is all that a hedge has tried if it does not say. A phone sends three such, so those that wait give way.
 	Unknown Nodes = 1 << 31
 )
 
@@ -119,7 +119,7 @@ func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
-	case needed && age <= freshFor && dial.tried&Unknown == 0:
+	case needed && age <= freshFor:
 		return &d.fresh
 	case needed && age <= lateFor:
 		return &d.late
@@ -179,11 +179,12 @@ func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	return conn, false
 }
 
-// passOver moves a fresh dial to a later line if it is to give way. A hedge never is, since its phone has nowhere else to go.
+// passOver moves a fresh dial to a later line if it is to give way. A labelled hedge never is, since its phone has no other that is needed.
 func (d *Door[C]) passOver(dial *Dial[C]) bool {
 	to := &d.late
-	switch {
-	case d.now-dial.came <= promptly:
+	switch waited := d.now - dial.came; {
+	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 50 ms after it.
+	case waited <= promptly:
 		return false
 	case dial.tried == 0 && d.absent != 0:
 		dial.tried, to = overtaken, &d.held

@@ -59,13 +59,13 @@ func (b *bench) addOneOfEach() {
 	b.add("spare", 0b011, 0)
 	b.add("front", Front|0b001, 0)
 	b.add("needed", 0b001, 0)
-	b.add("unknown", Unknown, 0)
+	b.add("unknown", Unknown, promptly)
 	b.add("first", 0, 0)
 }
 
 func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
 	b := newBench()
-	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 3 {
+	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 4 {
 		t.Errorf("%d wait, %d are needed and %d fresh", b.Len(), b.Needed(), b.Fresh())
 	}
 	wantOrder(t, b.next, "front needed first late unknown spare held")
@@ -74,7 +74,7 @@ func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
 func TestNeededDialsAreTheLastToBeEvicted(t *testing.T) {
 	b := newBench()
 	b.addOneOfEach()
-	wantOrder(t, b.Evict, "held spare late unknown front needed first")
+	wantOrder(t, b.Evict, "held spare late front needed unknown first")
 }
 
 func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
@@ -88,7 +88,7 @@ func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
 		t.Errorf("%d are needed while all serve", b.Needed())
 	}
 	b.SetAbsent(0b001)
-	wantOrder(t, b.next, "front one held unknown both")
+	wantOrder(t, b.next, "front unknown one held both")
 }
 
 func TestAHostWithManyDialsTakesTurnsAndIsEvictedFirst(t *testing.T) {

@@ -30,7 +30,7 @@ window.playFailovers = async (cases) => {
   }
 
   async function play({ name, bare, wait = 0, level = 4, requests }) {
-    localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(wait), labels: !bare });
+    localStorage["doors/skerry"] = JSON.stringify({ waits: Array(5).fill(wait), labels: !bare, lastTrial: level >= 4 ? now : undefined });
     const nodes = [1, 2, 3, 4, 5].map((id) => ({ id }));
     const region = new Region("network", { begun: () => 0, isNews: () => false });
     region.describe({ id: 1, name: "skerry", nodes }, ["https://skerry", ...nodes.map(({ id }) => `https://node${id}.skerry`)]);

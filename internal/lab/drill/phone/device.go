@@ -68,7 +68,8 @@ type Device struct {
 
 // NewDevice returns a member's device, whose DNS gives first for the front door the node with a place, from 0.
 func (s *Site) NewDevice(account charter.Address, secret *charter.Secret, first int, witness Witness) *Device {
-	kept := memory{slices.Clone(s.memory.waits), s.memory.labels}
+	kept := s.memory
+	kept.waits = slices.Clone(kept.waits)
 	rand.Shuffle(len(kept.waits), func(i, j int) { kept.waits[i], kept.waits[j] = kept.waits[j], kept.waits[i] })
 	d := &Device{
 		browser: browser{site: s, from: newSource(), frontNode: first},

@@ -66,7 +66,7 @@ func (c failoverCase) play(t *testing.T) {
 	network := &charter.Charter{Regions: []charter.Region{{ID: 1, Name: "skerry", Hostname: "skerry", Nodes: nodes}}}
 	site := NewSite(network, 1, make([]string, len(nodes)))
 	site.random = func() float64 { return 0.5 }
-	site.memory = memory{slices.Repeat([]time.Duration{milliseconds(c.Wait)}, waitsKept), !c.Bare}
+	site.memory = memory{slices.Repeat([]time.Duration{milliseconds(c.Wait)}, waitsKept), !c.Bare, c.Level == 0}
 	device := site.NewDevice(member, charter.NewSecret(), 0, new(stage))
 	for _, r := range c.Requests {
 		time.Sleep(milliseconds(r.After))

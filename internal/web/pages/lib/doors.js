@@ -65,7 +65,12 @@ export class Doors {
     this.#isTrialDue = !labels && lastTrial !== undefined && Math.abs(Date.now() - lastTrial) > trialsApart;
   }
 
-  /** Whether the latest request does. */
+  /** Whether the region's programs are known to read labels. Older ones reset even dials that are needed, when they are only busy. */
+  get regionReadsLabels() {
+    return Boolean(this.#memory.labels) || this.#memory.lastTrial !== undefined;
+  }
+
+  /** Whether the latest request has them. */
   get usesLabels() {
     return this.#usesLabels;
   }

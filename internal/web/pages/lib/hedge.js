@@ -97,7 +97,8 @@ export class Hedge {
     const [oldest] = this.#inFlight.values();
     const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
     const isTurnedAway = backoff.isStandingBack || (this.#failedAtOnce.size >= nodesAsked - 1 && this.#inFlight.size > 1);
-    return !signal?.aborted && ((hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels));
+    if (signal?.aborted || !this.#doors.regionReadsLabels) return false;
+    return (hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels);
   }
 
   #awaitStep() {
