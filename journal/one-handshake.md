@@ -9,3 +9,7 @@ A first dial that has waited 50 ms gives way to its hedge.
 ## A crush
 
 A wallet stands back after two resets.
+
+## Each kind of failure
+
+The question for one machine of 32 cores: at full size, does the worst window stay under 300 ms whichever way a leader fails in the flood, and if not, in which seconds?
