@@ -214,3 +214,23 @@ func TestBulkNeverLeavesAMajorityBehind(t *testing.T) {
 		return last.ok()
 	})
 }
+
+func TestThePaceComesThroughACollectionUnchanged(t *testing.T) {
+	t.Parallel()
+	for name, collector := range map[string]int{"the leader's": 0, "a follower's": 1} {
+		r := newRegion(t, 19, quick)
+		leader, a, b, _, _ := r.settle()
+		for _, n := range r.nodes[1:] {
+			n.withProcessor(1.5, 0)
+		}
+		a.bulkPerSecond(0)
+		before, processor := leader.core.leading.pacer.GapMs(), &[]*member{leader, b}[collector].core.config.Processor
+		processor.Collecting = func() bool { return true }
+		r.run(1000)
+		processor.Collecting = nil
+		r.run(150)
+		if after := leader.core.leading.pacer.GapMs(); after > before || after < 0.9*before {
+			t.Errorf("%s: entries were %.1f ms apart, and are %.1f", name, before, after)
+		}
+	}
+}

@@ -11,6 +11,8 @@ type Stats struct {
 	Orders, Refused                      uint64
 	Credited, RefusedImports, Duplicates uint64
 	SignaturesChecked                    uint64 // of cargo
+	// LargeDeliveries counts the proposals of slices that held largeDelivery records or more.
+	LargeDeliveries uint64
 	// Meaningless is the last proposal that could not be read, or nil.
 	Meaningless *Meaningless
 }
@@ -22,12 +24,13 @@ func (r *Replica) Stats() Stats {
 		Orders: c.orders.Load(), Refused: c.refused.Load(),
 		Credited: c.credited.Load(), RefusedImports: c.refusedImports.Load(), Duplicates: c.duplicates.Load(),
 		SignaturesChecked: r.verifier.SignaturesChecked(),
+		LargeDeliveries:   c.largeDeliveries.Load(),
 		Meaningless:       c.meaningless.Load(),
 	}
 }
 
 type counters struct {
-	orders, refused, credited, refusedImports, duplicates atomic.Uint64
+	orders, refused, credited, refusedImports, duplicates, largeDeliveries atomic.Uint64
 
 	meaningless atomic.Pointer[Meaningless]
 }
@@ -51,13 +54,25 @@ func (c *counters) note(results []any) {
 		case Meaningless:
 			c.meaningless.Store(&result)
 		case []Imported:
-			for _, imported := range result {
-				c.credited.Add(uint64(imported.Counts.Credited))
-				c.refusedImports.Add(uint64(imported.Counts.Refused))
-				c.duplicates.Add(uint64(imported.Counts.Duplicates))
-			}
+			c.noteDelivery(result)
 		}
 	}
 	c.orders.Add(orders)
 	c.refused.Add(refused)
+}
+
+// largeDelivery is half of an entry of cancels, and more than a live link gathers between two rounds.
+const largeDelivery = 256
+
+func (c *counters) noteDelivery(slices []Imported) {
+	var all ledger.Counts
+	for _, imported := range slices {
+		all.Add(imported.Counts)
+	}
+	c.credited.Add(uint64(all.Credited))
+	c.refusedImports.Add(uint64(all.Refused))
+	c.duplicates.Add(uint64(all.Duplicates))
+	if all.Credited+all.Refused+all.Control+all.Duplicates >= largeDelivery {
+		c.largeDeliveries.Add(1)
+	}
 }

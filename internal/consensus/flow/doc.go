@@ -23,8 +23,8 @@
 //
 // A node is [Pressed] while its members queue for a core or a handshake, its cores are 90% full, or it
 // collects garbage. While another node is away, half full is enough. As long as any node is pressed, only
-// a trickle of bulk enters the log. Otherwise bulk keeps a pace that each pressed tick lowers and each calm
-// one raises, so the rule needs to know nothing of what an entry costs.
+// a trickle of bulk enters the log. Otherwise bulk keeps a pace that each calm tick raises, and each pressed one
+// lowers unless a node is collecting. So the rule needs to know nothing of what an entry costs.
 //
 // # Changing leaders
 //

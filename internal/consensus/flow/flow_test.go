@@ -108,10 +108,14 @@ func TestOnlyAQueueThatOutlastsATickPressesANode(t *testing.T) {
 
 func TestADemandTravelsAsTheRateThatLevel3Names(t *testing.T) {
 	for demand, encoded := range map[Demand][]byte{Idle: {7, 0, 0, 0, 0}, Calm: {7, 1, 100, 0, 0}, Pressed: {7, 1, 0, 0, 0}} {
-		load := Load{7, demand}
+		load := Load{busyPercent: 7, Demand: demand}
 		if got := load.Append(nil); !bytes.Equal(got, encoded) || ReadLoad(wire.NewReader(got)) != load {
 			t.Errorf("%+v is written as %v", load, got)
 		}
+	}
+	collecting := Load{busyPercent: 7, Demand: Pressed, collecting: true}
+	if got := collecting.Append(nil); !bytes.Equal(got, []byte{7, 1, 1, 0, 0}) || ReadLoad(wire.NewReader(got)) != collecting {
+		t.Errorf("%+v is written as %v", collecting, got)
 	}
 	if got := ReadLoad(wire.NewReader([]byte{99, 1, 49, 0, 0})); got.Demand != Pressed {
 		t.Errorf("a full node of level 3 is read as %+v", got)
