@@ -17,6 +17,8 @@ const (
 	// bytesPerWork prices reading the archive: to hash a full slice of plain exports
 	// again comes to about one bite.
 	bytesPerWork = 64
+	// plainCancelsPerWork lets two bites of cancel requests share an entry, which then costs about as much as one of imports.
+	plainCancelsPerWork = 2
 	// workPerEntry leaves room for a bite to have grown since it was weighed.
 	workPerEntry = 4 * workPerBite
 )
@@ -119,7 +121,7 @@ func (v View) WorkOf(s *certificate.Slice, run certificate.Interval) uint64 {
 	for at := run.First; at < run.End; at++ {
 		work.add(v, &from, s, at)
 	}
-	return work.bite()
+	return work.bite() - work.plainCancels + work.plainCancels/plainCancelsPerWork
 }
 
 func (v View) appendBites(bites []certificate.Interval, from *Peer, s *certificate.Slice, run certificate.Interval) []certificate.Interval {

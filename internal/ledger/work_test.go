@@ -99,7 +99,7 @@ func TestCancelRequestsAreLightOnlyWhileTheyCanReopenNothing(t *testing.T) {
 		s.accepted(s.cancel(s.ada, index))
 	}
 	cancels, _ := certificate.Verify(s.Charter, s.skerry.Slice(s.holm, control, 0, made))
-	if work := s.holm.View.WorkOf(cancels, cancels.Records()); work != made {
+	if work := s.holm.View.WorkOf(cancels, cancels.Records()); work != made/2 {
 		t.Errorf("%d requests for exports that have not come are %d of work", made, work)
 	}
 	s.holm.AsTrustees(order.SetCap{Source: s.skerry.ID, Cap: 1})
