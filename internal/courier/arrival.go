@@ -1,9 +1,11 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -141,7 +143,7 @@ func (a *arrival) takeParcel(piece cargo.Piece, report func(cargo.Delivery, erro
 			taken := delivered(counts)
 			taken.Early = 1 // What was left out needs no keeping: its cancel settles it.
 			result, fault := judge(taken, err)
-			result.Credited, result.Refused = taken.Credited, taken.Refused // Runs before one that was skipped stay decided.
+			result.Credited, result.Refused = taken.Credited, taken.Refused // The other runs stay decided, if one was skipped.
 			report(result, fault)
 		})
 	default:
@@ -181,17 +183,39 @@ func (a *arrival) start(piece cargo.Piece, parts [][]byte, then func(ledger.Coun
 	})
 }
 
-// importAll stops at the first part that is not taken. Previous is closed when the stream's parcel before is done.
+// partsAtOnce fill two entries of the log, however short each is.
+const partsAtOnce = 16
+
+// importAll sends the first part alone, since its checkpoint may be what the rest await. Those go a few side by
+// side, until one is not taken. Previous is closed when the stream's parcel before is done.
 func (a *arrival) importAll(parts [][]byte, previous <-chan struct{}) (total ledger.Counts, err error) {
-	for i := 0; i < len(parts) && err == nil; i++ {
-		var counts ledger.Counts
-		if counts, err = a.node.Import(a.ctx, parts[i]); errors.Is(err, ledger.ErrAwaitsGap) && previous != nil {
-			<-previous // The gap may be only that parcel, still in flight.
-			counts, err = a.node.Import(a.ctx, parts[i])
-		}
-		total.Add(counts)
+	if total, err = a.importPart(parts[0], previous); err != nil {
+		return total, err
 	}
-	return total, err
+	for some := range slices.Chunk(parts[1:], partsAtOnce) {
+		counts, errs := make([]ledger.Counts, len(some)), make([]error, len(some))
+		var importing sync.WaitGroup
+		for i, part := range some {
+			importing.Go(func() { counts[i], errs[i] = a.importPart(part, previous) })
+		}
+		importing.Wait()
+		for _, more := range counts {
+			total.Add(more)
+		}
+		if err := cmp.Or(errs...); err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (a *arrival) importPart(part []byte, previous <-chan struct{}) (ledger.Counts, error) {
+	counts, err := a.node.Import(a.ctx, part)
+	if errors.Is(err, ledger.ErrAwaitsGap) && previous != nil {
+		<-previous // The gap may be only that parcel, still in flight.
+		return a.node.Import(a.ctx, part)
+	}
+	return counts, err
 }
 
 // catchUpFor comes before a parcel is verified. The amendment or swap that names

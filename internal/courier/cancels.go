@@ -17,8 +17,9 @@ import (
 // An escort is the control that travels with some exports.
 type escort struct {
 	end uint64 // It is all that is unsettled below this index.
-	// namedWhole has the label span all of it. A harbour office then knows that the parcel is safe without any of it.
-	namedWhole bool
+	// cancels, unless nil, has the exports that all of it asks to cancel. The label then spans all of
+	// it, so a harbour office knows that the parcel is safe without any of it.
+	cancels cargo.Spans
 }
 
 // cancelsOf returns what the label of a parcel is to name, and the exports to mark. That is only of its
@@ -33,17 +34,32 @@ func (c *Courier) cancelsOf(parcel cargo.Span, with escort) (cancels certificate
 			if unsettled.End = min(unsettled.End, with.end); unsettled.Empty() {
 				break
 			}
-			found := view.CancelsOf(parcel.Stream.Destination, parcel.Records, unsettled, cancelled)
-			if with.namedWhole {
-				found = unsettled
+			found := unsettled
+			if with.cancels == nil {
+				found = view.CancelsOf(parcel.Stream.Destination, parcel.Records, unsettled, cancelled)
 			}
 			if !found.Empty() {
 				cancels = hull(cancels, found)
 			}
 		}
+		if asked := with.cancels[parcel.Stream]; asked != nil && !cancels.Empty() {
+			*cancelled = unacknowledgedAmong(view, parcel, asked)
+		}
 		return nil
 	})
 	return cancels, cancelled, err
+}
+
+// unacknowledgedAmong leaves out the acknowledged exports of a parcel, whose cancels may await a lost volume.
+func unacknowledgedAmong(view ledger.View, parcel cargo.Span, asked *certificate.Intervals) (found certificate.Intervals) {
+	for _, run := range view.Unsettled(parcel.Stream) {
+		for index := max(run.First, parcel.Records.First); index < min(run.End, parcel.Records.End); index++ {
+			if asked.Contains(index) {
+				found.Add(certificate.Interval{First: index, End: index + 1})
+			}
+		}
+	}
+	return found
 }
 
 // endOf returns the index that follows a stream's last record among the spans.

@@ -64,8 +64,9 @@ func (c *Courier) Load(ctx context.Context, to io.Writer, wanted cargo.Wanted) e
 			return err
 		}
 	}
+	known := newKnownCancels(manifest.Unsettled)
 	for _, span := range spans {
-		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, manifest.Unsettled); err != nil {
+		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, known); err != nil {
 			return err
 		}
 	}
@@ -97,7 +98,7 @@ func (c *Courier) loadLateCancels(ctx context.Context, to io.Writer, network *ch
 		return errAmended
 	}
 	for _, span := range control {
-		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, nil); err != nil {
+		if err := c.loadSpan(ctx, to, network, checkpoints[span.Stream], span.Records, newKnownCancels(nil)); err != nil {
 			return err
 		}
 	}
@@ -165,25 +166,42 @@ func (c *Courier) certify(ctx context.Context, spans []cargo.Span) (map[certific
 	return checkpoints, err
 }
 
+// knownCancels is what a load has read of the unsettled control, so that it reads no record twice.
+type knownCancels struct {
+	// ahead is what was unsettled as the load began.
+	ahead     []cargo.Span
+	cancelled cargo.Spans
+	// readTo is an index of control, by the stream of exports.
+	readTo map[certificate.Stream]uint64
+}
+
+func newKnownCancels(ahead []cargo.Span) *knownCancels {
+	return &knownCancels{ahead, cargo.Spans{}, map[certificate.Stream]uint64{}}
+}
+
 // loadSpan writes some records. If any has a cancel that is newer than the control that went ahead, its
 // parcel names that too, and loadLateCancels must follow.
-func (c *Courier) loadSpan(ctx context.Context, to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, ahead []cargo.Span) (err error) {
-	late := cargo.Spans{}
+func (c *Courier) loadSpan(ctx context.Context, to io.Writer, network *charter.Charter, under certificate.SignedCheckpoint, records certificate.Interval, known *knownCancels) (err error) {
 	marks := network.NetworkLevel() >= charter.GateMarkedParcels
-	with := escort{end: endOf(controlOf(under.Stream), ahead), namedWhole: marks}
-	newer := with.end
+	with, newer := escort{end: endOf(controlOf(under.Stream), known.ahead)}, known.readTo[under.Stream]
+	if marks {
+		with.cancels = known.cancelled
+	} else {
+		newer = max(newer, with.end) // Only the late ones are wanted.
+	}
 	for records.End = min(records.End, under.Size); !records.Empty(); {
 		cuts, err := c.cutSome(under, records, parcelsAtOnce)
 		if err != nil {
 			return err
 		}
 		if under.Stream.Kind == certificate.Exports {
-			if newer, err = c.noteCancels(ctx, late, under.Stream, newer); err != nil {
+			if newer, err = c.noteCancels(ctx, known.cancelled, under.Stream, newer); err != nil {
 				return err
 			}
+			known.readTo[under.Stream] = newer
 		}
 		// Without marks, a parcel waits for all that it names. So it names nothing that will not follow.
-		if marks || late.Count(cargo.Span{Stream: under.Stream, Records: records}) > 0 {
+		if marks || known.cancelled.Count(cargo.Span{Stream: under.Stream, Records: records}) > 0 {
 			with.end = newer
 		}
 		for _, cut := range cuts {
