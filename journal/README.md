@@ -143,6 +143,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The tail of a member's wait](tail.md) | Lighter idle connections, more headroom and a quicker beat; eleven trials in one flood |
 | [The worst ten seconds of a whole flood](worst-window.md) | The backup's base, and background work during collections |
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
+| [An even pace, and a third thread](even-pace.md) | Why imports yielded on idle cores, and the block cache that was empty |
 | [Where the time goes](where-the-time-goes.md) | The main job's phases, waits and limit, after each big change |
 | [The background yields to members](yielding.md) | One rule for imports, copies and collections, in place of a model of their cost |
 | [A beat's requests, answered together](beat-of-requests.md) | One copy of each route's checks, shared waits, and the defences that a trial had dropped |

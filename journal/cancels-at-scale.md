@@ -94,4 +94,16 @@ It found three faults by reading. None had been released.
 | A kept parcel was read from disk five times a second, for as long as it waited for a late cancel or a halt | It is tried when more of its pair has come, and once a minute |
 | If one run of a marked parcel was skipped, the unload did not count those that had been paid | It does |
 
-A parcel's runs are imported one after another. With every other export of a parcel marked, an unload took 17.7 s, in one run that included a leader's death. We left that as it is.
+A parcel's runs are imported one after another. With every other export of a parcel marked, an unload took 17.7 s, in one run that included a leader's death. Sixteen now go side by side.
+
+## Marks from one reading
+
+A load now reads a pair's unsettled control once, and marks every parcel from that. These are one run each of `drill crumbs`, on four busy cores, so compare along a row.
+
+| | Load at rest, s | Under 3,000 cancels a second | With 30,000 cancels | Unload without the first 4,096 |
+|---|---|---|---|---|
+| Before | 0.22 | 0.55 | 0.53 | 3.8 |
+| After | 0.12 | 0.23 | 0.20 | 2.1 |
+
+So a load under cancels still takes nearly twice as long as at rest. It has more to do: several read barriers that each wait for a busy round, and a second signing for the late cancels. We did not time those apart.
+Each run of a marked parcel still weighs 512 for its checkpoint, so eight fill an entry.

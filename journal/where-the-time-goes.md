@@ -98,3 +98,46 @@ The same machine, a few minutes later, with 10 core-seconds withheld. This run w
 | A goroutine's wait for a thread | 0.0 | 8.6 |
 
 Here the pacer hardly matters. Bulk waits behind the window of two entries, while the applier is idle half of the time.
+
+## After an even pace, a third thread and a block cache
+
+**The question for a whole machine:** with [those changes](even-pace.md), where does the time go at 4,000 phones a second, and at 7,000?
+Another such machine, whose host withheld 71 core-seconds. The run kept every promise. It was before the pace was kept from rising among the cancels.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 72.6 | 1.24 | 1545 | 37.5 | 6.6 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 3.65 | 3.65 | 4 | 494 | 0 | 4 / 86 / 3 / 7 |
+| second drive | 52.70 | 52.70 | 4 | 2171 | 22025808 | 0 / 61 / 10 / 28 |
+| first drive | 71.33 | 71.34 | 1 | 906 | 7500092 | 1 / 63 / 13 / 23 |
+| spares | 71.93 | 71.95 | 4 | 28 | 174584 | 27 / 27 / 18 / 27 |
+| outcomes | 72.61 | 72.64 | 2 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 51 | 21 | 28 | 21 | 20 | 8 | 4 | 1 | 4 |
+| 2 | 48 | 22 | 30 | 21 | 20 | 8 | 3 | 1 | 3 |
+| 3 | 47 | 20 | 33 | 20 | 19 | 8 | 2 | 0 | 3 |
+| 4 | 47 | 20 | 33 | 20 | 19 | 8 | 2 | 0 | 3 |
+| 5, leader | 53 | 21 | 26 | 22 | 20 | 8 | 3 | 1 | 4 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 42.7 | 209.3 |
+| Of that: dial, handshake and scan | 13.1 | 15.6 |
+| Tap to receipt | 29.6 | 193.7 |
+| At the node: from the order to its answer | 25.7 | 179.4 |
+| Of that: proposed until committed | 15.0 | 87.0 |
+| Committed until applied | 1.1 | 12.5 |
+| Applied until seconded | 1.0 | 12.5 |
+| One write of the log | 1.6 | 18.9 |
+| Applying one bulk entry | 3.7 | 12.3 |
+| A goroutine's wait for a thread | 0.0 | 9.5 |
+
+Its worst window was 252 ms, and **that was the disk.** Four times, a write of the log took 87 to 153 ms at all five nodes at once, which share one virtual disk with the backup. We did not find whether the host or our own writes caused that.
+Of the spans of five seconds with no such stall, the first had a p99 of 120 ms, as the pace came down from the cancels', and the others 65 to 113.
+
+At 7,000 a second, a flood of four days took 45 s, which is 240 s for three weeks. Its worst window was 156 ms, and nobody went unanswered. Imports yielded for two fifths of the time, and some node was collecting for a quarter of it. That run was not checked.

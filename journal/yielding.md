@@ -4,7 +4,7 @@ Imports, copies and garbage collections take the cores that members need. The ol
 entry's cost and four kinds of headroom. It had three faults. It took two seconds to miss a node. It kept a floor of 50 entries a second, about half a core, while two
 followers drowned. And its sums had to change with every change in cost. It can be read at 82d4b407.
 
-The rule that replaced it is in [`flow`](../internal/consensus/flow/doc.go). **No run here shows a target met,** and its last constants were run at full size only for [the published figures](published-figures.md#the-runs-of-fac72900).
+Its constants have [changed since](even-pace.md). The rule that replaced it is in [`flow`](../internal/consensus/flow/doc.go). **No run here shows a target met,** and its last constants were run at full size only for [the published figures](published-figures.md#the-runs-of-fac72900).
 
 ## The options
 
