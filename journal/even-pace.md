@@ -2,7 +2,7 @@
 
 **The problem.** [The first table](where-the-time-goes.md) had imports yielding for two fifths of a flood, on cores that were a third idle. Members waited all the same.
 
-A model ran these trials on throw-away code (34e7b08d). One long flood changed its settings every three seconds, so each row has about 20 s, on a quiet 32-core EPYC machine.
+A model ran these trials on throw-away code. One long flood changed its settings every three seconds, so each row has about 20 s, on a quiet 32-core EPYC machine.
 *Whole* is the p99 of a scan and a tap of the same setting, paired at random. Rows differ by a tenth in their imports for no reason but where the cancels and collections fell.
 
 ## Threads

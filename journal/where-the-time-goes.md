@@ -137,7 +137,7 @@ Another such machine, whose host withheld 71 core-seconds. The run kept every pr
 | Applying one bulk entry | 3.7 | 12.3 |
 | A goroutine's wait for a thread | 0.0 | 9.5 |
 
-Its worst window was 252 ms, and **that was the disk.** Four times, a write of the log took 87 to 153 ms at all five nodes at once, which share one virtual disk with the backup. We did not find whether the host or our own writes caused that.
+Its worst window was 252 ms, and **that was the disk.** In five of its seconds, a write of the log took 76 to 153 ms at all five nodes at once, which share one virtual disk with the backup. We did not find whether the host or our own writes caused that.
 Of the spans of five seconds with no such stall, the first had a p99 of 120 ms, as the pace came down from the cancels', and the others 65 to 113.
 
 At 7,000 a second, a flood of four days took 45 s, which is 240 s for three weeks. Its worst window was 156 ms, and nobody went unanswered. Imports yielded for two fifths of the time, and some node was collecting for a quarter of it. That run was not checked.
