@@ -75,6 +75,17 @@ Opening and approving were each cut short after one order, and resumed. Their ti
 
 Approval first checked the treasury's balance, which a registrar may not read. Only the treasurer's step checks it now.
 
+## After a restore
+
+A restore can forget an account and its funding, though what it paid to other regions stays paid. The corrections give its number, and nothing says whose it was.
+
+| Option | Why, or why not |
+|---|---|
+| Warn, and leave the sums to the officers | Built first, and [it paid twice](bugs/a-roll-funded-a-forgotten-account-again.md) |
+| A flag that says "checked", as a payroll has | The ledger knows the sum, so nobody need work it out, or can skip it |
+| Exports carry the payer's placeholder | Every certificate would grow, and tell other regions a member's number |
+| **A column that names the forgotten address** | Chosen. The second officer's copy must agree, and every later run finds the same sum |
+
 ## The second version
 
 By level 4 a payroll was a [named run](payroll-runs.md), each of whose rows states what its payee has had. That does what the series of ids did, so they went.

@@ -88,7 +88,12 @@ type rollBooks struct{ treasuryBooks }
 // State is a confirmed read, so the rest see all that was decided before the request.
 func (b rollBooks) State(ctx context.Context) (state roll.State, err error) {
 	err = b.read(ctx, func(view *store.View) error {
-		state = roll.State{Level: view.Level(), RunOrders: view.RunOrders(charter.Treasury)}
+		state = roll.State{Level: view.Level(), RunOrders: view.RunOrders(charter.Treasury), Spent: view.SpentByForgotten()}
+		for _, peer := range b.node.Charter().Regions {
+			if view.Unreconciled(peer.ID) {
+				state.Unreconciled = append(state.Unreconciled, peer.Name)
+			}
+		}
 		return nil
 	})
 	return state, err

@@ -98,6 +98,15 @@ func TestTwoRegistrarsWithDifferentRollsOpenEachMemberOnce(t *testing.T) {
 	}
 }
 
+func TestACopyThatHasLostItsLeadingZerosIsTheSameRoll(t *testing.T) {
+	r := startLimited(t)
+	r.openRoll([]byte("number,name,balance\n007,Ada,0.01\n"))
+	resaved := []byte("number,name,balance\n7,Ada,0.01\n")
+	if open, fund := r.planRoll(resaved, client.RollOpen), r.planRoll(resaved, client.RollFund); len(open.Parts) != 0 || len(fund.Parts) != 1 {
+		t.Errorf("it has %d orders to open, and %d to fund", len(open.Parts), len(fund.Parts))
+	}
+}
+
 func TestAMemberWhoseFundedAccountIsClosedIsNotFundedAgain(t *testing.T) {
 	r := startLimited(t)
 	file, registrar := rollOf(1), r.officers.Registrars[0]

@@ -87,10 +87,14 @@ func (c approveCommand) readRun(s *session, officer *keyring.Actor) (parts []wai
 			others = append(others, run)
 		}
 	}
-	if len(parts) == 0 {
-		return nil, failure.Newf("no proposal of the run %q waits. This command changed nothing.", c.Name).Hinting("the runs that wait are %q", others)
+	if len(parts) > 0 {
+		return parts, nil
 	}
-	return parts, nil
+	none := failure.Newf("no proposal of the run %q waits. This command changed nothing.", c.Name)
+	if len(others) == 0 {
+		return nil, none.Hinting(`"islandline approval list" shows what became of each`)
+	}
+	return nil, none.Hinting("the runs that wait are %q", others)
 }
 
 // runOf is empty unless all the drafts are of one run.

@@ -27,6 +27,10 @@ type Books interface {
 type State struct {
 	Level     charter.Level
 	RunOrders uint64 // the treasury's, in all its payrolls
+	// Unreconciled names the regions whose corrections are still to come.
+	Unreconciled []string
+	// Spent is what each account that a restore forgot had sent to other regions, less what it had from them.
+	Spent map[charter.AccountID]charter.Amount
 }
 
 // An Account is a member's, with its card.

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/desk"
 	"kestrelsound.coop/islandline/internal/sheet"
 )
 
@@ -62,9 +63,11 @@ func (r *row) state() state {
 }
 
 // needsCard lets the file decide a card until the member claims the account. After that the desk does.
+// Two copies of a file may write one number differently, since a spreadsheet drops leading zeros.
 func (r *row) needsCard() bool {
 	account := r.account
-	return account != nil && !account.Claimed && !account.Closed && (account.Number != r.number || account.Phone != r.phone)
+	return account != nil && !account.Claimed && !account.Closed &&
+		(desk.NumberKey(account.Number) != desk.NumberKey(r.number) || account.Phone != r.phone)
 }
 
 // A planner is a roll, set against the ledger.
@@ -85,6 +88,7 @@ func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.R
 		return client.RollPlan{}, err
 	}
 	p.matchAccounts()
+	doubt := p.doubtOfBalances(p.deductSpent())
 	p.judgeRows()
 	agreed := p.judgeDrafts()
 	switch {
@@ -95,6 +99,8 @@ func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.R
 		p.plan.Obstacle = fmt.Sprintf("this needs level %d, which the region's operator has not yet activated", charter.GateClaims)
 	case r.network.TreasuryLimit == 0:
 		p.plan.Obstacle = "the charter sets no limit on a treasurer, so nothing can wait for a second officer"
+	case doubt != "" && (asked.Step == client.RollFund || asked.Step == client.RollApprove):
+		p.plan.Obstacle = doubt
 	case asked.Step == client.RollOpen:
 		p.open()
 	case asked.Step == client.RollFund:
@@ -171,9 +177,6 @@ func (p *planner) judgeRows() {
 		tally := &counted[member.state()]
 		tally.Members++
 		tally.Total += member.balance
-	}
-	if p.network.RestoredGeneration(p.region.ID) > 0 && counted[unopened].Members > 0 {
-		p.warn("the region has been restored. If that forgot an account whose member had paid another region, take what she paid off her balance")
 	}
 	p.plan.States = slices.DeleteFunc(counted[:], func(tally client.RollTally) bool { return tally.Members == 0 })
 	for _, title := range p.titles {

@@ -46,6 +46,8 @@ type Roll struct {
 	rowOf   map[charter.Key]*row
 	total   charter.Amount // of the balances above zero
 	owed    charter.Amount // and of those below
+
+	hadAccount map[charter.AccountID]*row // by the column "forgotten"
 }
 
 type row struct {
@@ -73,6 +75,7 @@ func (r *Roll) table() sheet.Table {
 		{Name: "balance", Aliases: aliases, IsAmount: true},
 		desk.PhoneColumn,
 		{Name: "address", Words: []string{"post", "postal"}},
+		{Name: "forgotten", Headed: true, Outranks: true},
 	}}
 }
 
@@ -84,7 +87,7 @@ func Read(content []byte, network *charter.Charter, region *charter.Region) (r *
 	if max(bytes.Count(content, []byte("\n")), bytes.Count(content, []byte("\r"))) > maxLines {
 		return nil, fmt.Errorf("it has more than %d lines", maxLines)
 	}
-	r = &Roll{network: network, region: region, rowOf: map[charter.Key]*row{}}
+	r = &Roll{network: network, region: region, rowOf: map[charter.Key]*row{}, hadAccount: map[charter.AccountID]*row{}}
 	r.titles, err = r.table().ReadHeaded(content, r.add)
 	r.findTotals()
 	r.findNamesakes()
@@ -97,6 +100,7 @@ func (r *Roll) add(record sheet.Row, fault error) {
 	if fault == nil {
 		member.name, member.phone, member.post = strings.Join(strings.Fields(record.Cells[1]), " "), record.Cells[3], record.Cells[4]
 		member.fault = cmp.Or(r.addBalance(member, record.Cells[2]), desk.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
+		r.addForgotten(member, record.Cells[5])
 	}
 	if !hasDigit(member.number) {
 		member.blame("%q is no member number, since it has no digit. If it is a line of totals, delete it", member.number)
@@ -112,6 +116,9 @@ var belowZero = regexp.MustCompile(`^(?:(\pL*\pZ?)[-−](.*\d.*)|(.*\d.*?)\pZ?(?
 
 // addBalance opens an overdrawn account with nothing, since no balance in the ledger is below zero.
 func (r *Roll) addBalance(member *row, cell string) error {
+	if cell == "-" { // A spreadsheet's accounting format shows zero so, and people an unknown sum.
+		return errors.New("a dash is no balance. If it means nothing, write 0, or save the column as plain numbers")
+	}
 	amount, sum := &member.balance, &r.total
 	balance, err := r.network.Currency.Parse(cell)
 	if err != nil {

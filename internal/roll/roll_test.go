@@ -92,6 +92,12 @@ func TestAnOverdrawnMemberIsNoFaultAndGetsNothing(t *testing.T) {
 	}
 }
 
+func TestTheAccountingFormatsDashIsNotCalledADebt(t *testing.T) {
+	if member := lastRow(t, "phone", "1003,Cai, -   ,"); !strings.Contains(fmt.Sprint(member.fault), "write 0") {
+		t.Errorf("it gives %+v", member)
+	}
+}
+
 func TestADittoMarkSwallowsNoMember(t *testing.T) {
 	if fault := lastRow(t, "address", "1003,Cai,9.00,\"\n1004,Dag,1.00,\"").fault; !strings.Contains(fmt.Sprint(fault), "ditto") {
 		t.Errorf("the fault is %v", fault)

@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 187 | 1 | 6 |
-| Wrong answers | 334 | 1 | 2 |
+| Money or keys lost, doubled or taken | 188 | 1 | 6 |
+| Wrong answers | 335 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 165 | 5 | 0 |
 | Security | 103 | 2 | 2 |
 | Under load | 40 | 0 | 0 |
@@ -104,6 +104,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
+- [A roll funded again what a forgotten account had spent abroad](a-roll-funded-a-forgotten-account-again.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
 - [A rollback to before the activation was credited twice](a-rollback-to-before-activation-was-credited-twice.md)
@@ -334,6 +335,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
+- [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
