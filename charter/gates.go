@@ -27,6 +27,9 @@ const (
 	// GateClaims lets a member claim her account with a letter and one registrar, and opens no placeholder twice.
 	GateClaims = Level4
 
+	// GateSuspensions lets two officers suspend a third, and the trustees reinstate her.
+	GateSuspensions = Level4
+
 	// GateStoredMeaning stores a line's purpose, and what it is about, with the line.
 	GateStoredMeaning = Level4
 

@@ -13,3 +13,20 @@ func (c *Charter) InOffice(key Key) bool {
 func (r *Region) Approves(key Key) bool {
 	return slices.Contains(r.Treasurers, key) || slices.Contains(r.Registrars, key)
 }
+
+// HasOfficer reports whether a key is one of the region's registrars', treasurers' or operators'.
+func (r *Region) HasOfficer(key Key) bool {
+	return r.Approves(key) || slices.Contains(r.Operators, key)
+}
+
+// Without returns the entry as if some keys held no office.
+func (r *Region) Without(keys []Key) *Region {
+	if r == nil || len(keys) == 0 {
+		return r
+	}
+	rest := *r
+	for _, office := range []*[]Key{&rest.Registrars, &rest.Treasurers, &rest.Operators} {
+		*office = slices.DeleteFunc(slices.Clone(*office), func(key Key) bool { return slices.Contains(keys, key) })
+	}
+	return &rest
+}

@@ -128,6 +128,11 @@ func NeedsSeveralRegistrars(body Body) bool {
 	return body.Kind() == KindRecover
 }
 
+// FromEitherOffice reports whether a registrar and a treasurer may give an order alike.
+func FromEitherOffice(body Body) bool {
+	return body.Kind() == KindLetters || body.Kind() == KindSuspend
+}
+
 // Recover replaces all of an account's keys with one. Two registrars sign.
 type Recover struct {
 	Account charter.AccountID

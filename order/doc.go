@@ -94,6 +94,7 @@
 //   - 43, letters: `list(account:u32 number:u32 key:[32])`. A registrar or a treasurer signs. From level 4.
 //   - 44, claim: `account:u32 key:[32] proof:[64]`. The proof is the letter's signature of
 //     "islandline claim v1\n", the network, `region:u16`, the account and the key. From level 4.
+//   - 45, suspend: `officer:[32] after:u32`. A registrar or a treasurer signs. `after` counts the key's earlier suspensions. From level 4.
 //
 // The trustees give these:
 //
@@ -102,6 +103,7 @@
 //     that source, or zeros.
 //   - 66, reconcile: see "Reconciliations".
 //   - 67, reconcile with any field of level 2: see "Reconciliations at level 2".
+//   - 68, reinstate: `officer:[32] number:u32`. It ends the key's suspension of that number, from 1. From level 4.
 //
 // # Reconciliations
 //

@@ -54,6 +54,8 @@ var (
 		order.Collect{Name: "rent", Period: order.Period{Every: order.Month, Number: 684}, Rows: []order.Charge{{From: 5, Amount: 800}}},
 		order.Letters{Letters: []order.Letter{{Account: 4, Number: 2, Key: bob.Key()}}},
 		order.NewClaim(charter.NetworkID{7}, charter.Address{Region: 1, Account: 4}, alice.Key(), bob),
+		order.Suspend{Officer: bob.Key(), After: 1},
+		order.Reinstate{Officer: bob.Key(), Number: 2},
 	}
 )
 

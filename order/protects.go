@@ -22,7 +22,7 @@ func Protects(body Body) bool {
 // an allowance or a mandate. Such a one may be signed afresh if a restore has forgotten it.
 func OnlyProtects(body Body) bool {
 	switch body := body.(type) {
-	case RevokeKey, Recover, Withdraw, EndStanding, EndMandate, Close:
+	case RevokeKey, Recover, Withdraw, EndStanding, EndMandate, Close, Suspend:
 		return true
 	case Freeze:
 		return body.Frozen

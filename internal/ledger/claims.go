@@ -106,7 +106,7 @@ func (l *Ledger) claim(signed *order.Signed, claim order.ClaimAccount) Refusal {
 		return AccountClosed
 	case account.MustRecover || account.Keys[0].Revoked || len(l.view.Purses(account.ID)) > 0:
 		return RecoverFirst
-	case !l.view.Stands(letter, l.home()) || !claim.ProvedBy(letter.Key, l.charter.Network, l.summary.Region):
+	case !l.view.Stands(letter, l.inOffice()) || !claim.ProvedBy(letter.Key, l.charter.Network, l.summary.Region):
 		return WrongLetter
 	case len(slices.DeleteFunc(l.EntitledSigners(signed), letter.KnownTo)) == 0:
 		return OwnLetter

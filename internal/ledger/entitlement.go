@@ -37,19 +37,19 @@ func (l *Ledger) entitledNow(signed *order.Signed) bool {
 	case !signed.ID.OpenTo(signed.Body.Kind()):
 		return false
 	case fromMember(signed.Body):
-		return signersAmong(signed, l.home().Treasurers) > 0
+		return signersAmong(signed, l.inOffice().Treasurers) > 0
 	case fromTrustees(signed.Body):
 		return signersAmong(signed, l.charter.Trustees.Keys) >= l.charter.Trustees.Quorum
 	case order.NeedsSeveralRegistrars(signed.Body):
-		return signersAmong(signed, l.home().Registrars) >= order.RecoveryQuorum
+		return signersAmong(signed, l.inOffice().Registrars) >= order.RecoveryQuorum
 	case signed.Body.Kind() == order.KindEnrol:
 		return anySigner(signed, func(key charter.Key) bool {
 			return l.invitations[key] && signed.ID == order.EnrolID(key)
 		})
-	case signed.Body.Kind() == order.KindLetters:
-		return anySigner(signed, l.home().Approves)
+	case order.FromEitherOffice(signed.Body):
+		return anySigner(signed, l.inOffice().Approves)
 	}
-	return signersAmong(signed, l.home().Registrars) > 0
+	return signersAmong(signed, l.inOffice().Registrars) > 0
 }
 
 // EntitledSigners returns the keys by whose right an order is given, or none if it lacks
@@ -66,15 +66,15 @@ func (l *Ledger) hasSay(key charter.Key, signed *order.Signed) bool {
 	case signed.Account != charter.Treasury:
 		return l.accounts.get(signed.Account).mayOrder(key, signed.Body)
 	case fromMember(signed.Body):
-		return slices.Contains(l.home().Treasurers, key)
+		return slices.Contains(l.inOffice().Treasurers, key)
 	case fromTrustees(signed.Body):
 		return slices.Contains(l.charter.Trustees.Keys, key)
 	case signed.Body.Kind() == order.KindEnrol:
 		return l.invitations[key] && signed.ID == order.EnrolID(key)
-	case signed.Body.Kind() == order.KindLetters:
-		return l.home().Approves(key)
+	case order.FromEitherOffice(signed.Body):
+		return l.inOffice().Approves(key)
 	}
-	return slices.Contains(l.home().Registrars, key)
+	return slices.Contains(l.inOffice().Registrars, key)
 }
 
 func (l *Ledger) entitledOnce(signed *order.Signed) bool {
@@ -84,7 +84,7 @@ func (l *Ledger) entitledOnce(signed *order.Signed) bool {
 	if fromTrustees(signed.Body) && signersAmong(signed, l.charter.Trustees.Keys) >= l.leastQuorum {
 		return true
 	}
-	for office, serving := range l.offices() {
+	for office, serving := range l.offices(l.inOffice()) {
 		if anySigner(signed, func(key charter.Key) bool { return l.officers[office][key] && !slices.Contains(serving, key) }) {
 			return true
 		}
@@ -135,7 +135,7 @@ type Access struct {
 	InDoubt bool
 }
 
-// Access looks only at memory, and allocates nothing.
+// Access looks only at memory, and allocates nothing for a member.
 func (l *Ledger) Access(id charter.AccountID, key charter.Key) Access {
 	if !l.Exists(id) {
 		return Access{}
@@ -143,7 +143,7 @@ func (l *Ledger) Access(id charter.AccountID, key charter.Key) Access {
 	account := l.accounts.get(id)
 	home := &charter.Region{}
 	if id == charter.Treasury && l.home() != nil {
-		home = l.home()
+		home = l.inOffice()
 	}
 	return Access{MayRead: account.MayRead(home, key), Stopped: account.Stopped(), InDoubt: l.inDoubt(account)}
 }
@@ -152,8 +152,8 @@ func (l *Ledger) Access(id charter.AccountID, key charter.Key) Access {
 func (l *Ledger) home() *charter.Region { return l.charter.Region(l.summary.Region) }
 
 // offices returns the keys of those who serve in each.
-func (l *Ledger) offices() (serving [3][]charter.Key) {
-	if home := l.home(); home != nil {
+func (l *Ledger) offices(home *charter.Region) (serving [3][]charter.Key) {
+	if home != nil {
 		serving = [...][]charter.Key{l.charter.Trustees.Keys, home.Registrars, home.Treasurers}
 	}
 	return serving
@@ -162,7 +162,7 @@ func (l *Ledger) offices() (serving [3][]charter.Key) {
 func (l *Ledger) adopt(amended *charter.Charter) {
 	l.charter = amended
 	l.leastQuorum = min(cmp.Or(l.leastQuorum, amended.Trustees.Quorum), amended.Trustees.Quorum)
-	for office, serving := range l.offices() {
+	for office, serving := range l.offices(l.home()) {
 		for _, key := range serving {
 			l.officers[office][key] = true
 		}

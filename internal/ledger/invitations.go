@@ -39,7 +39,7 @@ func (i *invitation) ended(in *charter.Region, now charter.Time, elapsed int64) 
 
 // serving returns those of some keys that are registrars' now.
 func (l *Ledger) serving(keys []charter.Key) []charter.Key {
-	return slices.DeleteFunc(slices.Clone(keys), func(key charter.Key) bool { return !slices.Contains(l.home().Registrars, key) })
+	return slices.DeleteFunc(slices.Clone(keys), func(key charter.Key) bool { return !slices.Contains(l.inOffice().Registrars, key) })
 }
 
 func (l *Ledger) invite(invite order.Invite, signers []charter.Key) Refusal {
@@ -68,7 +68,7 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 	if !l.view.get(invitationTable, o.ID[:], &invited) {
 		broken("no invitation for enrolment %s", o.ID)
 	}
-	if invited.ended(l.home(), l.now, l.elapsed) {
+	if invited.ended(l.inOffice(), l.now, l.elapsed) {
 		return 0, InvitationEnded
 	}
 	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})

@@ -60,6 +60,10 @@ const (
 	AlreadyClaimed
 	WrongLetter
 	OwnLetter
+	NotAnOfficer
+	AlreadySuspended
+	OneSuspension
+	NotSuspended
 )
 
 var refusals = [...]struct{ code, text string }{
@@ -116,6 +120,10 @@ var refusals = [...]struct{ code, text string }{
 	AlreadyClaimed:     {"already_claimed", "the account already has a member's key; only two registrars can give it another"},
 	WrongLetter:        {"wrong_letter", "that was not made with the account's latest letter, or the letter has lapsed; have another printed"},
 	OwnLetter:          {"own_letter", "the officer who printed a letter cannot accept it; another registrar must"},
+	NotAnOfficer:       {"not_an_officer", "that is not the key of another of this region's officers"},
+	AlreadySuspended:   {"already_suspended", "that key is suspended already"},
+	OneSuspension:      {"one_suspension", "an officer may sign only one suspension until the trustees have decided it; another officer must ask"},
+	NotSuspended:       {"not_suspended", "that key is not suspended"},
 }
 
 // Refusals lists every refusal.

@@ -46,7 +46,7 @@ func (l *Ledger) costAlone(signed *order.Signed) charter.Amount {
 
 // hasTwoOfficers counts keys, so neither signing twice nor holding two offices is any use.
 func (l *Ledger) hasTwoOfficers(signed *order.Signed) bool {
-	officers := slices.DeleteFunc(signed.Keys(), func(key charter.Key) bool { return !l.home().Approves(key) })
+	officers := slices.DeleteFunc(signed.Keys(), func(key charter.Key) bool { return !l.inOffice().Approves(key) })
 	return slices.ContainsFunc(officers, func(key charter.Key) bool { return key != officers[0] })
 }
 
