@@ -30,3 +30,23 @@ func (r *Region) Without(keys []Key) *Region {
 	}
 	return &rest
 }
+
+// Officers lists each of the region's once.
+func (r *Region) Officers() (keys []Key) {
+	for _, key := range slices.Concat(r.Registrars, r.Treasurers, r.Operators) {
+		if !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// OfficesOf names those that a key holds in the region.
+func (r *Region) OfficesOf(key Key) (offices []string) {
+	for i, holders := range [][]Key{r.Registrars, r.Treasurers, r.Operators} {
+		if slices.Contains(holders, key) {
+			offices = append(offices, [...]string{"registrar", "treasurer", "operator"}[i])
+		}
+	}
+	return offices
+}

@@ -39,7 +39,8 @@ type Receipt struct {
 	Opened   string         `json:"opened,omitempty" doc:"The first of the accounts opened, whose numbers are consecutive"`
 	Replayed bool           `json:"replayed,omitempty" doc:"The order had been decided before"`
 
-	Collected uint16 `json:"collected,omitempty" doc:"How many rows a collect took. The answer to a batch leaves it out"`
+	Collected  uint16 `json:"collected,omitempty" doc:"How many rows a collect took. The answer to a batch leaves it out"`
+	Suspension uint32 `json:"suspension,omitempty" doc:"The number of the suspension that a suspend began. Absent if it waits for a second officer, and in the answer to a batch"`
 
 	BalanceWithheld bool `json:"balance_withheld,omitempty" doc:"The sender showed no pass that may know the balance, so none is given. The account's own pass can read the whole receipt"`
 }

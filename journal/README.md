@@ -19,6 +19,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [When checkpoints are signed](checkpoints-on-demand.md) | On demand, so that a region with no link up signs nothing |
 | [Caps](caps.md) | One cap for every pair, and caps that a restore cannot forget |
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
+| [Suspensions](suspensions.md) | Stopping a stolen officer's key in a split, without letting two officers take a region |
 | [Mandates](mandates.md) | Collecting each period once, with bounded state and clocks that jump |
 | [The floor](floor.md) | Dropping old levels, while their data still opens |
 | [One rule set](one-rule-set.md) | Deleting levels 1 and 2, and what had to stay |

@@ -25,6 +25,7 @@ const (
 	operator                // the pass of one of the region's operators
 	treasurer               // the pass of one of the region's treasurers
 	approver                // the pass of one of the region's treasurers or registrars
+	officer                 // the pass of any of the region's officers
 )
 
 // identify returns the pass that the request bears, if the route wants one.
@@ -67,6 +68,9 @@ func (s *Server) judgePass(shown *shownPass, need access) (client.Pass, error) {
 	}
 	if err := s.checkTime(shown.Pass); err != nil {
 		return client.Pass{}, err
+	}
+	if need >= overseer && s.isSuspended(shown.Key) {
+		return shown.Pass, refuse(client.CodeForbidden, "this key is suspended in %s, until the trustees decide", s.region().Name)
 	}
 	return shown.Pass, need.judge(s.region(), shown.Key)
 }

@@ -16,13 +16,14 @@ import (
 
 const maxWanted = 8 << 20
 
+// addCargoRoutes lets any officer load and unload, so that boats sail though the only operator is suspended. Cargo is signed and sealed.
 func (s *Server) addCargoRoutes() {
-	serve(s, s.operating("GET /v1/cargo/manifest", "manifest", "List what the region has to send"),
+	serve(s, route{pattern: "GET /v1/cargo/manifest", name: "manifest", summary: "List what the region has to send", access: officer, limiter: s.operations},
 		func(ctx context.Context, _ *struct{}) (cargo.Manifest, error) { return s.courier.Manifest(ctx) })
 	s.handle(route{pattern: "POST /v1/cargo/load", name: "loadCargo", summary: "Stream notices and parcels for other regions",
-		access: operator, limiter: s.streams, streams: true, takes: cargo.Wanted{}, gives: binaryType}, s.loadCargo)
+		access: officer, limiter: s.streams, streams: true, takes: cargo.Wanted{}, gives: binaryType}, s.loadCargo)
 	s.handle(route{pattern: "POST /v1/cargo", name: "unloadCargo", summary: "Stream cargo in, and wait until it is applied",
-		access: operator, limiter: s.streams, streams: true, takes: binaryType, gives: cargo.Delivery{}}, s.unloadCargo)
+		access: officer, limiter: s.streams, streams: true, takes: binaryType, gives: cargo.Delivery{}}, s.unloadCargo)
 	serve(s, s.operating("POST /v1/links", "links", "Pause or resume the region's links"), s.setLinks)
 }
 

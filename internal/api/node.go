@@ -38,6 +38,7 @@ type identity interface {
 	ID() charter.NodeID
 	Region() charter.RegionID
 	Charter() *charter.Charter
+	Suspended() []charter.Key
 	Generation() uint32
 	Level() charter.Level
 	MaxLevel() charter.Level

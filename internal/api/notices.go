@@ -37,7 +37,7 @@ func (s *Server) addNoticeRoutes() {
 func (s *Server) listNotices(ctx context.Context, _ *struct{}) (out client.Notices, err error) {
 	out.Notices = [][]byte{}
 	err = s.read(ctx, func(view *store.View) error {
-		out.Withheld = !s.node.Charter().InOffice(bearer(ctx))
+		out.Withheld = !s.holdsOffice(bearer(ctx))
 		for notice := range view.Notices() {
 			if notice.Kind != ledger.Statement || !out.Withheld {
 				out.Notices = append(out.Notices, notice.Raw)

@@ -21,7 +21,9 @@ func (need access) judge(region *charter.Region, key charter.Key) error {
 		return refuse(client.CodeForbidden, "this needs the key of one of %s's treasurers", region.Name)
 	case need == approver && !region.Approves(key):
 		return refuse(client.CodeForbidden, "this needs the key of one of %s's treasurers or registrars", region.Name)
-	case need == treasurer || need == approver:
+	case need == officer && !region.HasOfficer(key):
+		return refuse(client.CodeForbidden, "this needs the key of one of %s's officers", region.Name)
+	case need == treasurer || need == approver || need == officer:
 		return nil
 	case need < overseer || slices.Contains(region.Operators, key):
 		return nil
@@ -60,17 +62,25 @@ func (s *Server) stillInOffice(ctx context.Context) error {
 	return verdict
 }
 
-// region is empty on a new region's node until the amendment that adds it applies.
-func (s *Server) region() *charter.Region { return s.entryIn(s.node.Charter()) }
+// region leaves out the officers who are suspended. It is empty on a new region's node until the amendment that adds it applies.
+func (s *Server) region() *charter.Region {
+	suspended := s.node.Suspended() // It comes first, since the amendment that removes a key also ends its suspension.
+	return s.entryIn(s.node.Charter()).Without(suspended)
+}
 
 // regionIn is region, but never older than the view. The node's copy of the
 // charter follows its store by a moment.
 func (s *Server) regionIn(view ledger.View) *charter.Region {
+	suspended := s.node.Suspended()
+	return s.entryIn(s.charterOf(view)).Without(suspended)
+}
+
+func (s *Server) charterOf(view ledger.View) *charter.Charter {
 	held := s.node.Charter()
 	if view.Holds(ledger.Notice{Kind: ledger.Amendment, Number: held.Number + 1}) {
 		held = view.Charter()
 	}
-	return s.entryIn(held)
+	return held
 }
 
 func (s *Server) entryIn(network *charter.Charter) *charter.Region {

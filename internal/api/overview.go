@@ -9,7 +9,7 @@ import (
 
 // overseesAnyRegion reports whether a key is that of some region's operator or treasurer.
 func (s *Server) overseesAnyRegion(key charter.Key) bool {
-	return key != charter.Key{} && slices.ContainsFunc(s.node.Charter().Regions, func(region charter.Region) bool {
+	return key != charter.Key{} && !s.isSuspended(key) && slices.ContainsFunc(s.node.Charter().Regions, func(region charter.Region) bool {
 		return slices.Contains(region.Operators, key) || slices.Contains(region.Treasurers, key)
 	})
 }

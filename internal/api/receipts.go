@@ -149,6 +149,8 @@ func (s *Server) receipt(signed *order.Signed, r ledger.Receipt) (client.Receipt
 		receipt.Opened = s.address(charter.AccountID(r.Number))
 	} else if kind == order.KindCollect {
 		receipt.Collected = uint16(r.Number)
+	} else if kind == order.KindSuspend {
+		receipt.Suspension = uint32(r.Number)
 	}
 	destination, err := s.destination(signed)
 	if destination != signed.Region {

@@ -53,6 +53,8 @@ func (r route) operation() huma.Operation {
 		operation.Security = []map[string][]string{{"pass": {"treasurer"}}}
 	case r.access == approver:
 		operation.Security = []map[string][]string{{"pass": {"treasurer"}}, {"pass": {"registrar"}}}
+	case r.access == officer:
+		operation.Security = []map[string][]string{{"pass": {"operator"}}, {"pass": {"treasurer"}}, {"pass": {"registrar"}}}
 	case r.access == operator:
 		operation.Security = []map[string][]string{{"pass": {"operator"}}}
 	}

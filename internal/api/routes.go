@@ -35,6 +35,7 @@ func (s *Server) addRoutes() {
 	s.addPayrollRoutes()
 	s.addMandateRoutes()
 	s.addRollRoute()
+	s.addOfficerRoute()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
 	s.addOperatorRoutes()

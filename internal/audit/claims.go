@@ -48,7 +48,7 @@ func (a *account) isUnclaimed() bool {
 
 func (d *deep) giveLetters(r *ruling, given order.Letters, signers []charter.Key) {
 	d.forbid(r, !d.past4, "it needs level 4")
-	home := d.inForce.Region(d.report.Region)
+	home := d.serving()
 	if home == nil {
 		return // It has been reported as forged.
 	}
@@ -64,7 +64,7 @@ func (d *deep) giveLetters(r *ruling, given order.Letters, signers []charter.Key
 }
 
 func (d *deep) claimAccount(r *ruling, claim order.ClaimAccount, signers []charter.Key) {
-	a, letter, home := d.inCare(r, claim.Account), d.claims.letters[claim.Account], d.inForce.Region(d.report.Region)
+	a, letter, home := d.inCare(r, claim.Account), d.claims.letters[claim.Account], d.serving()
 	if home == nil {
 		return
 	}

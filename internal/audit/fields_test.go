@@ -85,6 +85,10 @@ func everything(t *testing.T) (d *disaster, secrets map[charter.Key]*charter.Sec
 	fay := d.newcomer(d.holm)
 	do(fay.write(1))
 	do(fay.claim(phone))
+	suspend := order.Suspend{Officer: d.Regions[2].Treasurer.Key()}
+	do(d.holm.Order(charter.Treasury, suspend, d.Regions[2].Registrars[0]))
+	do(d.holm.Order(charter.Treasury, suspend, d.Regions[2].Registrars[1]))
+	do(d.holm.AsTrustees(order.Reinstate{Officer: suspend.Officer, Number: 1}))
 
 	secrets = map[charter.Key]*charter.Secret{}
 	all := append([]*charter.Secret{d.ada.Secret, d.ben.Secret, d.cai.Secret, phone, invitation}, d.Trustees...)
@@ -171,6 +175,9 @@ var unjudged = map[string][]string{
 	},
 	"The same goes for a mandate's giving and ending, which have no line.": {
 		"give_mandate.ID", "end_mandate.ID", "end_mandate receipt.Time",
+	},
+	"And for a suspension and its end. A signer may know of more suspensions than a restored region does.": {
+		"suspend.ID", "suspend receipt.Time", "suspend.Body.After", "reinstate.ID", "reinstate receipt.Time",
 	},
 	"These only take a right away. Had they been refused, all that followed would still be allowed.": {
 		"end_standing receipt.Refusal", "send_home receipt.Refusal",

@@ -24,7 +24,7 @@ func newHandovers() handovers {
 }
 
 func (d *deep) registrarsAmong(signers []charter.Key) []charter.Key {
-	home := d.inForce.Region(d.report.Region)
+	home := d.serving()
 	return slices.DeleteFunc(slices.Clone(signers), func(key charter.Key) bool { return home == nil || !slices.Contains(home.Registrars, key) })
 }
 

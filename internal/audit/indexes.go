@@ -40,6 +40,7 @@ func (d *deep) checkIndexes() {
 	demand(d.refundsStand(), "refunds")
 	demand(maps.Equal(d.view.ReturnedPayments(), d.returned), "payments that came back")
 	demand(d.lettersStand(), "members' letters")
+	demand(d.suspensionsStand(), "suspensions")
 	demand(d.runsStand(), "payrolls' runs")
 	demand(d.mandatesStand(), "mandates")
 	demand(d.casesStand(), "cases")

@@ -81,6 +81,10 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 		d.giveLetters(r, body, signers)
 	case order.ClaimAccount:
 		d.claimAccount(r, body, signers)
+	case order.Suspend:
+		d.suspend(r, body, signers)
+	case order.Reinstate:
+		d.reinstate(r, body)
 	case order.Issue:
 		d.issue(r, body)
 	case order.SetCap:
@@ -155,7 +159,7 @@ func (d *deep) enrol(r *ruling, enrol order.Enrol, invited *invitation) {
 		d.find(UsedTwice, "the invitation of %q opened a second account, %d", invited.name, r.number)
 	}
 	d.forbid(r, invited.withdrawn || invited.until != 0 && r.receipt.Time > invited.until, "the invitation had ended")
-	home := d.inForce.Region(d.report.Region)
+	home := d.serving()
 	d.forbid(r, home == nil || charter.CountAmong(home.Registrars, invited.by) == 0, "the registrar who invited had left office")
 	invited.used = true
 	d.checkOpensOnce(r, order.Member{Key: enrol.Key})

@@ -193,6 +193,7 @@ func (d *deep) followOffices() {
 			d.revokeReaders()
 		}
 		d.inForce = later
+		d.suspensions.follow(later.Region(d.report.Region))
 	}
 }
 
@@ -209,7 +210,7 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 	signers := signed.Keys()
 	kind := signed.Body.Kind()
 	by := d.account(signed.Account)
-	home := d.inForce.Region(d.report.Region)
+	home := d.serving()
 	switch {
 	case by == nil:
 		return false
@@ -223,7 +224,7 @@ func (d *deep) mayHaveSigned(signed *order.Signed) bool {
 		return d.inForce.Trustees.Approve(signers)
 	case order.NeedsSeveralRegistrars(signed.Body):
 		return charter.CountAmong(home.Registrars, signers) >= order.RecoveryQuorum
-	case kind == order.KindLetters:
+	case order.FromEitherOffice(signed.Body):
 		return slices.ContainsFunc(signers, home.Approves)
 	case kind >= order.KindOpen:
 		return charter.CountAmong(home.Registrars, signers) > 0

@@ -8,7 +8,7 @@ import (
 )
 
 func (d *deep) isOneOfficers(signed *order.Signed) bool {
-	home := d.inForce.Region(d.report.Region)
+	home := d.serving()
 	if signed.Account != charter.Treasury || home == nil {
 		return false
 	}

@@ -79,6 +79,7 @@ type commands struct {
 	Webhooks webhooksCommand `cmd:"" group:"Shops" help:"Send each line of the account's history to your own software."`
 
 	Approval approvalCommand `cmd:"" group:"Treasurers and registrars" help:"Approve or decline spending that takes two officers."`
+	Officer  officerCommand  `cmd:"" group:"Treasurers and registrars" help:"Suspend an officer whose key may be stolen, with no trustee."`
 	Members  membersCommand  `cmd:"" group:"Treasurers and registrars" help:"Bring in the old system's members and balances from a spreadsheet."`
 
 	Account accountCommand `cmd:"" group:"Registrars" help:"Open, recover, freeze and close accounts."`

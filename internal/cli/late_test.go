@@ -40,6 +40,7 @@ func TestEveryKindOfOrderIsDescribedInWords(t *testing.T) {
 		order.Cancel{}, order.AddKey{}, order.RevokeKey{}, order.SendHome{}, order.EndStanding{}, order.SetLimit{}, order.Propose{}, order.ConfineKey{},
 		order.Open{Members: []order.Member{{}}}, order.Invite{}, order.Enrol{}, order.Freeze{}, order.Close{}, order.Withdraw{}, order.GrantLimit{},
 		order.FileCards{Cards: []order.Card{{}}}, order.Note{}, order.Letters{Letters: []order.Letter{{}}}, order.ClaimAccount{},
+		order.Suspend{}, order.Reinstate{},
 	} {
 		if said := s.describe.Order(order.Order{Region: 1, Body: body}); strings.Contains(said, "of kind") || strings.ContainsAny(said, "{}") {
 			t.Errorf("%s is described as %q", body.Kind(), said)

@@ -12,7 +12,6 @@ import (
 	"kestrelsound.coop/islandline/internal/courier/drive"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
@@ -26,7 +25,7 @@ type loadCommand struct {
 }
 
 func (c loadCommand) Run(s *session) error {
-	officer, err := s.keys.Officer(keyring.Operator)
+	officer, err := s.keys.CargoOfficer()
 	if err != nil {
 		return err
 	}

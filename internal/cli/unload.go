@@ -5,7 +5,6 @@ import (
 
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/office/keyring"
 )
 
 type unloadCommand struct {
@@ -17,7 +16,7 @@ func (unloadCommand) Help() string {
 }
 
 func (c unloadCommand) Run(s *session) error {
-	officer, err := s.keys.Officer(keyring.Operator)
+	officer, err := s.keys.CargoOfficer()
 	if err != nil {
 		return err
 	}

@@ -129,6 +129,7 @@ func (n *Node) alarms(disk datadir.Space) (alarms []Alarm) {
 			raise("charter_forked", "the trustees signed an amendment %d that does not fit this region's charter, so other regions may hold another", rivals[0].Number)
 		}
 		n.swapAlarms(view, raise)
+		n.suspensionAlarms(view, raise)
 		n.budgetAlarms(view, raise)
 		n.peerBudgetAlarms(raise)
 		n.purseBudgetAlarms(raise)

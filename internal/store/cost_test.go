@@ -46,6 +46,7 @@ var attacks = map[string]func(*victim){
 	"words that name revoked keys":    nameRevokedKeys,
 	"words that list barred keys":     listBarredKeys,
 	"statements with many gaps":       stateManyGaps,
+	"suspensions, again and again":    suspendAgainAndAgain,
 	"letters, again and again":        replaceLettersAndClaim,
 	"mandates that make room":         churnMandates,
 	"a restart with every peer":       restartEveryPeer,

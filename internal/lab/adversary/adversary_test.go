@@ -59,6 +59,9 @@ func TestEveryPromiseHoldsAgainstValidKeys(t *testing.T) {
 			if role == Registrars {
 				stories = append(stories, firstWithMandates, firstWithMandates+7, firstWithMandates+21)
 			}
+			if role == Registrar || role == Registrars || role == Trustees {
+				stories = append(stories, firstWithSuspensions, firstWithSuspensions+7)
+			}
 			if role == Member { // This has confined keys.
 				stories = append(stories, firstWithTills+5)
 			}

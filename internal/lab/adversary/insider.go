@@ -160,6 +160,10 @@ func (a *insider) fillOrder(to *region, o *order.Order, signers []*charter.Secre
 		if body = copyOf(a.nextOfMandate(to, o.Account)); a.chance(0.2) {
 			a.mutate(body)
 		}
+	case a.suspensions && a.chance(0.4):
+		if body = copyOf(a.nextOfSuspension(to)); a.chance(0.2) {
+			a.mutate(body)
+		}
 	case a.payrolls && a.chance(0.2):
 		if body = copyOf(a.nextOfRun(to, o.Account)); a.chance(0.5) {
 			a.mutate(body)
@@ -219,6 +223,7 @@ func (a *insider) send(to *region, signed *order.Signed) (accepted bool) {
 		a.coverage.taken(signed.Body)
 		a.judgeTakings(to, signed, lines)
 		a.judgeClaim(signed)
+		a.judgeSuspensions(to)
 	}
 	if a.powerless && (accepted || to.written > written && a.role != Nodes && signed.Body.Kind() != order.KindEnrol) {
 		fail("after the cure, r%d answers a stolen key's %s with %+v", to.ID, brief(signed.Body), receipt)

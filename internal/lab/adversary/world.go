@@ -50,6 +50,8 @@ type world struct {
 	tills bool
 	// claims: see firstWithClaims.
 	claims bool
+	// suspensions: see firstWithSuspensions.
+	suspensions bool
 	// mandates: see firstWithMandates.
 	mandates bool
 	// payrolls has an insider pay runs too.
@@ -67,6 +69,7 @@ func newWorld(seed uint64, coverage *Coverage, log func(string, ...any)) *world 
 	}
 	w.claims = seed >= firstWithClaims && seed < 2*firstWithClaims && seed%7 == 0
 	w.mandates = seed >= firstWithMandates && seed < 2*firstWithMandates && seed%7 == 0
+	w.suspensions = seed >= firstWithSuspensions && seed < 2*firstWithSuspensions && seed%7 == 0
 	w.tills = seed >= firstWithTills && seed%2 == 0
 	w.payrolls = seed >= firstWithTills && !w.tills
 	w.gateways = w.payrolls && seed%10 == 5

@@ -43,7 +43,8 @@ func (t *Tracker) readFollower() (stored, inForce ledger.Follower, err error) {
 	case card != inForce.Card:
 		inForce.Card, inForce.Key, inForce.Amendments = card, card, held.Number
 		inForce.Awaited = card != none && (inForce.Awaited || stored == ledger.Follower{})
-	case card != none && card != inForce.Key && !slices.Contains(region.Operators, inForce.Operator):
+	case card != inForce.Key && slices.Contains(t.replica.Suspended(), inForce.Operator),
+		card != none && card != inForce.Key && !slices.Contains(region.Operators, inForce.Operator):
 		inForce.Key, inForce.Awaited = card, false // Her key may have been stolen, and the stand-in be the thief's.
 	}
 	return stored, inForce, err

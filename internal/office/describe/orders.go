@@ -111,6 +111,10 @@ func (w *Describer) Order(o order.Order) string {
 		return fmt.Sprintf("Replace every key of %s with %s.", local(body.Account), body.Key) + describeReplaces(body.Replaces)
 	case order.SetBudget:
 		return fmt.Sprintf("Allow %s %d times the standard budget.", local(body.Account), body.Times)
+	case order.Suspend:
+		return fmt.Sprintf("Ask that the officer's key %s be suspended in %s.", body.Officer, region)
+	case order.Reinstate:
+		return fmt.Sprintf("End suspension %d of the key %s in %s.\nIts proposals, hand-overs, invitations and letters count again, so sign only if no thief has had it.", body.Number, body.Officer, region)
 	case order.Issue:
 		return fmt.Sprintf("Issue number %d of %s: create %s in its treasury.", body.Number, region, w.Money(body.Amount))
 	case order.Reconcile:

@@ -21,6 +21,7 @@ var (
 	Registrar = Role{"registrar", func(r *charter.Region) []charter.Key { return r.Registrars }}
 	Treasurer = Role{"treasurer", func(r *charter.Region) []charter.Key { return r.Treasurers }}
 	Operator  = Role{"operator", func(r *charter.Region) []charter.Key { return r.Operators }}
+	AnyOffice = Role{"officer", (*charter.Region).Officers}
 )
 
 // regionsOf returns the regions, within --region, where a key holds a role.
@@ -77,6 +78,14 @@ func (k *Keyring) Officer(role Role) (*Actor, error) {
 	default:
 		return officers[0], nil
 	}
+}
+
+// CargoOfficer returns an officer to load or unload with: an operator, or if no operator's key is held, any other.
+func (k *Keyring) CargoOfficer() (*Actor, error) {
+	if operators, err := k.Officers(Operator); err != nil || len(operators) > 0 {
+		return k.Officer(Operator)
+	}
+	return k.Officer(AnyOffice)
 }
 
 // Watchers returns the officers of the first role for which we hold a key, or

@@ -115,9 +115,9 @@ func (box contents) CheckNoTwin(signed *order.Signed) error {
 	return nil
 }
 
-// isHarmlessTwice picks out a limit, and the end of a mandate. Each must be given again to undo a later one, though the first is still saved.
+// isHarmlessTwice picks out a limit, the end of a mandate, and a request to suspend. Each must be given again to undo a later one, though the first is still saved.
 func isHarmlessTwice(body order.Body) bool {
-	return body.Kind() == order.KindSetLimit || body.Kind() == order.KindGrantLimit || body.Kind() == order.KindEndMandate
+	return body.Kind() == order.KindSetLimit || body.Kind() == order.KindGrantLimit || body.Kind() == order.KindEndMandate || body.Kind() == order.KindSuspend
 }
 
 // mayShareARow compares a run's orders across regions too, since one may be a travel purse's and the other its home's.

@@ -154,7 +154,15 @@ func (r *Repeater) isLiveDraft(path string) bool {
 }
 
 func (r *Repeater) reportRepeated(kept uncopiedOrder, receipt client.Receipt) error {
-	return r.Report(receipt, "%s had forgotten this, and has carried it out again: %s", r.RegionName(kept.Region), r.describe.Order(kept.Order))
+	return r.Report(receipt, "%s had forgotten this, and has carried it out again: %s%s", r.RegionName(kept.Region), r.describe.Order(kept.Order), stillServes(kept.Body, receipt))
+}
+
+// stillServes keeps one officer's request from being taken for a suspension.
+func stillServes(body order.Body, receipt client.Receipt) string {
+	if body.Kind() != order.KindSuspend || receipt.Suspension != 0 {
+		return ""
+	}
+	return "\nThat did NOT suspend the key. Within a day, another officer must run \"islandline resend\" or \"islandline officer suspend\"."
 }
 
 // InTurn puts the oldest first, by the dates of the orders' files, since an id that was given says nothing of its age.
@@ -199,5 +207,5 @@ func (r *Repeater) Resend(signed *order.Signed) error {
 	} else if err != nil {
 		return err
 	}
-	return r.Report(receipt, "Applied once, at %s: %s", describe.When(receipt.Time), r.describe.Order(signed.Order))
+	return r.Report(receipt, "Applied once, at %s: %s%s", describe.When(receipt.Time), r.describe.Order(signed.Order), stillServes(signed.Body, receipt))
 }
