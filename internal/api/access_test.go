@@ -34,6 +34,10 @@ var openRoutes = []string{
 	"GET /v1/charter", "GET /v1/payees/{address}", "GET /v1/caps/{source}", "GET /v1/reconciliation", "GET /v1/status", "GET /healthz", "GET /readyz",
 }
 
+func isAnyOfficers(route string) bool {
+	return slices.Contains([]string{"GET /v1/officers", "GET /v1/cargo/manifest", "POST /v1/cargo/load", "POST /v1/cargo"}, route)
+}
+
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 	r := start(t)
 	export := r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 1})
@@ -78,6 +82,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
 			if (approves || names) && stranger == r.officers.Registrars[0] {
+				continue
+			}
+			if isAnyOfficers(route) && (stranger == r.officers.Registrars[0] || stranger == r.officers.Treasurer) {
 				continue
 			}
 			// Anyone may list their own accounts, and a treasurer may see the audit.

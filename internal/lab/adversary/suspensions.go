@@ -1,6 +1,8 @@
 package adversary
 
 import (
+	"slices"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/order"
 )
@@ -27,5 +29,9 @@ func (a *insider) nextOfSuspension(in *region) order.Body {
 func (a *insider) judgeSuspensions(in *region) {
 	if suspended := in.Suspended(); a.role != Trustees && len(suspended) > len(a.stolen)/order.SuspensionQuorum {
 		fail("the %s has suspended %d officers of r%d", a.role, len(suspended), in.ID)
+	}
+	// The story's honest officers have work to do.
+	if treasurer := a.Regions[in.ID].Treasurer.Key(); slices.Contains(in.Suspended(), treasurer) {
+		a.asTrustees(in, order.Reinstate{Officer: treasurer, Number: in.View.TimesSuspended(treasurer)})
 	}
 }

@@ -112,6 +112,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	w.planTills(seed)
 	w.planLimits(seed)
 	w.planMandates(seed)
+	w.planSuspensions(seed)
 	w.planUpgrade(seed)
 	w.tell("seed %d: %+v", seed, w.settings)
 	w.planVolumes(seed)

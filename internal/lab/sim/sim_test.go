@@ -30,7 +30,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		all = append(all, firstWithTills+8*seed, firstUpgraded+4*seed, firstWithLimits+4*seed, firstWithMandates+4*seed)
 	}
 	for seed := range uint64(6) {
-		all = append(all, firstWithClaims+3*seed)
+		all = append(all, firstWithClaims+3*seed, firstWithSuspensions+5*seed)
 	}
 	fresh := seeds.Fresh(t.Name())
 	for range *freshSeeds {
@@ -81,7 +81,7 @@ func TestEveryPromiseHoldsOnFixedAndFreshSeeds(t *testing.T) {
 		"exhibits brought for an order", "exhibits brought for a slice", "exhibits brought for a release",
 		"follower took a base", "follower crashed in a write", "follower crashed at every step", "follower outrun by the log",
 		"follower's log replayed", "follower contradicted",
-		"order give_mandate", "order end_mandate", "order collect",
+		"order give_mandate", "order end_mandate", "order collect", "order suspend", "order reinstate",
 		"level activated", "level switched in the storm",
 		"order letters", "order claim",
 		"sale sent back", "stranger shed", "turn given in a crowd",

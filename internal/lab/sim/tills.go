@@ -35,6 +35,8 @@ func wishNamed(name string) func(wisher) {
 		return wisher.setLimit
 	case useMandates:
 		return wisher.useMandates
+	case suspendOfficers:
+		return wisher.suspendOfficers
 	case relayPayment:
 		return wisher.relayPayment
 	}

@@ -11,6 +11,7 @@ import { desk, deskBadge, record } from "/console/desk.js";
 import { askBack, giveBack } from "/console/mistakes.js";
 import { reports, treasuryReport } from "/console/reports.js";
 import { roll } from "/console/roll.js";
+import { officers, officersBadge, suspend } from "/console/suspensions.js";
 import { treasury } from "/console/treasury.js";
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
@@ -34,6 +35,7 @@ const sections = [
   { title: "Members", role: "registrar", screens: { desk, member, statement, recover, "second-registrar": secondRegistrar, claim, invitations }, badge: deskBadge },
   { title: "Bring in members", role: "approver", screens: { roll } },
   { title: "Registrars' record", role: "approver", screens: { record } },
+  { title: "Officers", role: "approver", screens: { officers, suspend }, badge: officersBadge },
   { title: "Reports", role: "overseer", screens: { reports, "treasury-report": treasuryReport } },
 ];
 
