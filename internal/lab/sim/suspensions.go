@@ -25,7 +25,7 @@ func (w wisher) suspendOfficers() {
 	operator := officers.Operator.Key()
 	times := w.view.TimesSuspended(operator)
 	if slices.Contains(w.view.Suspensions().Keys(), operator) && w.chance(70) {
-		w.give(charter.Treasury, order.Reinstate{Officer: operator, Number: times}, w.network.Trustees...)
+		w.decree(order.Reinstate{Officer: operator, Number: times})
 		return
 	}
 	w.give(charter.Treasury, order.Suspend{Officer: operator, After: times}, pick(w.world, officers.Treasurer, officers.Registrars[0], officers.Registrars[1]))
