@@ -55,14 +55,15 @@ export function officersBadge(app, signal) {
 export async function officers(app) {
   const all = await readAll(app);
   const lost = await forgotten(app, all);
+  const isBound = all.some(({ suspended_at, by }) => suspended_at && by?.includes(app.keys.approver.id));
   /** @param {Officer} officer */
   function row(officer) {
     const [tone, state, detail] = standing(officer);
-    const maySuspend = !officer.suspended_at && officer.key !== app.keys.approver.id && !officer.by?.includes(app.keys.approver.id);
+    const maySuspend = !isBound && !officer.suspended_at && officer.key !== app.keys.approver.id && !officer.by?.includes(app.keys.approver.id);
     return h(
       "li.row",
       h("span.what", h("b", nameOf(officer), " ", badge(tone, state)), h("small", detail)),
-      maySuspend && h("a.button.quiet", { href: link("suspend", { key: officer.key }) }, `Suspend ${fingerprint(officer.key)}`),
+      maySuspend && h("a", { href: link("suspend", { key: officer.key }) }, `Suspend ${fingerprint(officer.key)}`),
     );
   }
   /** @param {Officer} officer */
@@ -70,7 +71,7 @@ export async function officers(app) {
     note("bad", `The ${nameOf(officer)} is not suspended, though that was asked for here. A restore has forgotten it, or no second officer asked in time. Ask again if it is still wanted.`),
     form(() => changeKept(app, (kept) => kept.filter((asked) => asked.officer !== officer.key)).then(() => replace("officers", {})), h("button.quiet", "It is no longer wanted")),
   ];
-  return [heading("Officers"), lost.map(warning), h("ul.card.rows", all.map(row))];
+  return [heading("Officers"), lost.map(warning), isBound && note("plain", "You can sign no other suspension until the trustees have decided yours."), h("ul.card.rows", all.map(row))];
 }
 
 /** The request is kept first, because it may be in force though no answer comes. @param {Console} app @param {Officer} officer */
