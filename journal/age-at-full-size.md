@@ -47,6 +47,7 @@ So payments flowed again after about 6 s. The fifth node read its 1.7 GB of unap
 | **After a volume closes, in a lull** | Chosen. A pass walks each account's new lines with the code that reads them |
 
 A pass first ran at a tenth of a core, and a hundredth while the node was pressed. With two nodes down that still took 6% of the survivors' processors, so it now takes a twentieth, and stands still.
+Even that was 3% of a phone's payment in a region of two volumes, which gains nothing, so none is made below 1 GiB of history. An older region does pay that while a pass lasts.
 
 **Sales are sought before the lock.** The drills' payments had random ids until now, so no old region had a row for each sale. Pebble's `Get` uses no filter at its lowest level, so each sale read a block of that table while it held the ledger.
 A batch's rows are now sought beforehand, in order, with one cursor and every filter.
@@ -70,8 +71,29 @@ The first pass over 300,000 accounts took 30 and 36 s of processor from a cold d
 
 Standing aside was not measured without screenfuls.
 
+## The flood afterwards
+
+`drill flood --phones --lines 0` at f81e04c1, on one quiet machine of 32 cores, once each. The old region had `--payments 42000000`, half of them sales, which filled that machine's disk. **100 million was not run.**
+All the nodes' files left the page cache as the drives came, and the scrubs were due a minute before. Both runs kept every promise, and the host withheld 3 core-seconds from each.
+
+| | New | Old |
+|---|---|---|
+| Unanswered | 0 | 0 |
+| Median, p99, in ms | 49, 112 | 56, 146 |
+| Worst window | 135 | **250** |
+| Home screens' p99 | 86 | 122 |
+| Drain, s | 96 | 113 |
+| Memory, MiB | 1,305 | 1,579 |
+
+**So the target, of a fifth more than a new region, is missed.** The worst window was not traced: we kept only the seconds from the 43rd on, whose own p99s lie between 78 and 206 ms, and mostly under 150.
+In the first twenty seconds an old node used no more processor than a new one, and no more on reading history. It spent 4% of a core on hashing its state for a seal, and 2% more on sales. Its follower used 0.56 of a core against 0.30.
+The suspects are the first seconds, when rows and ids are cold as well, and the follower's base.
+
+The blackout was not run again, so it has never been timed with a table of sales.
+
 ## What still grows
 
 - **The table of sales.** A code never expires, so no row can go. Each is compacted again and again, hashed for every seal, and copied in every base. Past 68 million rows the lowest filters no longer fit, and each sale is a read, eight at a time.
   Somewhere past 800 million, the next level's do not either, which is not handled. The cure is to file sales in the id index, which changes the state and the audit.
+- A till that opens reads a thousand lines, however few are today's.
 - Rows that a view reads, and the cutting of an old export's certificate, can still wait for the disk in a turn. None of that showed in the trace.

@@ -90,11 +90,14 @@ func TestAHomeScreenReadsNoClosedVolume(t *testing.T) {
 }
 
 func TestScreenfulsThatAreRottenOrOfAnotherHistoryAreIgnored(t *testing.T) {
-	st, other := newStory(t, 1, 30, 800), newStory(t, 2, 30, 400) // Its last volume has a namesake in the first.
+	st, other := newStory(t, 1, 30, 800), newStory(t, 2, 30, 150)
 	fileOf := func(st *story) []byte {
 		fs := vfs.NewMem()
 		renewScreenfuls(st.told(t, fs, len(st.entries)))
 		return check(io.ReadAll(check(fs.Open(screenfulsPath))))
+	}
+	if ours, theirs := len(st.told(t, vfs.NewMem(), 800).Volumes()), len(other.told(t, vfs.NewMem(), 150).Volumes()); theirs == 0 || theirs > ours {
+		t.Fatalf("of %d volumes, none has the number of the other history's last, %d", ours, theirs)
 	}
 	own := fileOf(st)
 	rotten := slices.Clone(own)

@@ -11,6 +11,9 @@ import (
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
+// shortHistory stays in the page cache of the smallest node, and is soon read into it after a power cut.
+const shortHistory = 8 * store.VolumeBytes
+
 // lull is how long no volume must have closed. In a flood they close every few seconds, and the work would be wasted.
 const lull = 15 * time.Second
 
@@ -49,7 +52,7 @@ func RenewScreenfuls(ctx context.Context, books ScreenfulStore, demand func() fl
 	for sleep(ctx, lull) {
 		last := volume.Last(books.Volumes())
 		quiet := last == seen
-		if seen = last; !quiet || last.End*volume.PageBytes < store.VolumeBytes || !hasRoom() {
+		if seen = last; !quiet || last.End*volume.PageBytes < shortHistory || !hasRoom() {
 			continue
 		}
 		var failed error

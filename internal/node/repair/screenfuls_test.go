@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/consensus/flow"
-	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
@@ -37,7 +36,7 @@ func (s *shelfOfThree) RenewScreenfuls(step int) (bool, error) {
 }
 
 func TestScreenfulsAreRenewedOnceInEachLull(t *testing.T) {
-	const full = store.VolumeBytes / volume.PageBytes
+	const full = shortHistory / volume.PageBytes
 	var flood []time.Duration
 	for at := time.Duration(0); at < time.Hour; at += lull / 2 {
 		flood = append(flood, at)
