@@ -82,7 +82,31 @@ func TestCancelsThatComeDuringALoadGoWithItAndWinEvenIfTheyAreLost(t *testing.T)
 	}
 }
 
-// With more control than a slice holds, the marks come from the exports' states.
+func TestEveryRunOfAParcelWithManyMarksIsPaidOnce(t *testing.T) {
+	home, away := pair(t)
+	away.reopenCouriers(patient)
+	const runs = 2*partsAtOnce + 3
+	home.export(away.ID, 2*runs, noMemo)
+	var cancels []*order.Signed
+	for run := range uint64(runs) {
+		cancels = append(cancels, home.Sign(1, order.Cancel{Destination: away.ID, Index: 2*run + 1}, home.Member(1)))
+	}
+	home.DoAll(cancels...)
+	pieces := home.load()
+	if got := mustUnload(t, away.couriers[1], ofRank(rankNotice, pieces), ofRank(rankExports, pieces)); got.Credited != runs || got.Early != 1 {
+		t.Errorf("without control: %+v", got)
+	}
+	mustUnload(t, home.couriers[1], away.load())
+	pieces = home.load() // It has little but the holes, which are marked again.
+	if got := mustUnload(t, away.couriers[2], ofRank(rankNotice, pieces), ofRank(rankExports, pieces)); got.Credited != 0 {
+		t.Errorf("the next load, without control: %+v", got)
+	}
+	if got := mustUnload(t, away.couriers[3], pieces); got.Credited != 0 || got.Refused != runs {
+		t.Errorf("with its control: %+v", got)
+	}
+	away.awaitBalance(purse + runs)
+}
+
 func TestALostParcelOfControlHoldsOnlyTheExportsThatItCancels(t *testing.T) {
 	home, away := pair(t)
 	away.reopenCouriers(patient)

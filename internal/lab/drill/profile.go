@@ -10,13 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelsound.coop/islandline/internal/lab/drill/where"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
 
@@ -169,15 +168,7 @@ func (m monitor) save(file, path string) error {
 	return os.WriteFile(file, content, 0o644)
 }
 
-// metrics returns each series by its name and labels, as they are written.
 func (m monitor) metrics() (map[string]float64, error) {
 	text, err := m.get("/metrics")
-	values := map[string]float64{}
-	for line := range strings.SplitSeq(string(text), "\n") {
-		name, number, _ := strings.Cut(line, " ")
-		if value, err := strconv.ParseFloat(number, 64); err == nil {
-			values[name] = value
-		}
-	}
-	return values, err
+	return where.ParseMetrics(string(text)), err
 }

@@ -47,7 +47,8 @@ func NewCores() *Turns { return &Turns{began: time.Now(), scheduler: ForCores(Co
 func Cores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
 
 // HasSpareThreads reports whether a short job would find a thread while long ones keep every core busy.
-func HasSpareThreads() bool { return runtime.GOMAXPROCS(0) > runtime.NumCPU() }
+// A single spare is not enough, since a node has only one while a flood needs it.
+func HasSpareThreads() bool { return runtime.GOMAXPROCS(0) > runtime.NumCPU()+1 }
 
 // Acquire waits for a job's turn. The error is ErrShed or the context's. A context that has
 // ended gets no turn even at an idle core, so work that takes many turns ends with its caller.

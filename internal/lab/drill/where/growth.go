@@ -8,6 +8,18 @@ import (
 	"strings"
 )
 
+// ParseMetrics returns each series by its name and labels, as they are written.
+func ParseMetrics(text string) map[string]float64 {
+	values := map[string]float64{}
+	for line := range strings.SplitSeq(text, "\n") {
+		name, number, _ := strings.Cut(line, " ")
+		if value, err := strconv.ParseFloat(number, 64); err == nil {
+			values[name] = value
+		}
+	}
+	return values
+}
+
 // A growth is how much each series of the metrics grew, at one node or in all.
 type growth map[string]float64
 

@@ -1,12 +1,17 @@
 package where
 
 import (
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"kestrelsound.coop/islandline/internal/lab/drill/measure"
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
+	"kestrelsound.coop/islandline/internal/sys/timing"
 )
 
 func TestTheTablesCountOnlyWhatHappenedDuringTheFlood(t *testing.T) {
@@ -42,5 +47,18 @@ func TestTheTablesCountOnlyWhatHappenedDuringTheFlood(t *testing.T) {
 		if !strings.Contains(tables, want) {
 			t.Errorf("no %q in:\n%s", want, tables)
 		}
+	}
+}
+
+func TestTheTablesReadTheSeriesThatANodeWrites(t *testing.T) {
+	meter, registry := timing.NewMeter(), prometheus.NewRegistry()
+	registry.MustRegister(meter.Collectors...)
+	meter.Took(timing.BulkJob, 4*time.Millisecond)
+	meter.Was(timing.BulkBehindWindow, time.Second)
+	scraped := httptest.NewRecorder()
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(scraped, httptest.NewRequest("GET", "/metrics", nil))
+	g := growth(ParseMetrics(scraped.Body.String()))
+	if median := g.quantile(stage("bulk_job"), 0.5); median < 0.003 || median > 0.006 || bulkShares(g) != "0 / 0 / 100 / 0" {
+		t.Errorf("the median is %v and the shares %s, of:\n%s", median, bulkShares(g), scraped.Body)
 	}
 }
