@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // An Amount counts the currency's minor units.
@@ -53,13 +54,48 @@ var (
 	// thousandOrFraction matches 1,250 and 1.250, which differ a thousandfold between countries.
 	thousandOrFraction = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	notDigit           = regexp.MustCompile(`\D`)
+	// Arabic's two separators look much alike, so they are trusted no more than a point and a comma.
+	localSeparators = strings.NewReplacer("\u066b", ".", "\u066c", ",", "\u060c", ",", "．", ".", "，", ",")
 )
 
+// LatinDigits rewrites one script's digits as 0 to 9. It leaves a text that mixes two as it is, and
+// returns false: an Arabic zero between Latin digits looks like a decimal point.
+func LatinDigits(text string) (string, bool) {
+	zeros := map[rune]bool{}
+	latin := strings.Map(func(r rune) rune {
+		if !unicode.IsDigit(r) {
+			return r
+		}
+		first := r // Each script's run from zero to nine, though two scripts' may adjoin.
+		for unicode.IsDigit(first - 1) {
+			first--
+		}
+		value := (r - first) % 10
+		zeros[r-value] = true
+		return '0' + value
+	}, text)
+	if len(zeros) > 1 {
+		return text, false
+	}
+	return latin, true
+}
+
+// trim drops spaces, and the invisible marks around a sum that is copied from right-to-left text.
+func trim(text string) string {
+	return strings.TrimFunc(text, func(r rune) bool {
+		return unicode.IsSpace(r) || strings.ContainsRune("\u061c\u200e\u200f\u2066\u2067\u2068\u2069", r)
+	})
+}
+
 // Parse reads an amount as people type it: "12.40", "12,4", ".50", "1,000.00", "1 000,00" or
-// "12 ksd". It never rounds, and refuses what can mean two things. The pages follow the
+// "12 ksd", in any script's digits. It never rounds, and refuses what can mean two things. The pages follow the
 // same rule, and testdata/amounts.json holds both to it.
 func (c Currency) Parse(text string) (Amount, error) {
-	number := c.withoutCode(text)
+	number, ok := LatinDigits(c.withoutCode(text))
+	if !ok {
+		return 0, fmt.Errorf("%q mixes two kinds of digits", text)
+	}
+	number = localSeparators.Replace(number)
 	if strings.HasPrefix(number, "-") || strings.HasPrefix(number, "−") {
 		return 0, fmt.Errorf("%q is below zero", text)
 	}
@@ -88,12 +124,12 @@ func (c Currency) Parse(text string) (Amount, error) {
 
 // withoutCode drops the spaces around an amount, and the currency's code from one end.
 func (c Currency) withoutCode(text string) string {
-	text, code := strings.ToUpper(strings.TrimSpace(text)), strings.ToUpper(c.Code)
+	text, code := strings.ToUpper(trim(text)), strings.ToUpper(c.Code)
 	number, found := strings.CutSuffix(text, code)
 	if !found {
 		number = strings.TrimPrefix(text, code)
 	}
-	return strings.TrimSpace(number)
+	return trim(number)
 }
 
 func splitNumber(number string) (whole, fraction string, ok bool) {

@@ -1,6 +1,6 @@
 # Languages
 
-> **This was taken out before any release had it,** with the bugs that only it had. Commit 3ab0f487 has the code.
+> Commit 3ab0f487 also translated the console, which [is now left in English](#without-the-console).
 
 **The problem.** Every text was English. An amount or a PIN in Arabic digits was refused, and the styles said left and right.
 An earlier try (c5d6ef8) had numbered placeholders, no plurals, no console and no gateway. Its catalogue was a JavaScript module, so a translation could run code beside the key. Only its way of finding a digit's value is kept.
@@ -38,3 +38,10 @@ An Arabic phone fetches one more file, of about 125 kB.
 - What a node tells officers is found by a heuristic over Go's string literals. One word alone, or a sentence that is joined at run time, is missed until a translator adds its key. Arabic has only the members' letter and a few labels.
 - The words of an order that were saved before a change of language, such as why it was refused, stay as they were.
 - The name under a home screen's icon, and the line that shows before any script runs, are English.
+
+## Without the console
+
+The console's 460 texts and the 260 that a node tells officers were half of the catalogue. Most of the second kind never had any Arabic, so an officer's screen was in two languages, and the manual and the command line are in English anyway.
+Each new officer's screen would also have owed a translation. So only what members read is translated: about 200 texts were new since 3ab0f487, and a model translated those too.
+
+A phone that has only ever been shown English gets no pages: its screens are cut to one message, and `00` is an input like any other.

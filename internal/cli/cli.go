@@ -105,6 +105,7 @@ type commands struct {
 	Links    linksCommand         `cmd:"" group:"Operators" help:"Pause and resume the links to other regions."`
 	USSD     ussdCommand          `cmd:"" name:"ussd" group:"Operators" help:"Run the gateway for plain phones, and register them."`
 	Report   reportCommand        `cmd:"" group:"Operators" help:"Close a month: balances, trade and postings, for a region or the network."`
+	Language languageCommand      `cmd:"" group:"Operators" help:"Translate the wallet, the till and plain phones."`
 	Evidence evidenceCommand      `cmd:"" group:"Operators" help:"Fetch the signed evidence against each halted stream."`
 	Confirm  confirmCommand       `cmd:"" group:"Operators" help:"Fetch the signed record of the trade with a restored or forked region."`
 	Rotate   rotateCommand        `cmd:"" group:"Operators" help:"Make a node's next keys."`

@@ -17,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/connect/ussd"
 	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/language"
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
@@ -81,12 +82,20 @@ type serveUSSDCommand struct {
 	TLSCert string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"A PEM certificate that the operator trusts."`
 	TLSKey  string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"Its key."`
 	Within  time.Duration `default:"6s" help:"Answer within so long, even if the region has not. Keep it below the operator's timeout."`
+
+	Language string `default:"en" placeholder:"TAG" help:"The language of a phone that has not chosen one."`
 }
 
 func (c serveUSSDCommand) Run(s *session, u *ussdCommand) error {
 	gateway, err := u.gateway(s)
 	if err != nil {
 		return err
+	}
+	if gateway.Languages, err = language.Load(s.Path("languages")); err != nil {
+		gateway.Log.Error("a language is left out", "error", err)
+	}
+	if gateway.FirstLanguage = c.Language; language.Find(gateway.Languages, c.Language) == nil {
+		return failure.Usagef("--language: there is no sound catalogue %s", s.Path("languages", c.Language+".json"))
 	}
 	handler, err := gateway.Handler(c.Within)
 	if err != nil {

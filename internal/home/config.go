@@ -156,6 +156,9 @@ func (h *Home) MarkDir() string {
 // CourierDir holds cargo kept for other regions, all of which can be sent again.
 func (h *Home) CourierDir() string { return h.path("courier") }
 
+// LanguageDir holds the cooperative's own catalogues.
+func (h *Home) LanguageDir() string { return h.path("languages") }
+
 // BootID changes each time that Linux starts.
 const BootID = "/proc/sys/kernel/random/boot_id"
 

@@ -16,7 +16,6 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
-	"kestrelsound.coop/islandline/internal/web"
 )
 
 // A worker that a wallet's polls keep busy does not make way for a new edition's.
@@ -62,7 +61,7 @@ func browserWithoutNodes(t *testing.T) tab {
 // servePages returns a new origin with the pages, and with a /blank that any origin may read.
 func servePages(t *testing.T) string {
 	routes := http.NewServeMux()
-	routes.Handle("/", web.Pages(func() *charter.Charter { return &charter.Charter{} }))
+	routes.Handle("/", site.Pages(func() *charter.Charter { return &charter.Charter{} }))
 	routes.HandleFunc("/blank", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		io.WriteString(w, "<p>Blank</p>")

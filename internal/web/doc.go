@@ -213,6 +213,9 @@
 //
 // # Working on the pages
 //
+// A text that members read is written whole, inside `t`. After changing one, run `go test ./internal/language -update`,
+// and bring that package's `catalogues/ar.json` up to date.
+//
 // A new section of the console is one file, and a line in `console/sections.js`. docs/pictures/forty.png
 // is from the tests, where 38 of the regions never run. This saves a picture of every tab:
 //

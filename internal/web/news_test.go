@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/internal/lab/drill/load"
-	"kestrelsound.coop/islandline/internal/web"
 )
 
 // requests lists what has been asked for since the last take, as often as it was.
@@ -80,7 +79,7 @@ func (tap *wiretap) upgrade() {
 		sum := sha256.Sum256([]byte(page))
 		return base64.StdEncoding.EncodeToString(sum[:])
 	}
-	changes := []string{web.Edition(), nextEdition, masthead, nextMasthead}
+	changes := []string{site.Edition, nextEdition, masthead, nextMasthead}
 	for _, path := range []string{"/", "/wallet", "/till", "/console"} {
 		page := get(path).Body.String()
 		changes = append(changes, digest(page), digest(strings.Replace(page, masthead, nextMasthead, 1)))
@@ -88,7 +87,7 @@ func (tap *wiretap) upgrade() {
 	forward := strings.NewReplacer(changes...)
 	tap.intercept(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		r.Header.Del("If-None-Match")
-		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, nextEdition, web.Edition(), 1)
+		r.URL.RawQuery = strings.Replace(r.URL.RawQuery, nextEdition, site.Edition, 1)
 		answer := httptest.NewRecorder()
 		node.ServeHTTP(answer, r)
 		for name, values := range answer.Header() {
@@ -117,7 +116,7 @@ func TestAScanAsksOnlyForThePayeeAndYetAnUpgradeReachesThePhone(t *testing.T) {
 }
 
 func TestOnlyTheWorkerOfTheEditionAskedForMayBeCached(t *testing.T) {
-	for edition, want := range map[string]bool{web.Edition(): true, nextEdition: false, "": false} {
+	for edition, want := range map[string]bool{site.Edition: true, nextEdition: false, "": false} {
 		control := get("/worker.js?edition=" + edition).Header().Get("Cache-Control")
 		if strings.Contains(control, "max-age") != want {
 			t.Errorf("edition %q is served with %q", edition, control)

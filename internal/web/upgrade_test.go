@@ -14,7 +14,6 @@ import (
 	"kestrelsound.coop/islandline/internal/localnet"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/internal/version"
-	"kestrelsound.coop/islandline/internal/web"
 )
 
 const keptStorage = "testdata/wallet-e1dfa224.json"
@@ -95,9 +94,9 @@ func (b tab) takeTodaysPages(origin, path string) {
 	}
 	putAway()
 	b.open(origin + path)
-	b.await(`return caches.has(%s)`, web.Edition())
+	b.await(`return caches.has(%s)`, site.Edition)
 	putAway()
-	b.await(`return (await caches.keys()).join() === %s`, web.Edition())
+	b.await(`return (await caches.keys()).join() === %s`, site.Edition)
 	b.open(origin + path)
 }
 

@@ -7,10 +7,13 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/language"
 	"kestrelsound.coop/islandline/internal/web"
 )
 
-var pages = web.Pages(func() *charter.Charter {
+var site = web.NewSite(language.BuiltIn())
+
+var pages = site.Pages(func() *charter.Charter {
 	return &charter.Charter{Authority: "PEM", Regions: []charter.Region{{Hostname: "skerry.kestrel.internal"}, {Hostname: "holm.kestrel.internal"}}}
 })
 

@@ -18,6 +18,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/language"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -42,6 +43,9 @@ type Gateway struct {
 	// Connect returns one of the charter's regions, as seen with a key.
 	Connect func(charter.RegionID, *charter.Secret) Ledger
 	Log     *slog.Logger
+	// Languages are those on offer, or nil for the built-in ones. FirstLanguage is the tag of a phone that has chosen none.
+	Languages     []*language.Catalogue
+	FirstLanguage string
 }
 
 // A Callback is one step of a session.
@@ -60,40 +64,50 @@ type call struct {
 	session string
 	dialled *session
 	inputs  []string
+	turns   int // pages turned since the last input
 }
 
 // Answer returns the next screen. It stops waiting for the region, and for the phone's lock, when ctx ends.
 func (g *Gateway) Answer(ctx context.Context, callback Callback) Screen {
-	screen, err := g.answer(ctx, callback)
-	switch code := client.CodeOf(err); {
-	case err == nil:
-		return screen.fitted()
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
-		return end("This phone is not registered. Ask at the cooperative's office.")
-	case code == client.CodeForbidden:
-		return end("This phone can no longer use the account. Ask at the cooperative's office.")
+	c := &call{Gateway: g, phone: new(phone), ctx: ctx, session: callback.Session}
+	screen, err := c.answer(callback)
+	if err != nil {
+		screen = c.explain(err)
 	}
-	g.Log.Warn("a callback failed", "error", err)
-	return end("The service is not answering just now. Dial again.")
+	if !c.hasPages() {
+		return screen.fitted()
+	}
+	return screen.page(c.turns, c.t("More"))
 }
 
-func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error) {
-	p, err := g.open(ctx, callback.Phone)
+func (c *call) explain(err error) Screen {
+	switch code := client.CodeOf(err); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errNumber):
+		return end(c.t("This phone is not registered. Ask at the cooperative's office."))
+	case code == client.CodeForbidden:
+		return end(c.t("This phone can no longer use the account. Ask at the cooperative's office."))
+	}
+	c.Log.Warn("a callback failed", "error", err)
+	return end(c.t("The service is not answering just now. Dial again."))
+}
+
+func (c *call) answer(callback Callback) (Screen, error) {
+	p, err := c.open(c.ctx, callback.Phone)
+	if err == nil {
+		defer p.unlock()
+		c.phone = p
+	}
+	c.read(callback.Text)
 	if err != nil {
 		return "", err
 	}
-	defer p.unlock()
 	if p.Account == "" {
 		return "", fs.ErrNotExist
 	}
-	c := &call{Gateway: g, phone: p, ctx: ctx, session: callback.Session}
-	if c.own, err = g.Charter.ParseAddress(p.Account); err != nil {
+	if c.own, err = c.Charter.ParseAddress(p.Account); err != nil {
 		return "", err
 	}
-	c.ledger = g.Connect(c.own.Region, p.Secret)
-	if callback.Text != "" {
-		c.inputs = strings.Split(callback.Text, "*")
-	}
+	c.ledger = c.Connect(c.own.Region, p.Secret)
 	if err := c.join(); err != nil {
 		return "", err
 	}
@@ -102,6 +116,18 @@ func (g *Gateway) answer(ctx context.Context, callback Callback) (Screen, error)
 		err = cmp.Or(c.hangUp(), err)
 	}
 	return screen, err
+}
+
+func (c *call) read(typed string) {
+	if typed == "" {
+		return
+	}
+	for input := range strings.SplitSeq(typed, "*") {
+		input, _ = charter.LatinDigits(input)
+		if c.turns++; input != more || !c.hasPages() {
+			c.inputs, c.turns = append(c.inputs, input), 0
+		}
+	}
 }
 
 // step names this session as it was after so many inputs.

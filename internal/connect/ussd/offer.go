@@ -2,7 +2,6 @@ package ussd
 
 import (
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -36,16 +35,19 @@ func (o *offer) standsAt(step digest) bool {
 	return o != nil && o.Step == step && isWithin(offerLife, o.Made)
 }
 
-func (o *offer) question() Screen {
+func (c *call) question(o *offer) Screen {
+	again, cancel := o.Yes+" "+c.t("Pay it again"), "2 "+c.t("Cancel")
 	if o.Unsure {
-		return ask("You MAY HAVE PAID "+o.Words+".", o.Yes+" Pay it again", "2 Cancel")
+		return ask(c.t("You MAY HAVE PAID {payment}.", o.Words), again, cancel)
 	} else if o.Yes != "1" {
-		return ask("You have JUST PAID "+o.Words+".", o.Yes+" Pay it again", "2 Cancel")
+		return ask(c.t("You have JUST PAID {payment}.", o.Words), again, cancel)
 	}
-	return ask("Pay "+o.Words+"?", "1 Pay", "2 Cancel")
+	return ask(c.t("Pay {payment}?", o.Words), "1 "+c.t("Pay"), cancel)
 }
 
-const noLimit = "Paying by phone needs a daily limit. Ask at the office."
+func (c *call) noLimit() mistake {
+	return mistake(c.t("Paying by phone needs a daily limit. Ask at the office."))
+}
 
 // A mistake is for the caller to read, and ends the session before anything has been sent.
 type mistake string
@@ -55,9 +57,9 @@ func (m mistake) Error() string { return string(m) }
 func (c *call) pay(inputs []string) (Screen, error) {
 	switch len(inputs) {
 	case 0:
-		return ask("Enter the account's number or address, or the till's code"), nil
+		return ask(c.t("Enter the account's number or address, or the till's code")), nil
 	case 1:
-		return ask("Enter the amount in " + c.Charter.Currency.Code), nil
+		return ask(c.t("Enter the amount in {currency}", c.Charter.Currency.Code)), nil
 	case 2:
 		screen, err := c.makeOffer(inputs[0], inputs[1])
 		if told, ok := errors.AsType[mistake](err); ok {
@@ -70,13 +72,13 @@ func (c *call) pay(inputs []string) (Screen, error) {
 
 func (c *call) makeOffer(payee, sum string) (Screen, error) {
 	if c.Offer.standsAt(c.thisStep()) {
-		return c.Offer.question(), nil
+		return c.question(c.Offer), nil
 	} else if c.Last.inDoubt() {
-		return end("Last: "+c.Last.outcome(), "No new payment was made."), nil
+		return end(c.t("Last: {outcome}", c.lastOutcome()), c.t("No new payment was made.")), nil
 	}
 	amount, err := c.Charter.Currency.Parse(sum)
 	if err != nil || amount == 0 {
-		return "", mistake("That is not an amount. Write it like " + c.Charter.Currency.Number(1240) + ". Nothing was paid.")
+		return "", mistake(c.t("That is not an amount. Write it like {example}. Nothing was paid.", c.Charter.Currency.Number(1240)))
 	}
 	if err := c.checkLimit(); err != nil {
 		return "", err
@@ -86,7 +88,7 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 		return "", err
 	}
 	if c.dialled.Spent || !c.isNewest() {
-		return "", mistake(alreadyAnswered)
+		return "", c.alreadyAnswered()
 	}
 	// Another key, so that a thumb that knows the way does not pay twice.
 	if repeats, err := c.repeatsLast(next); err != nil {
@@ -95,7 +97,7 @@ func (c *call) makeOffer(payee, sum string) (Screen, error) {
 		next.Yes, next.Unsure, c.Last.OfferedAgain = "9", c.Last.Forgotten, true
 	}
 	c.Offer, c.dialled.Spent = next, true
-	return next.question(), c.save()
+	return c.question(next), c.save()
 }
 
 // repeatsLast reports whether an offer is like a recent payment that the payee may still have, in whole or in part.
@@ -118,7 +120,7 @@ func (c *call) repeatsLast(next *offer) (bool, error) {
 func (c *call) checkLimit() error {
 	account, err := c.ledger.Account(c.ctx, c.own.Account)
 	if err == nil && account.Limit == nil {
-		return mistake(noLimit)
+		return c.noLimit()
 	}
 	return err
 }
@@ -135,22 +137,22 @@ func (c *call) address(next *offer, typed string) error {
 	case isSale:
 		to, next.Memo = code.To, code.Memo("")
 	case errors.Is(err, sale.ErrMismatch):
-		return mistake("The code and the amount do not match. Nothing was paid.")
+		return mistake(c.t("The code and the amount do not match. Nothing was paid."))
 	default:
 		to, err = c.Charter.ParseAddress(strings.Join(strings.Fields(typed), "-"))
 	}
 	if err != nil {
-		return mistake("That is no account's number or address. Nothing was paid.")
+		return mistake(c.t("That is no account's number or address. Nothing was paid."))
 	}
 	next.To = c.Charter.FormatAddress(to)
 	name, err := c.nameOf(to)
 	if err != nil {
 		return err
 	}
-	next.Words = fmt.Sprintf("%s to %s", c.money(next.Amount), strings.TrimSpace(name+" "+next.To))
+	next.Words = c.t("{amount} to {payee}", c.money(next.Amount), strings.TrimSpace(name+" "+next.To))
 	switch {
 	case name == "" && notNumber == nil: // A bare number has no check characters.
-		return mistake("That number's name cannot be shown, so enter the whole address. Nothing was paid.")
+		return mistake(c.t("That number's name cannot be shown, so enter the whole address. Nothing was paid."))
 	case isSale:
 		next.ID, err = c.saleID(code)
 	default:
@@ -162,15 +164,15 @@ func (c *call) address(next *offer, typed string) error {
 // nameOf returns "" for a payee whose name this region cannot or will not tell.
 func (c *call) nameOf(to charter.Address) (string, error) {
 	if to == c.own {
-		return "", mistake("That is your own account. Nothing was paid.")
+		return "", mistake(c.t("That is your own account. Nothing was paid."))
 	} else if to.Region != c.own.Region {
 		return "", nil
 	}
 	payee, err := c.ledger.Payee(c.ctx, to.Account)
 	if client.CodeOf(err) == client.CodeNotFound || payee.State == "closed" {
-		return "", mistake("There is no such open account. Nothing was paid.")
+		return "", mistake(c.t("There is no such open account. Nothing was paid."))
 	}
-	return shortName(payee.Name), err
+	return c.shownName(payee.Name, payee.Address), err
 }
 
 // sessionID is the same whenever this session is played, so the ledger knows a replay that the gateway has forgotten.
@@ -182,7 +184,7 @@ func (c *call) sessionID() (order.ID, error) {
 	} else if err != nil {
 		return id, err
 	}
-	return id, mistake("This session has already been answered. Dial again and see Last payments.")
+	return id, c.alreadyAnswered()
 }
 
 // saleID is the id that the member's wallet would use, so the sale is paid once between them.
@@ -208,17 +210,17 @@ func (c *call) usedCode(receipt client.Receipt, price charter.Amount) error {
 		case err != nil:
 			return err
 		case sent.State == client.ExportRefunded && sent.Reason != alreadyPaid:
-			return mistake("Your payment of that code came back, so the shop does not have it. Ask for a new code. Nothing was paid now.")
+			return mistake(c.t("Your payment of that code came back, so the shop does not have it. Ask for a new code. Nothing was paid now."))
 		case sent.State == client.ExportPending, sent.State == client.ExportCancelling:
-			return mistake("You have already sent the money for that code. It is not known to have arrived. It was not sent again.")
+			return mistake(c.t("You have already sent the money for that code. It is not known to have arrived. It was not sent again."))
 		}
 	}
 	if refunded, err := c.refundsOf(receipt); err != nil {
 		return err
 	} else if refunded >= price {
-		return mistake("The shop has refunded your payment of that code. Ask for a new code. Nothing was paid now.")
+		return mistake(c.t("The shop has refunded your payment of that code. Ask for a new code. Nothing was paid now."))
 	}
-	return mistake("You have already paid that code. It was not paid again.")
+	return mistake(c.t("You have already paid that code. It was not paid again."))
 }
 
 func (c *call) refundsOf(receipt client.Receipt) (sum charter.Amount, err error) {

@@ -3,7 +3,6 @@ package ussd
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -40,31 +39,32 @@ func (p *payment) isRecent() bool { return p != nil && isWithin(recently, p.Ende
 
 func (p *payment) mayBePaid() bool { return p.inDoubt() || p.isRecent() && p.Forgotten }
 
-func (p *payment) outcome() string {
-	return cmp.Or(p.Outcome, "Not confirmed yet: "+p.Words+". It may be paid.")
+func (c *call) lastOutcome() string {
+	return cmp.Or(c.Last.Outcome, c.t("Not confirmed yet: {payment}. It may be paid.", c.Last.Words))
 }
 
-func (p *payment) screen() Screen {
-	if p.inDoubt() {
-		return end(p.outcome(), "Dial again to see.")
+func (c *call) lastScreen() Screen {
+	if c.Last.inDoubt() {
+		return end(c.lastOutcome(), c.t("Dial again to see."))
 	}
-	return end(p.Outcome)
+	return end(c.Last.Outcome)
 }
 
 func (c *call) answersOffer() bool { return c.Offer.standsAt(c.step(len(c.inputs) - 1)) }
 
 // accept answers the input that follows an offer.
 func (c *call) accept() (Screen, error) {
-	if c.Last != nil && c.Last.Accepted == c.thisStep() {
+	const accepting = 5 // the PIN, the menu, the payee, the amount and the yes. Any more were typed at a page of the outcome.
+	if c.Last != nil && c.Last.Accepted == c.step(min(len(c.inputs), accepting)) {
 		return c.repeatYes()
 	}
 	shown, choice := c.Offer, len(c.inputs)-1
 	if !c.answersOffer() {
-		return end("That was not understood, so no new payment was made. Write an amount with a point, like " + c.Charter.Currency.Number(1240) + "."), nil
+		return end(c.t("That was not understood, so no new payment was made. Write an amount with a point, like {example}.", c.Charter.Currency.Number(1240))), nil
 	}
 	c.Offer = nil
 	if c.inputs[choice] != shown.Yes {
-		return end("Cancelled. No new payment was made."), c.save()
+		return end(c.t("Cancelled. No new payment was made.")), c.save()
 	}
 	c.Last = &payment{offer: *shown, Accepted: c.thisStep()}
 	signed, err := c.sign(shown)
@@ -79,20 +79,20 @@ func (c *call) accept() (Screen, error) {
 	return c.send(true), nil
 }
 
-// repeatYes sends the order again only while a first yes would be obeyed.
+// repeatYes sends the order again only while a first yes would be obeyed. A page that is turned must be of the same screen.
 func (c *call) repeatYes() (Screen, error) {
-	if !c.Last.inDoubt() || !c.isNewest() {
-		return c.Last.screen(), nil
+	if !c.Last.inDoubt() || !c.isNewest() || c.turns > 0 {
+		return c.lastScreen(), nil
 	}
 	switch err := c.checkLimit(); {
 	case err == nil:
 		return c.send(false), nil
-	case errors.Is(err, mistake(noLimit)):
+	case errors.Is(err, c.noLimit()):
 		if err := c.settleLast(); err != nil {
 			return "", err
 		}
 	}
-	return c.Last.screen(), nil
+	return c.lastScreen(), nil
 }
 
 func (c *call) sign(shown *offer) (*order.Signed, error) {
@@ -121,7 +121,7 @@ func (c *call) send(isFirst bool) Screen {
 			c.Log.Warn("a payment's outcome was not saved", "error", err)
 		}
 	}
-	return c.Last.screen()
+	return c.lastScreen()
 }
 
 func (c *call) submit(isFirst bool) error {
@@ -147,10 +147,10 @@ func (c *call) submit(isFirst bool) error {
 // turnedAway ends a payment that has surely not been made, so that no repeat of its callback makes it.
 func (c *call) turnedAway(cause error) error {
 	if told, ok := errors.AsType[mistake](cause); ok {
-		return c.conclude(false, "Not paid: "+c.Last.Words+". "+string(told))
+		return c.conclude(false, c.t("Not paid: {payment}.", c.Last.Words)+" "+string(told))
 	}
 	c.Log.Warn("the region did not take a payment", "account", c.Account, "error", cause)
-	return c.conclude(false, "Not paid: "+c.Last.Words+". Try later.")
+	return c.conclude(false, c.t("Not paid: {payment}. Try later.", c.Last.Words))
 }
 
 // review brings the last payment up to date, before any screen can speak of it or leave it out.
@@ -178,15 +178,15 @@ func (c *call) followExport(receipt client.Receipt) error {
 	case err != nil || sent.State != client.ExportRefunded:
 		return err
 	case sent.Reason == alreadyPaid:
-		return c.conclude(false, "Came back: "+c.Last.Words+". You had already paid it.")
+		return c.conclude(false, c.t("Came back: {payment}. You had already paid it.", c.Last.Words))
 	}
-	return c.conclude(false, "Came back unpaid: "+c.Last.Words+".")
+	return c.conclude(false, c.t("Came back unpaid: {payment}.", c.Last.Words))
 }
 
 // forgotten ends a payment of which a restored ledger knows nothing. Another region may have it all the same.
 func (c *call) forgotten() error {
 	c.Last.Forgotten = true
-	return c.conclude(false, "Ask the office if this was paid: "+c.Last.Words+".")
+	return c.conclude(false, c.t("Ask the office if this was paid: {payment}.", c.Last.Words))
 }
 
 // settleLast ends the doubt about the last payment, if the region answers. It sends an expired order
@@ -223,23 +223,26 @@ func (c *call) readOutcome() error {
 // alreadyPaid is why either region refuses a sale that the member has paid from her other account.
 const alreadyPaid = "already_paid"
 
-var refusals = map[client.Code]string{
-	client.CodeInsufficientFunds: "Balance too small",
-	client.CodeExpired:           "It came too late",
-	"over_daily_limit":           "Over your daily limit",
-	"account_frozen":             "Your account is frozen",
-	"needs_limit":                "Paying by phone needs a daily limit",
-	alreadyPaid:                  "You had already paid it",
+func (c *call) reasonFor(refusal client.Code) string {
+	reasons := map[client.Code]string{
+		client.CodeInsufficientFunds: c.t("Balance too small"),
+		client.CodeExpired:           c.t("It came too late"),
+		"over_daily_limit":           c.t("Over your daily limit"),
+		"account_frozen":             c.t("Your account is frozen"),
+		"needs_limit":                c.t("Paying by phone needs a daily limit"),
+		alreadyPaid:                  c.t("You had already paid it"),
+	}
+	return cmp.Or(reasons[refusal], c.t("Refused, {code}", string(refusal)))
 }
 
 func (c *call) record(receipt client.Receipt) error {
 	switch {
 	case receipt.Refusal != "":
-		return c.conclude(false, fmt.Sprintf("Not paid: %s. %s.", c.Last.Words, cmp.Or(refusals[receipt.Refusal], "Refused, "+string(receipt.Refusal))))
+		return c.conclude(false, c.t("Not paid: {payment}. {reason}.", c.Last.Words, c.reasonFor(receipt.Refusal)))
 	case receipt.Export != nil:
-		return c.conclude(true, "Sent "+c.Last.Words+". It goes by link or boat.")
+		return c.conclude(true, c.t("Sent {payment}. It goes by link or boat.", c.Last.Words))
 	}
-	return c.conclude(true, "Paid "+c.Last.Words+".")
+	return c.conclude(true, c.t("Paid {payment}.", c.Last.Words))
 }
 
 func (c *call) conclude(paid bool, outcome string) error {

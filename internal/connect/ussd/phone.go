@@ -29,6 +29,8 @@ type phone struct {
 	Sessions []*session      `json:"sessions,omitempty"` // oldest first
 	Offer    *offer          `json:"offer,omitempty"`
 	Last     *payment        `json:"last,omitempty"`
+	// Language is the tag of the one that the member chose.
+	Language string `json:"language,omitempty"`
 
 	path   string
 	sealer cipher.AEAD

@@ -31,7 +31,7 @@ func TestEveryScreenFitsOneMessageWhateverTheName(t *testing.T) {
 		secret := charter.NewSecret()
 		payee := m.register(order.Open{Members: []order.Member{{Key: secret.Key(), Name: name}}}).Opened
 		m.dial("2580", "2", payee, "1", "1").sees("^END Paid")
-		m.dial("2580").sees("^CON Last: Paid 1.00 KSD to " + want + " .*4 Change PIN$")
+		m.dial("2580").sees("^CON Last: Paid 1.00 KSD to " + want + " .*4 Change PIN\n5 Language$")
 		m.dial("2580", "2", payee, "1").sees("JUST PAID.*2 Cancel$")
 		for range 6 {
 			must(m.region.Client().As(secret).Send(t.Context(), must(m.Charter.ParseAddress(payee))(t).Account, order.NewID(), order.Pay{To: m.own, Amount: 1}))(t)

@@ -14,7 +14,9 @@ type session struct {
 // sessionsKept is months of a busy phone's use. No operator repeats a callback for so long.
 const sessionsKept = 1000
 
-const alreadyAnswered = "This session has already been answered. Dial again and see Last payments."
+func (c *call) alreadyAnswered() mistake {
+	return mistake(c.t("This session has already been answered. Dial again and see Last payments."))
+}
 
 // join finds the callback's session. A new one withdraws the offer of any other, whatever she has typed, and is on the disk before it is answered.
 func (c *call) join() error {

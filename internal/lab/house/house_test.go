@@ -42,7 +42,7 @@ var floors = [][]string{
 	{"internal/opening", "internal/bundled"},
 	{"internal/alarm"},
 	{"internal/connect/webhook", "internal/connect/camt", "internal/connect/ussd"},
-	{"internal/mistake"},
+	{"internal/language", "internal/mistake"},
 	{"client", "internal/sale"},
 	{"cargo"},
 	{"certificate"},

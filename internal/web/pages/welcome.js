@@ -2,11 +2,12 @@ import { h } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
+import { t } from "/lib/words.js";
 
 const pages = [
-  ["wallet", "Wallet", "Pay, be paid, and carry money to another island."],
-  ["till", "Till", "Take payments at a stall or a counter."],
-  ["console", "Console", "For operators, treasurers and registrars."],
+  ["wallet", t("Wallet"), t("Pay, be paid, and carry money to another island.")],
+  ["till", t("Till"), t("Take payments at a stall or a counter.")],
+  ["console", t("Console"), t("For operators, treasurers and registrars.")],
 ];
 
 function welcome({ network }) {
@@ -25,8 +26,8 @@ function welcome({ network }) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", `Welcome to ${network.here.title}`),
-      h("p", "Payments here work whatever the link is doing."),
+      h("h1", t("Welcome to {island}", { island: network.here.title })),
+      h("p", t("Payments here work whatever the link is doing.")),
     ),
     h("ul.card.rows", pages.map(door)),
   ];

@@ -3,6 +3,7 @@
 
 import { paymentsTable } from "/console/payments-table.js";
 import { countersign, sendAll } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { fromBase64 } from "/lib/bytes.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
@@ -11,7 +12,7 @@ import * as money from "/lib/money.js";
 import { badge, facts, figure, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { moment, plural } from "/lib/words.js";
+import { moment } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ order: string, kind: string, state: string, refusal?: string, payments: { to: string, amount: number, name?: string, memo?: string, state?: string, held?: boolean, closed?: boolean }[] }} Proposed */

@@ -1,12 +1,13 @@
 // @ts-check
 
 import { ask, bodies, give } from "/console/desk-orders.js";
+import { plural } from "/console/words.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint } from "/lib/keys.js";
 import { badge, form, heading, note } from "/lib/parts.js";
 import { fold } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { count, moment, plural } from "/lib/words.js";
+import { count, moment } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ key: string, name: string, by: string[], until?: number, state: string, opened?: string }} Invitation */

@@ -2,12 +2,13 @@
 // The registrar's desk: finding a member, and the record of who has looked.
 
 import { forgotten, letGo, search } from "/console/desk-orders.js";
+import { plural } from "/console/words.js";
 import { h, show } from "/lib/dom.js";
 import { fingerprint } from "/lib/keys.js";
 import { badge, field, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { capital, count, moment, plural } from "/lib/words.js";
+import { capital, count, moment } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ address: string, name?: string, number?: string, phone?: string, state: string, frozen?: boolean }} Member */

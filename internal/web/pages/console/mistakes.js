@@ -3,6 +3,7 @@
 
 import { attempt } from "/console/attempt.js";
 import { newPart, openTreasury, Signer } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { largestPage } from "/lib/account.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
@@ -12,7 +13,7 @@ import * as orders from "/lib/orders.js";
 import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
 import { matches, readLines, refundOf } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { count, moment, plural } from "/lib/words.js";
+import { count, moment } from "/lib/words.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {import("/lib/mistakes.js").Claim} Claim */
@@ -34,7 +35,7 @@ async function requestNotes(account, requests, signal) {
   return [...each.values()].map((request) => {
     const { left, ...repaid } = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee") ?? {};
     const href = link("give-back", { seq: request.seq, history: request.history });
-    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, repaidWords("The treasury has", repaid), h("a", { href }, "See the request"));
+    return left && note("wait", h("bdi", request.name ?? request.counterparty), ` asks for ${money.format(left)} back, paid by mistake. `, repaidWords("The treasury", repaid), h("a", { href }, "See the request"));
   });
 }
 
@@ -174,7 +175,7 @@ export async function giveBack(app, query, signal) {
   if (!left) return [title, note("good", "That payment has been returned.")];
   const compose = () => refundOf(account, payment, { generation }, left, memoFor(left));
   const order = { account, generation, signal, compose, amount: left, label: "Return it", done: "Returned." };
-  const repaid = repaidWords("The treasury has", standing);
+  const repaid = repaidWords("The treasury", standing);
   const warning = repaid && note("bad", repaid, "If that was this money, returning it pays them twice.");
   return [title, await orderCard(app, order, warning, h("div.centred", figure(left)), detailsOf(payment))];
 }

@@ -3,10 +3,11 @@
 import { alarmNotes } from "/console/alarms.js";
 import { contact } from "/console/map.js";
 import { versions } from "/console/versions.js";
+import { plural } from "/console/words.js";
 import { h } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { badge, facts, note } from "/lib/parts.js";
-import { count, plural, sentence, span } from "/lib/words.js";
+import { count, sentence, span } from "/lib/words.js";
 
 const total = (items, name) => items.reduce((sum, item) => sum + item[name], 0);
 

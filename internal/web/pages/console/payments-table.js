@@ -1,10 +1,11 @@
 // @ts-check
 
+import { plural } from "/console/words.js";
 import { cell, saveCSV } from "/lib/csv.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { badge } from "/lib/parts.js";
-import { count, plural } from "/lib/words.js";
+import { count } from "/lib/words.js";
 
 /**
  * @typedef {object} Payment

@@ -6,13 +6,14 @@ import { declinedPayments, paymentKey } from "/console/approvals.js";
 import { attempt } from "/console/attempt.js";
 import { paymentsTable } from "/console/payments-table.js";
 import { newPart, Signer } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { fromBase64 } from "/lib/bytes.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { form, heading, note } from "/lib/parts.js";
 import { declined } from "/lib/problem.js";
-import { count, moment, plural, sentence } from "/lib/words.js";
+import { count, moment, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ title: string, content: Uint8Array, run?: string, column?: string, similar?: string, isTyped?: boolean }} Source */

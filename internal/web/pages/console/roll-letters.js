@@ -2,13 +2,14 @@
 // A roll's letters, a ream at a time. The ledger is told of each ream before it is shown, so none that is printed is void.
 
 import { sendAll, Signer } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { concat, fromHex, u32, varint } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
 import { newPress } from "/lib/letters.js";
 import * as money from "/lib/money.js";
 import { newID } from "/lib/orders.js";
 import { choice, facts, form, note } from "/lib/parts.js";
-import { count, plural } from "/lib/words.js";
+import { count } from "/lib/words.js";
 
 /** @typedef {{ number: string, name: string, address: string, balance: number, owed?: number, post?: string, serial: number, generation?: number, key?: string }} Letter */
 

@@ -3,6 +3,7 @@
 
 import { letters } from "/console/roll-letters.js";
 import { countersign, newPart, sendAll, Signer } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { fromBase64 } from "/lib/bytes.js";
 import { consentForm } from "/lib/consent.js";
 import { cell, saveCSV } from "/lib/csv.js";
@@ -10,7 +11,7 @@ import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { newID } from "/lib/orders.js";
 import { facts, field, form, heading, note } from "/lib/parts.js";
-import { count, plural, sentence } from "/lib/words.js";
+import { count, sentence } from "/lib/words.js";
 
 /** @typedef {import("/console/sections.js").Console} Console */
 /** @typedef {{ state: string, words: string, members: number, total: number }} Tally */

@@ -3,11 +3,11 @@
 import { mistakes } from "/console/mistakes.js";
 import { reviewPayroll } from "/console/payroll.js";
 import { openTreasury } from "/console/spending.js";
+import { plural } from "/console/words.js";
 import { utf8 } from "/lib/bytes.js";
 import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { amountField, facts, field, figure, form, heading } from "/lib/parts.js";
-import { plural } from "/lib/words.js";
 
 /** @param {import("/console/sections.js").Console} app @param {unknown} _ @param {AbortSignal} signal */
 export async function treasury(app, _, signal) {

@@ -2,6 +2,7 @@
 
 import { longExpired, pay, signerOf, signOrder } from "/lib/orders.js";
 import { declined, inconclusive } from "/lib/problem.js";
+import { t } from "/lib/words.js";
 
 /**
  * Sends an entry's order or its cancellation, or only asks, according to what the outbox is `doing`. If the id has been
@@ -56,5 +57,5 @@ export function outcome(reply, inDoubt) {
   if (declined(reply) && !inDoubt) return { state: "declined", why, code: reply.code };
   if (reply.code === "before_restore") return { state: "forgotten" };
   if (reply.code === "not_copied") return { why, applied: true };
-  return { why: reply.code === "not_found" ? "It has not been decided." : why };
+  return { why: reply.code === "not_found" ? t("It has not been decided.") : why };
 }

@@ -1,3 +1,5 @@
+import { t } from "/lib/words.js";
+
 export const utf8 = (text) => new TextEncoder().encode(text);
 export const toHex = (bytes) =>
   Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
@@ -10,7 +12,7 @@ export const concat = (...parts) => Uint8Array.from(parts.flatMap((part) => [...
 function bigEndian(width) {
   return (number) => {
     if (!Number.isSafeInteger(number) || number < 0 || number >= 256 ** width)
-      throw new Error(`${number} is out of range.`);
+      throw new Error(t("{number} is out of range.", { number }));
     return fromHex(number.toString(16).padStart(2 * width, "0"));
   };
 }

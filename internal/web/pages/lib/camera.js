@@ -2,12 +2,13 @@
 
 import { h } from "/lib/dom.js";
 import { poll } from "/lib/wait.js";
+import { t } from "/lib/words.js";
 
 const betweenFrames = 100;
 // A code that is held still may be missed in a few frames.
 const framesUntilGone = 10;
 
-export const viewfinder = () => /** @type {HTMLVideoElement} */ (h("video.viewfinder", { playsinline: true, "aria-label": "Camera" }));
+export const viewfinder = () => /** @type {HTMLVideoElement} */ (h("video.viewfinder", { playsinline: true, "aria-label": t("Camera") }));
 
 /**
  * Calls `found` whenever a code comes into view. The camera is on until the signal aborts.

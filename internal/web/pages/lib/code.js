@@ -4,6 +4,7 @@
 import { concat, counted, fromHex, toHex, u8 } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
 import { pay } from "/lib/orders.js";
+import { t } from "/lib/words.js";
 
 const prefix = "ISLANDLINE";
 const base32 = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
@@ -39,13 +40,13 @@ export async function codeOf(payment, key) {
  */
 export function orderFor(code, { to, amount, memos }) {
   const [, digits] = /^ISLANDLINE([A-Z2-7]{290,800})$/.exec(code.trim().toUpperCase()) ?? [];
-  if (!digits) throw new Error("That is not a payment's code, or it was not all read. Scan it again.");
+  if (!digits) throw new Error(t("That is not a payment's code, or it was not all read. Scan it again."));
   const bits = bitsOf([...digits].map((digit) => base32.indexOf(digit)), 5);
   const order = Uint8Array.from(bits.match(/.{8}/g) ?? [], (byte) => parseInt(byte, 2));
   const content = contentOf(order);
   const body = toHex(content.slice(bodyAt));
   const isForSale = memos.some((memo) => body.startsWith(toHex(concat([relayedPay], pay(to, amount, memo).slice(1)))));
   if (!isForSale || content[regionAt] * 256 + content[regionAt + 1] !== to.region.id)
-    throw new Error("That code does not pay this sale. Nothing was sent.");
+    throw new Error(t("That code does not pay this sale. Nothing was sent."));
   return order;
 }

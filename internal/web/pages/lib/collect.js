@@ -8,7 +8,7 @@ import { h, show } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { newID, signOrder } from "/lib/orders.js";
 import { badge, facts, field, form, note } from "/lib/parts.js";
-import { count, plural, sentence } from "/lib/words.js";
+import { count, plural, rich, sentence, t } from "/lib/words.js";
 
 /**
  * @typedef {object} Payee
@@ -26,13 +26,13 @@ import { count, plural, sentence } from "/lib/words.js";
 
 /** @type {Record<string, [tone: string, words: string]>} */
 const states = {
-  due: ["plain", "Due"],
-  missed: ["wait", "Not taken"],
-  collected: ["good", "Collected"],
-  nothing: ["plain", "Nothing due"],
-  no_mandate: ["bad", "No mandate"],
-  over_mandate: ["bad", "Over the mandate"],
-  wrong_period: ["bad", "Another period"],
+  due: ["plain", t("Due")],
+  missed: ["wait", t("Not taken")],
+  collected: ["good", t("Collected")],
+  nothing: ["plain", t("Nothing due")],
+  no_mandate: ["bad", t("No mandate")],
+  over_mandate: ["bad", t("Over the mandate")],
+  wrong_period: ["bad", t("Another period")],
 };
 
 const orderLife = 10 * 60 * 1000;
@@ -41,12 +41,12 @@ const [mostOfMember, mostOfTreasury] = [64 << 10, 16 << 20];
 const patience = 2 * 60 * 1000;
 
 /** @param {Tally} tally */
-const sumOf = ({ rows, sum }) => `${money.format(sum)} in ${plural(rows, "row")}`;
+const sumOf = ({ rows, sum }) => plural(rows, "{amount} in {count} row", "{amount} in {count} rows", { amount: money.format(sum) });
 
 /** @param {Payee} payee @param {Source} source @returns {Promise<Plan>} */
 async function readPlan({ region, key, address, number }, { content, ...query }) {
-  if (!content.length) throw new Error("The file is empty.");
-  if (content.length > (number ? mostOfMember : mostOfTreasury)) throw new Error("The file is too large for this page. Divide it, or use the command line.");
+  if (!content.length) throw new Error(t("The file is empty."));
+  if (content.length > (number ? mostOfMember : mostOfTreasury)) throw new Error(t("The file is too large for this page. Divide it, or use the command line."));
   return region.askInTurn(`/v1/accounts/${address}/collections?${new URLSearchParams(query)}`, { key, body: content, within: patience });
 }
 
@@ -71,7 +71,7 @@ export async function collection(payee, signal) {
 
   /** @param {Source} source */
   function read(source) {
-    progress.textContent = "Reading the mandates…";
+    progress.textContent = t("Reading the mandates…");
     return readPlan(payee, source).finally(() => (progress.textContent = ""));
   }
 
@@ -82,25 +82,25 @@ export async function collection(payee, signal) {
       const refusal = await send(payee, plan, progress, signal);
       const after = await read(source);
       const isUnexplained = refusal && !after.obstacle && after.rows.some(({ state }) => state === "due");
-      draw(source, after, [note(after.due.rows + after.barred.rows ? "wait" : "good", `Collected so far: ${sumOf(after.collected)}.`), isUnexplained && note("bad", refusal.message)]);
+      draw(source, after, [note(after.due.rows + after.barred.rows ? "wait" : "good", t("Collected so far: {amount}.", { amount: sumOf(after.collected) })), isUnexplained && note("bad", refusal.message)]);
     } catch (problem) {
       progress.textContent = "";
-      throw new Error(`This was cut short. ${/** @type {Error} */ (problem).message} To go on is safe: nobody is charged twice.`, { cause: problem });
+      throw new Error(t("This was cut short. {reason} To go on is safe: nobody is charged twice.", { reason: /** @type {Error} */ (problem).message }), { cause: problem });
     }
   }
 
   /** @param {Source} source @param {Plan} plan @param {unknown} [outcome] */
   function draw(source, plan, outcome) {
-    const consent = "I have checked the payers and the amounts";
+    const consent = t("I have checked the payers and the amounts");
     screen.replaceChildren(); // A form is never kept from the last drawing, whose plan it holds.
     show(
       screen,
       h("div.stack", { role: "status" }, outcome, plan.obstacle && plan.due.rows > 0 && note("bad", sentence(plan.obstacle))),
       h("section.card.stack", summary(plan, source), table(plan)),
       plan.parts.length > 0 &&
-        h("section.card", consentForm((/** @type {any} */ fields) => collect(source, plan, fields), { consent, signal }, payee.pinField?.(), h("button", `Collect ${sumOf(plan.due)}`))),
+        h("section.card", consentForm((/** @type {any} */ fields) => collect(source, plan, fields), { consent, signal }, payee.pinField?.(), h("button", t("Collect {amount}", { amount: sumOf(plan.due) })))),
       progress,
-      form(async () => draw(source, await read(source)), h("button.quiet", "Check the rows again")),
+      form(async () => draw(source, await read(source)), h("button.quiet", t("Check the rows again"))),
     );
   }
 
@@ -109,30 +109,30 @@ export async function collection(payee, signal) {
     const source = { ...named, content: new Uint8Array(await file.arrayBuffer()) };
     draw(source, await read(source));
   }
-  const held = names.length ? `Members have given mandates for: ${names.join(", ")}.` : "No member has given this account a mandate yet.";
+  const held = names.length ? t("Members have given mandates for: {name}.", { name: names.join(", ") }) : t("No member has given this account a mandate yet.");
   show(
     screen,
     h(
       "section.card",
       form(
         preview,
-        field("Spreadsheet, saved as CSV", { type: "file", name: "file", required: true }, "Rows of address and amount. Choose one again to see what became of each row."),
-        field("For", { name: "name", required: true, placeholder: "rent" }, held),
-        field("Period", { name: "period", required: true, placeholder: new Date(now).toISOString().slice(0, 7) }, "The present month, in UTC. Or a day, week, quarter or year: 2031-05-17, 2031-W20, 2031-Q2, 2031."),
-        field("Heading of the sums", { name: "amount_column", placeholder: "amount" }, "Needed only if the file has a header, and they are not headed “amount”."),
+        field(t("Spreadsheet, saved as CSV"), { type: "file", name: "file", required: true }, t("Rows of address and amount. Choose one again to see what became of each row.")),
+        field(t("For"), { name: "name", required: true, placeholder: "rent" }, held),
+        field(t("Period"), { name: "period", required: true, placeholder: new Date(now).toISOString().slice(0, 7) }, t("The present month, in UTC. Or a day, week, quarter or year: 2031-05-17, 2031-W20, 2031-Q2, 2031.")),
+        field(t("Heading of the sums"), { name: "amount_column", placeholder: "amount" }, t("Needed only if the file has a header, and they are not headed “amount”.")),
         progress,
-        h("button", "Preview the collection"),
+        h("button", t("Preview the collection")),
       ),
     ),
-    h("p.aside", "Members give their mandates to ", h("span.code", payee.address), "."),
+    h("p.aside", rich("Members give their mandates to {address}.", { address: h("span.code", payee.address) })),
   );
   return screen;
 }
 
 /** @param {Plan} plan @param {Source} source */
 const summary = ({ name, titles, due, collected, barred }, { period }) => [
-  facts(["For", `${name} ${period}`], ["Collected", sumOf(collected)], ["Still due", sumOf(due)], ["Not allowed by a mandate", barred.rows > 0 && sumOf(barred)]),
-  titles.map((text) => h("p.aside", "Taken for a title or header: ", h("bdi", text))),
+  facts([t("For"), `${name} ${period}`], [t("Collected"), sumOf(collected)], [t("Still due"), sumOf(due)], [t("Not allowed by a mandate"), barred.rows > 0 && sumOf(barred)]),
+  titles.map((text) => h("p.aside", `${t("Taken for a title or header:")} `, h("bdi", text))),
 ];
 
 /** @param {Plan} plan */
@@ -141,8 +141,8 @@ function table({ rows, lines }) {
   const row = ({ line, from, name, amount, state, detail }) =>
     h(
       "li.row",
-      h("span.what", name && h("b", h("bdi", name)), h("small", `Line ${line}: ${from}`), h("span", badge(...states[state])), detail && h("small", sentence(detail))),
+      h("span.what", name && h("b", h("bdi", name)), h("small", t("Line {number}: {address}", { number: line, address: from })), h("span", badge(...states[state])), detail && h("small", sentence(detail))),
       h("b.sum", money.digits(amount)),
     );
-  return [h("ul.rows", rows.map(row)), lines > rows.length && h("p.aside", `These are ${count(rows.length)} of ${plural(lines, "row")}. The command line lists them all.`)];
+  return [h("ul.rows", rows.map(row)), lines > rows.length && h("p.aside", t("These are {number} of {all} rows. The command line lists them all.", { number: count(rows.length), all: count(lines) }))];
 }

@@ -4,13 +4,14 @@
 
 import { h } from "/lib/dom.js";
 import { form } from "/lib/parts.js";
+import { t } from "/lib/words.js";
 
 const noticeTime = 1000; // as Firefox gives its own security prompts
 
 /** A form that does nothing until the member has ticked the words of `consent`. The last child is the button. */
 export function consentForm(submit, { consent, signal }, ...children) {
   function ifTicked(fields) {
-    if (!fields.consent) throw new Error("Check the details and tick the box first.");
+    if (!fields.consent) throw new Error(t("Check the details and tick the box first."));
     return submit(fields);
   }
   return form(ifTicked, ...children.slice(0, -1), consentBox(consent, signal), children.at(-1));
@@ -34,7 +35,7 @@ function consentBox(label, signal) {
   // Its room is kept for it. If it moved the button, the box and the button could take turns under one finger.
   const advice = h("small.advice", { role: "status" });
   box.addEventListener("click", (event) => {
-    advice.textContent = ready() ? "" : "Too soon. Pause for a second, then tick.";
+    advice.textContent = ready() ? "" : t("Too soon. Pause for a second, then tick.");
     if (!ready()) event.preventDefault();
   });
   startOver();

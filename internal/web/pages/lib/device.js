@@ -13,6 +13,7 @@ import { chosenPin, newPinFields, Pin } from "/lib/pin.js";
 import { link, restart } from "/lib/router.js";
 import { checkedAddress } from "/lib/typed-address.js";
 import { poll } from "/lib/wait.js";
+import { capital, rich, t, told } from "/lib/words.js";
 
 /** In the demo, "?as=baker" makes one tab a sample member, and leaves the device's own key alone. */
 export async function holder(network, page) {
@@ -24,9 +25,9 @@ export async function holder(network, page) {
 
 export function sampleMembers(network) {
   const members = network.demo?.members.filter(({ region }) => region === network.here.name);
-  const button = ({ name }) => h("a.button.quiet", { href: `?as=${name}${location.hash}` }, `The ${name}`);
+  const button = ({ name }) => h("a.button.quiet", { href: `?as=${name}${location.hash}` }, capital(told(`the ${name}`)));
   return (
-    members && h("section.card.stack", h("h2", "Try it as a sample member"), h("div.buttons", members.map(button)))
+    members && h("section.card.stack", h("h2", t("Try it as a sample member")), h("div.buttons", members.map(button)))
   );
 }
 
@@ -61,15 +62,14 @@ export function startAgain(network, page, key, screen) {
 /** Why a key may not read its account. */
 export const whyRemoved = ({ mayBeForgotten }) =>
   mayBeForgotten
-    ? "This device has been removed from the account, or the island was restored from a backup that does not know it. " +
-      "Ask a registrar at once: a restore can also bring back a lost or stolen phone."
-    : "This device has been removed from the account.";
+    ? t("This device has been removed from the account, or the island was restored from a backup that does not know it. Ask a registrar at once: a restore can also bring back a lost or stolen phone.")
+    : t("This device has been removed from the account.");
 
 /** For a device whose key may not read its account. */
 export function revoked(network, page, account) {
   return [
-    note("bad", whyRemoved(account), account.summary?.purses.length > 0 && " It keeps its key, which a travel purse accepts only until its island hears of this."),
-    form(() => startAgain(network, page, account.key), h("button", "Set this device up again")),
+    note("bad", whyRemoved(account), account.summary?.purses.length > 0 && ` ${t("It keeps its key, which a travel purse accepts only until its island hears of this.")}`),
+    form(() => startAgain(network, page, account.key), h("button", t("Set this device up again"))),
   ];
 }
 
@@ -86,11 +86,11 @@ export async function earlierKeys(network, page, signal) {
   const offer = (held) =>
     consentForm(
       () => hold(network, page, held),
-      { consent: "I mean to use this key for now", signal },
-      facts(["Address", held.address], ["Check code", fingerprint(held.key.id)]),
-      h("button.quiet", `Go back to ${held.address}`),
+      { consent: t("I mean to use this key for now"), signal },
+      facts([t("Address"), held.address], [t("Check code"), fingerprint(held.key.id)]),
+      h("button.quiet", t("Go back to {address}", { address: held.address })),
     );
-  return former.length > 0 && h("section.card.stack", h("h2", "Earlier keys on this device"), former.map(offer));
+  return former.length > 0 && h("section.card.stack", h("h2", t("Earlier keys on this device")), former.map(offer));
 }
 
 /**
@@ -127,9 +127,9 @@ async function wasRecoveredTo(region, key, address) {
  */
 export function awaitOwnAccount({ network, page }, signal, title, instructions) {
   const question = field(
-    "Your account's address",
+    t("Your account's address"),
     { class: "code", autocapitalize: "none", spellcheck: "false", placeholder: `${network.here.name}-1042-7kq2` },
-    "Copy it from the other device's own screen, and not from anyone who tells it to you.",
+    t("Copy it from the other device's own screen, and not from anyone who tells it to you."),
   );
   const typed = checkedAddress(network, question.control, signal);
   const fits = async (_, address) => typed.address === address || hasHeld(network, page, address);
@@ -147,9 +147,9 @@ export function offerAccount({ network, page, fits, waiting }, key, signal) {
   const offer = ({ name, address, keys }) =>
     h(
       "section.card.stack",
-      h("h2", "Is this your account?"),
-      facts(["Name", name], ["Address", address]),
-      form((fields) => take(address, fields), mayPay(keys) && newPinFields(), h("button", "Yes, use this account")),
+      h("h2", t("Is this your account?")),
+      facts([t("Name"), name], [t("Address"), address]),
+      form((fields) => take(address, fields), mayPay(keys) && newPinFields(), h("button", t("Yes, use this account"))),
     );
   // Each is drawn once, or its form would lose what has been typed, and any complaint about that.
   const offers = new Map();
@@ -169,7 +169,7 @@ export async function awaitAccount(app, signal, title, ...instructions) {
   const key = await deviceKey(network, page);
   const checksum = (await sha256(key.id)).slice(0, 8);
   const found = offerAccount(app, key, signal);
-  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id, for: page })}`, "Link that adds this device");
+  const code = qr(`${location.origin}/wallet${link("add-device", { key: key.id, for: page })}`, t("Link that adds this device"));
   return [
     heading(title),
     instructions,
@@ -177,10 +177,10 @@ export async function awaitAccount(app, signal, title, ...instructions) {
     h(
       "section.card.stack.centred",
       code,
-      h("p", "Check code ", h("b.code", fingerprint(key.id))),
+      h("p", rich("Check code {code}", { code: h("b.code", fingerprint(key.id)) })),
       h("p.code.aside", { id: "key" }, key.id),
-      h("p.aside", "Checksum, for a registrar who types it: ", h("span.code", { id: "checksum" }, checksum)),
-      copyButton("Copy this device's key", key.id),
+      h("p.aside", rich("Checksum, for a registrar who types it: {checksum}", { checksum: h("span.code", { id: "checksum" }, checksum) })),
+      copyButton(t("Copy this device's key"), key.id),
     ),
   ];
 }

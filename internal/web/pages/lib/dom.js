@@ -20,11 +20,22 @@ function build(namespace, selector, ...children) {
 // These turn the text that follows them round, or end the <bdi> that is meant to contain it.
 const reordering = /[\u2028-\u202e\u2066-\u2069]/g;
 
+/** Drops those, but for whole pairs of the marks that act as a <bdi> does. Such a pair can affect nothing outside it. */
+export function contained(text) {
+  let depth = 0;
+  const kept = text.replace(reordering, (mark) => {
+    const step = mark === "\u2068" ? 1 : mark === "\u2069" && depth > 0 ? -1 : 0;
+    depth += step;
+    return step ? mark : "";
+  });
+  return depth ? text.replace(reordering, "") : kept;
+}
+
 function nodes(children) {
   return children
     .flat(Infinity)
     .filter(Boolean)
-    .map((child) => (child instanceof Node ? child : new Text(String(child).replace(reordering, ""))));
+    .map((child) => (child instanceof Node ? child : new Text(contained(String(child)))));
 }
 
 /** Replaces only the children that differ, so that a screen reader hears only news and the keyboard keeps its place. */

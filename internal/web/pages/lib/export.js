@@ -8,14 +8,14 @@ import { facts, figure, heading, note, verdict } from "/lib/parts.js";
 import { declined } from "/lib/region.js";
 import { link } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { capital, moment, sentence } from "/lib/words.js";
+import { capital, inEnglish, moment, sentence, t } from "/lib/words.js";
 
 export async function exportScreen(app, { address, id }, signal) {
   const account = await app.account(address);
   // A receipt shows that the money has left, without waiting for a second answer. A mere link shows nothing.
   const left = app.outbox.entries.some(({ receipt }) => receipt?.export === id);
-  const asking = h("p", "Asking where it has got to…");
-  let known = left && verdict("wait", "Sent");
+  const asking = h("p", t("Asking where it has got to…"));
+  let known = left && verdict("wait", t("Sent"));
   const status = h("div.stack", { role: "status" }, known, asking);
   const actions = h("div.stack");
   let state;
@@ -33,34 +33,34 @@ export async function exportScreen(app, { address, id }, signal) {
     const mayAskBack = sent.state === "imported" && sent.purpose === "payment" && !sent.about && account.spends && app.home && sent.payee !== app.home.address;
     show(
       actions,
-      mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, "Ask to cancel"),
-      mayAskBack && h("a.button.quiet", { href: link("ask-back", { address, party: sent.payee, amount: sent.amount, reference: id }) }, "Paid by mistake? Ask for it back"),
+      mayCancel && h("a.button.quiet", { href: link("cancel", { address, id }) }, t("Ask to cancel")),
+      mayAskBack && h("a.button.quiet", { href: link("ask-back", { address, party: sent.payee, amount: sent.amount, reference: id }) }, t("Paid by mistake? Ask for it back")),
     );
     return Boolean(sent.settled);
   });
-  return [heading("Between islands"), h("section.card", status), actions, h("a.button.quiet", { href: "#" }, "Close")];
+  return [heading(t("Between islands")), h("section.card", status), actions, h("a.button.quiet", { href: "#" }, t("Close"))];
 }
 
 export async function cancelScreen(app, { address, id }, signal) {
   const account = await app.account(address);
   const sent = await readExport(account, id);
   const [, destination, index] = sent.id.split("-").map(Number);
-  const about = { title: "Request to cancel", export: sent.id, lasting: true, facts: [["Reference", sent.id]] };
+  const about = { title: inEnglish("Request to cancel"), export: sent.id, lasting: true, facts: [[inEnglish("Reference"), sent.id]] };
   const compose = () => [account, orders.cancel(destination, index), about];
   return [
-    heading("Ask to cancel", link("export", { address, id })),
+    heading(t("Ask to cancel"), link("export", { address, id })),
     h(
       "section.card",
       orderForm(
         app,
-        { compose, consent: "I want this money back", signal },
+        { compose, consent: t("I want this money back"), signal },
         h("div.centred", figure(sent.amount)),
         particulars(sent),
         h(
           "p",
-          `${capital(sent.region)} decides. If the request gets there first the money comes back, and otherwise the payment stands.`,
+          t("{island} decides. If the request gets there first the money comes back, and otherwise the payment stands.", { island: capital(sent.region) }),
         ),
-        h("button", "Send the request"),
+        h("button", t("Send the request")),
       ),
     ),
   ];
@@ -74,39 +74,39 @@ async function asLastSeen({ recent }, id) {
   const line = recent?.lines.findLast((line) => line.export === id);
   if (!line) return undefined;
   const sent = { id, memo: line.memo, region: line.counterparty.split("-")[0], payee: line.purpose === "load" ? undefined : line.counterparty };
-  return [h("div.centred", figure(Math.abs(line.amount))), particulars(sent), line.kind === "returned" && note("plain", "This device last saw that it had come back.")];
+  return [h("div.centred", figure(Math.abs(line.amount))), particulars(sent), line.kind === "returned" && note("plain", t("This device last saw that it had come back."))];
 }
 
 const particulars = (sent) =>
-  facts(["To", sent.payee ?? `Your purse on ${capital(sent.region)}`], ["Memo", sent.memo], ["Reference", sent.id]);
+  facts([t("To"), sent.payee ?? t("Your purse on {island}", { island: capital(sent.region) })], [t("Memo"), sent.memo], [t("Reference"), sent.id]);
 
 function journey(account, sent) {
   const there = capital(sent.region);
   const [tone, title, words] = {
-    pending: ["wait", "On its way", `Waiting to hear from ${there}.`],
+    pending: ["wait", t("On its way"), t("Waiting to hear from {island}.", { island: there })],
     held: [
       "wait",
-      "Held up",
-      `It reached ${there}, which has a cap on what it takes from here. Wait until there is room, or ask to cancel.`,
+      t("Held up"),
+      t("It reached {island}, which has a cap on what it takes from here. Wait until there is room, or ask to cancel.", { island: there }),
     ],
-    cancelling: ["wait", "Asked to cancel", `It comes back unless it reached ${there} first.`],
-    imported: ["good", "Arrived", `Credited on ${there}.`],
+    cancelling: ["wait", t("Asked to cancel"), t("It comes back unless it reached {island} first.", { island: there })],
+    imported: ["good", t("Arrived"), t("Credited on {island}.", { island: there })],
     refunded: [
       "plain",
-      "Returned",
-      `${sentence(sent.words.replace("returned: ", ""))} The money came back to your ${account.summary?.home ? "purse" : "account"}.`,
+      t("Returned"),
+      [sentence(sent.words.replace("returned: ", "")), " ", account.summary?.home ? t("The money came back to your purse.") : t("The money came back to your account.")],
     ],
   }[sent.held ? "held" : sent.state];
   const step = (state, text, detail) => h(`li.${state}`, h("b", text), h("small", detail));
   return [
-    verdict(tone, title, sent.about ? h("p", `Your request for the return of a payment of ${money.format(sent.about.amount)}. It costs ${money.format(sent.amount)}.`) : figure(sent.amount)),
+    verdict(tone, title, sent.about ? h("p", t("Your request for the return of a payment of {amount}. It costs {other}.", { amount: money.format(sent.about.amount), other: money.format(sent.amount) })) : figure(sent.amount)),
     h(
       "ol.journey",
-      step("past", `Left ${account.region.title}`, moment(sent.time)),
+      step("past", t("Left {island}", { island: account.region.title }), moment(sent.time)),
       sent.settled
-        ? step("past", words, `Heard ${moment(sent.settled)}`)
-        : step("now", words, "It cannot be lost, however long that takes."),
-      !sent.settled && step("ahead", `${there} answers`, "Until then, it does not count as paid."),
+        ? step("past", words, t("Heard {time}", { time: moment(sent.settled) }))
+        : step("now", words, t("It cannot be lost, however long that takes.")),
+      !sent.settled && step("ahead", t("{island} answers", { island: there }), t("Until then, it does not count as paid.")),
     ),
   ];
 }

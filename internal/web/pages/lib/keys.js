@@ -2,6 +2,7 @@
 
 import { concat, fromHex, toHex } from "/lib/bytes.js";
 import { publicHalf } from "/lib/public-key.js";
+import { isolate } from "/lib/words.js";
 
 export async function newKey() {
   const { publicKey, privateKey } = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
@@ -22,4 +23,4 @@ export const sign = async (key, message) => new Uint8Array(await crypto.subtle.s
 export const isKey = (text) => /^[0-9a-f]{64}$/.test(text);
 
 /** Enough of a key for a person to compare on two screens. */
-export const fingerprint = (id) => id.slice(0, 16).match(/..../g).join(" ");
+export const fingerprint = (id) => isolate(id.slice(0, 16).match(/..../g).join(" "));

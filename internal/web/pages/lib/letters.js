@@ -3,6 +3,7 @@
 
 import { concat, fromHex, toHex, u16, u32, utf8 } from "/lib/bytes.js";
 import { keyFromSeed, sign } from "/lib/keys.js";
+import { t } from "/lib/words.js";
 
 /** @typedef {{ region: { id: number, networkID: string }, number: number }} Account */
 /** @typedef {{ id: string, secret: CryptoKey }} Key */
@@ -32,9 +33,9 @@ export async function newPress(officer, region) {
 /** Returns the proof that a letter's holder wants its account given to a key. @param {Account} account @param {string} typed @param {string} wanted */
 export async function prove(account, typed, wanted) {
   const text = typed.toLowerCase().replace(/[\s\p{Pd}\p{Cf}]/gu, "").replace(/o/g, "0").replace(/[il]/g, "1");
-  if (text.length !== secretChars + checkSize) throw new Error(`The secret is ${secretChars + checkSize} letters and digits.`);
+  if (text.length !== secretChars + checkSize) throw new Error(t("The secret is {number} letters and digits.", { number: secretChars + checkSize }));
   const { key, check } = await keyOf(account, text.slice(0, secretChars));
-  if (check !== text.slice(secretChars)) throw new Error("The secret does not go with that account, so one of them is mistyped.");
+  if (check !== text.slice(secretChars)) throw new Error(t("The secret does not go with that account, so one of them is mistyped."));
   const { region, number } = account;
   return toHex(await sign(key, concat(utf8("islandline claim v1\n"), fromHex(region.networkID), u16(region.id), u32(number), fromHex(wanted))));
 }
@@ -46,6 +47,6 @@ export const formatClaim = (/** @type {Claim} */ { address, key, proof }) => `cl
 /** @param {string} code @returns {Claim} */
 export function parseClaim(code) {
   const [, address, key, proof] = /^claim:([^:]+):([0-9a-f]{64}):([0-9a-f]{128})$/.exec(code.replace(/[\s\p{Cf}]/gu, "").toLowerCase()) ?? [];
-  if (!address) throw new Error("That is not the code of a phone that claims an account.");
+  if (!address) throw new Error(t("That is not the code of a phone that claims an account."));
   return { address, key, proof };
 }

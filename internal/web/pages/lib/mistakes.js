@@ -4,6 +4,7 @@
 
 import * as money from "/lib/money.js";
 import { givesBack, lineAt, readLines, sum } from "/lib/period.js";
+import { t } from "/lib/words.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
@@ -23,8 +24,8 @@ export const returnMemo = (claim, part = claim.amount) => `Returned as asked: ${
 
 /** A line that brings an export back has that export's memo, which would read as the other party's words. @param {Line} line */
 export function memoOn({ kind, purpose, memo = "" }) {
-  const isAboutMistake = purpose === "return" || purpose === "request";
-  return kind === "returned" && isAboutMistake ? `The ${purpose} did not arrive, and came back` : memo;
+  if (kind === "returned" && purpose === "return") return t("The return did not arrive, and came back");
+  return kind === "returned" && purpose === "request" ? t("The request did not arrive, and came back") : memo;
 }
 
 /** @param {Line} line */
@@ -87,10 +88,15 @@ export function repaidBy(later, { payment, left }) {
   return { paidSince: others.reduce((total, line) => total + (partyTo(line) === party ? stands(line) : 0), 0), alike: others.findLast(isAlike) };
 }
 
-/** Says what may have repaid a payment, if anything. @param {string} who as "You have" @param {Partial<Repaid>} repaid */
-export const repaidWords = (who, { paidSince, alike }) =>
-  (paidSince ? `${who} paid them ${money.format(paidSince)} since. ` : "") +
-  (alike ? `${who} paid ${money.format(-alike.amount)} since to ${partyTo(alike)}, which may be theirs too. ` : "");
+/** Says what may have repaid a payment, if anything. @param {string | undefined} account that paid, unless it is the reader's own @param {Partial<Repaid>} repaid */
+export function repaidWords(account, { paidSince, alike }) {
+  const since = paidSince && { account, amount: money.format(paidSince) };
+  const other = alike && { account, amount: money.format(-alike.amount), address: partyTo(alike) };
+  const said = account
+    ? [since && t("{account} has paid them {amount} since.", since), other && t("{account} has paid {amount} since to {address}, which may be theirs too.", other)]
+    : [since && t("You have paid them {amount} since.", since), other && t("You have paid {amount} since to {address}, which may be theirs too.", other)];
+  return said.map((words) => (words ? `${words} ` : "")).join("");
+}
 
 /** @param {Line} line @param {Omit<Claim, "party">} claim */
 const isAbout = ({ about }, { amount, reference }) => about?.payment === reference && (about.amount ?? amount) === amount;

@@ -3,6 +3,7 @@ import { whyRemoved } from "/lib/device.js";
 import * as orders from "/lib/orders.js";
 import { stands, usedUp } from "/lib/outbox.js";
 import { replace } from "/lib/router.js";
+import { t } from "/lib/words.js";
 
 /**
  * A form whose order has its id from the moment it is drawn. `compose` makes [account, body, about] of the fields, where
@@ -38,17 +39,17 @@ export function orderForm({ outbox, home, pin }, { compose, consent, signal }, .
 
 // A restore can bring a removed key back, so the region is asked again.
 const mustBeBack = (account) =>
-  account.refresh().catch(() => Promise.reject(new Error(`${whyRemoved(account)} Nothing has been sent.`)));
+  account.refresh().catch(() => Promise.reject(new Error(t("{reason} Nothing has been sent.", { reason: whyRemoved(account) }))));
 
 // A key that may only look cannot call an order off either, so one lost answer would leave it in doubt for ever.
 async function mustSpend(account) {
   if (!account.knowsRights)
     await account.refresh().catch((problem) => {
-      throw new Error(`${problem.message} Nothing has been sent.`);
+      throw new Error(t("{reason} Nothing has been sent.", { reason: problem.message }));
     });
   if (account.spends) return;
   account.refresh().catch(console.debug); // Only a restore that forgets the key lets it be added with other rights.
-  throw new Error("This device can look, but not pay or change anything. Nothing has been sent.");
+  throw new Error(t("This device can look, but not pay or change anything. Nothing has been sent."));
 }
 
 // The browser keeps this with the screen's place in the tab's history, and so through a reload.

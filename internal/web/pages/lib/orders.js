@@ -2,6 +2,7 @@
 
 import { concat, counted, fromHex, randomHex, toHex, u16, u32, u64, u8, utf8 } from "/lib/bytes.js";
 import { sign } from "/lib/keys.js";
+import { t } from "/lib/words.js";
 
 const never = u64(0);
 
@@ -9,8 +10,8 @@ const never = u64(0);
 export const longExpired = 1;
 
 export function text(string = "") {
-  if (/\p{Cc}/u.test(string)) throw new Error("The text has a character that cannot be sent.");
-  if (utf8(string).length > 140) throw new Error("The text is too long. Shorten it a little.");
+  if (/\p{Cc}/u.test(string)) throw new Error(t("The text has a character that cannot be sent."));
+  if (utf8(string).length > 140) throw new Error(t("The text is too long. Shorten it a little."));
   return counted(utf8(string));
 }
 
@@ -26,7 +27,7 @@ export const setLimit = (daily) => concat([12], u64(daily));
 export const intervals = ["day", "week", "month", "quarter", "year"];
 /** @param {number} payee @param {string} name @param {number} cap @param {string} every */
 export function giveMandate(payee, name, cap, every) {
-  if (!intervals.includes(every)) throw new Error("A mandate is by the day, week, month, quarter or year.");
+  if (!intervals.includes(every)) throw new Error(t("A mandate is by the day, week, month, quarter or year."));
   return concat([18], u32(payee), text(name), u64(cap), u8(intervals.indexOf(every) + 1));
 }
 /** @param {number} payee @param {string} name */
@@ -34,7 +35,7 @@ export const endMandate = (payee, name) => concat([19], u32(payee), text(name));
 /** As order.MandateName spells it. Go lowers each letter by itself, to one letter. @param {string} typed */
 export function mandateName(typed) {
   const name = [...typed.trim().replace(/\s+/g, " ")].map((letter) => [...letter.toLowerCase()][0]).join("");
-  if (!name || utf8(name).length > 40) throw new Error("Say in a word or two what it is for, such as rent.");
+  if (!name || utf8(name).length > 40) throw new Error(t("Say in a word or two what it is for, such as rent."));
   return name;
 }
 export const invite = (invitation, name, days) => concat([33], fromHex(invitation), text(name), u16(days));

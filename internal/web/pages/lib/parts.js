@@ -3,25 +3,27 @@
 import { h, svg } from "/lib/dom.js";
 import { icon } from "/lib/icons.js";
 import * as money from "/lib/money.js";
+import { t, told, typedCode } from "/lib/words.js";
 import { encode } from "/third_party/uqr.js";
 
 export function heading(title, back = "#") {
-  return h("div.heading", h("a.back", { href: back, "aria-label": "Back" }, icon("back")), h("h1", title));
+  return h("div.heading", h("a.back", { href: back, "aria-label": t("Back") }, icon("back")), h("h1", title));
 }
 
 export function field(label, attributes, hint) {
-  const input = h("input", { autocomplete: "off", ...attributes });
+  const isLeftToRight = attributes.class || attributes.inputmode || attributes.type === "tel"; // codes and numbers
+  const input = h("input", { autocomplete: "off", dir: isLeftToRight && "ltr", ...attributes });
   return h("label.field", h("span", label), input, hint && h("small", hint));
 }
 
 export function amountField(value) {
-  return field(`Amount in ${money.code()}`, {
+  return field(t("Amount in {currency}", { currency: money.code() }), {
     name: "amount",
     class: "figure",
     inputmode: "decimal",
-    placeholder: money.digits(0),
+    placeholder: money.typed(0),
     required: true,
-    value,
+    value: value && money.retyped(value),
   });
 }
 
@@ -40,7 +42,9 @@ export function form(submit, ...children) {
     element.ariaBusy = "true";
     complaint.textContent = "";
     try {
-      await submit(Object.fromEntries(new FormData(element)));
+      const fields = Object.fromEntries(new FormData(element));
+      for (const { name, value } of element.querySelectorAll("input:is(.code, .pin, [type=tel])")) fields[name] = typedCode(value);
+      await submit(fields);
     } catch (error) {
       complaint.textContent = error.message;
     }
@@ -56,14 +60,23 @@ export function figure(amount) {
 /** A memo, with a till's reference set back. It cannot reorder the text around it. */
 export function memoText(memo) {
   const [, words, reference] = /^(.*?)(#[0-9a-f]{8})?$/s.exec(memo);
-  return h("bdi", words, reference && h("small.reference", reference));
+  return h("bdi.memo", memoWords(words), reference && h("small.reference", reference));
 }
 
-/** A list of [term, value], leaving out those with no value. */
+/** Wallets read each other's memos about a mistaken payment, so the ledger has those in English. */
+export function memoWords(memo) {
+  const [, isRequest, part, sum, reference] = /^(?:(Paid by mistake\. Please return)|Returned as asked:(?: ([\d.]+) of)?) ([\d.]+ [A-Z]+)\. Ref ([\da-f-]+)$/.exec(memo) ?? [];
+  if (!sum) return memo;
+  const values = { amount: told(sum), reference };
+  if (part) return t("Returned as asked: {part} of {amount}. Ref {reference}", { ...values, part: told(part) });
+  return isRequest ? t("Paid by mistake. Please return {amount}. Ref {reference}", values) : t("Returned as asked: {amount}. Ref {reference}", values);
+}
+
+/** A list of [term, value], leaving out those with no value. A term may have been kept `inEnglish`. */
 export function facts(...pairs) {
   return h(
     "dl.facts",
-    pairs.map(([term, value]) => value && h("div", h("dt", term), h("dd", h("bdi", value)))),
+    pairs.map(([term, value]) => value && h("div", h("dt", t(term)), h("dd", /#[0-9a-f]{8}$/.test(value) ? memoText(value) : h("bdi", value)))),
   );
 }
 
@@ -95,8 +108,8 @@ export function copyButton(label, text) {
   async function onclick({ currentTarget: button }) {
     const copied = navigator.clipboard.writeText(text);
     button.textContent = await copied.then(
-      () => "Copied",
-      () => "This browser would not copy it",
+      () => t("Copied"),
+      () => t("This browser would not copy it"),
     );
   }
   return h("button.quiet", { type: "button", "aria-live": "polite", onclick }, label);

@@ -7,6 +7,7 @@ import { identityOf } from "/lib/lines.js";
 import * as money from "/lib/money.js";
 import { refund } from "/lib/orders.js";
 import { field, form } from "/lib/parts.js";
+import { latinNumber, t } from "/lib/words.js";
 
 /**
  * @typedef {object} Line
@@ -65,7 +66,7 @@ export async function readLines(account, bounds, signal) {
 /** @param {any} account @param {{ seq?: string, history?: string }} query @returns {Promise<Line>} */
 export async function lineAt(account, { seq, history }) {
   const { lines } = await account.ask(`/history?${cursor("before", { seq: Number(seq) + 1, history })}&newest_first=true&limit=1`);
-  if (lines[0]?.seq !== Number(seq)) throw new Error("The account has no such payment.");
+  if (lines[0]?.seq !== Number(seq)) throw new Error(t("The account has no such payment."));
   return lines[0];
 }
 
@@ -85,7 +86,7 @@ export const lastLine = async (account, bounds) => (await ask(account, { ...boun
 export async function refundOf(account, line, pin, amount, memo) {
   const [present, { generation }] = await account.region.pin(async () => lastLine(account, { before: line.seq + 1, history: (await account.ask("")).history }));
   if (generation === pin.generation && !(present && identityOf(present) === identityOf(line)))
-    throw new Error("The ledger no longer has that payment. Nothing has been sent.");
+    throw new Error(t("The ledger no longer has that payment. Nothing has been sent."));
   return refund(line.seq, amount, memo, line.time);
 }
 
@@ -108,10 +109,10 @@ export function boundsOf({ first, last }) {
   function timeOf(date, hours) {
     if (!date) return undefined;
     const time = new Date(`${date}T00:00`).setHours(hours);
-    if (!(time > 0)) throw new Error("That is not a date that the ledger can have.");
+    if (!(time > 0)) throw new Error(t("That is not a date that the ledger can have."));
     return time;
   }
-  if (first && last && first > last) throw new Error("The first day is after the last.");
+  if (first && last && first > last) throw new Error(t("The first day is after the last."));
   return { from: timeOf(first, 0), until: timeOf(last, 24) };
 }
 
@@ -119,7 +120,7 @@ export function boundsOf({ first, last }) {
 export const dateOf = (time) => new Date(time).toLocaleDateString("sv"); // which is ISO 8601's form
 
 /** @param {string} text */
-export const fold = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+export const fold = (text) => text.replace(/\p{Nd}[\p{Nd}٫٬]*/gu, latinNumber).normalize("NFD").replace(/[\p{M}\p{Bidi_Control}]/gu, "").toLowerCase();
 
 /** Whether every word is in a line's memo, amount or counterparty, or in its other texts. @param {Line} line @param {string} [words] @param {...any} texts */
 export function matches(line, words = "", ...texts) {
@@ -132,14 +133,14 @@ export function searchForm(search, show, results) {
   const { q, first, last } = search;
   const asking = form(
     (/** @type {Search} */ fields) => boundsOf(fields) && show(fields),
-    field("Name, memo or amount (optional)", { name: "q", type: "search", value: q }),
-    h("div.pair", field("First day", { name: "first", type: "date", value: first }), field("Last day", { name: "last", type: "date", value: last })),
-    h("button", "Show"),
+    field(t("Name, memo or amount (optional)"), { name: "q", type: "search", value: q }),
+    h("div.pair", field(t("First day"), { name: "first", type: "date", value: first }), field(t("Last day"), { name: "last", type: "date", value: last })),
+    h("button", t("Show")),
   );
   const below = h("div.screen", results);
   asking.addEventListener("input", () => {
     const isShown = [...new FormData(/** @type {HTMLFormElement} */ (asking))].every(([name, value]) => value === (search[/** @type {keyof Search} */ (name)] ?? ""));
-    below.replaceChildren((isShown && results) || h("p.aside", "Press Show to see these."));
+    below.replaceChildren((isShown && results) || h("p.aside", t("Press Show to see these.")));
   });
   return [h("section.card", asking), results && below];
 }

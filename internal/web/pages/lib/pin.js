@@ -4,7 +4,7 @@
 
 import { fromHex, randomHex, toHex, utf8 } from "/lib/bytes.js";
 import { field } from "/lib/parts.js";
-import { plural } from "/lib/words.js";
+import { plural, t } from "/lib/words.js";
 
 // One guess in a thousand at four digits, and yet a member with cold hands is not locked out.
 const mostTries = 10;
@@ -41,7 +41,7 @@ export class Pin {
   }
 
   /** The field whose value `check` wants, if there is a PIN. */
-  field(label = "PIN") {
+  field(label = t("PIN")) {
     return this.isSet && pinField(label, "pin");
   }
 
@@ -49,7 +49,7 @@ export class Pin {
   async check(given) {
     const kept = (this.#kept = await this.#shelf.get(this.#name));
     if (!kept) return;
-    if (given === undefined) throw new Error("A PIN has been set since this screen opened. Open it again.");
+    if (given === undefined) throw new Error(t("A PIN has been set since this screen opened. Open it again."));
     const isRight = !this.isLocked && (await digestOf(given, kept.salt)) === kept.digest;
     if (!isRight || kept.wrong) {
       const count = (/** @type {Kept} */ now) => ({ ...now, wrong: isRight && now.wrong < mostTries ? 0 : now.wrong + 1 });
@@ -58,7 +58,7 @@ export class Pin {
     if (this.isLocked) throw new Error(lockedOut);
     if (isRight) return;
     for (const input of document.getElementsByName("pin")) /** @type {HTMLInputElement} */ (input).value = "";
-    throw new Error(`That is not the PIN. The device locks after ${plural(mostTries - (this.#kept?.wrong ?? 0), "more mistake")}.`);
+    throw new Error(plural(mostTries - (this.#kept?.wrong ?? 0), "That is not the PIN. The device locks after {count} more mistake.", "That is not the PIN. The device locks after {count} more mistakes."));
   }
 
   /**
@@ -73,23 +73,23 @@ export class Pin {
   }
 }
 
-export const lockedOut = "Too many wrong PINs. This device can no longer pay, and must be set up again under Safety.";
+export const lockedOut = t("Too many wrong PINs. This device can no longer pay, and must be set up again under Safety.");
 
 /** It is no password field, or the browser would offer to fill it in for a thief. @param {string} label @param {string} name */
 const pinField = (label, name, hint = "") =>
   field(label, { name, class: "pin", inputmode: "numeric", maxlength: 12, required: true, spellcheck: "false" }, hint);
 
 export const newPinFields = () => [
-  pinField("Choose a PIN", "newPin", "4 to 12 digits. Each payment from this device will ask for it."),
-  pinField("The same PIN again", "again"),
+  pinField(t("Choose a PIN"), "newPin", t("4 to 12 digits. Each payment from this device will ask for it.")),
+  pinField(t("The same PIN again"), "again"),
 ];
 
 /** Reads `newPinFields`. @param {Record<string, string>} fields */
 export function chosenPin({ newPin, again }) {
-  if (!/^\d{4,12}$/.test(newPin)) throw new Error("A PIN is 4 to 12 digits.");
+  if (!/^\d{4,12}$/.test(newPin)) throw new Error(t("A PIN is 4 to 12 digits."));
   if (/^(.)\1*$/.test(newPin) || ["01234567890", "09876543210"].some((run) => run.includes(newPin)))
-    throw new Error("A thief would try that PIN first. Choose another.");
-  if (newPin !== again) throw new Error("The two PINs differ. Type both again.");
+    throw new Error(t("A thief would try that PIN first. Choose another."));
+  if (newPin !== again) throw new Error(t("The two PINs differ. Type both again."));
   return newPin;
 }
 

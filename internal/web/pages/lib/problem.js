@@ -1,3 +1,4 @@
+
 import { sentence } from "/lib/words.js";
 
 /** Whether the region considered a request and said no, for good or for now. */
@@ -16,6 +17,6 @@ export class Problem extends Error {
 
   constructor({ answer, code, detail, receipt, earlier, corrected, retry_after: retryAfter }) {
     super(sentence(detail));
-    Object.assign(this, { answer, code, receipt, earlier, corrected, retryAfter });
+    Object.assign(this, { answer, code, detail, receipt, earlier, corrected, retryAfter });
   }
 }

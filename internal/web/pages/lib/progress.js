@@ -8,7 +8,7 @@ import * as money from "/lib/money.js";
 import { facts, figure, form, heading, memoText, note, verdict } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
 import { poll } from "/lib/wait.js";
-import { clock, moment, sentence } from "/lib/words.js";
+import { clock, dot, moment, rich, t, told } from "/lib/words.js";
 
 const askEvery = 2000;
 // A receipt stays good unless the region is restored, which takes far longer than this.
@@ -91,38 +91,38 @@ class Inquiry extends EventTarget {
   }
 }
 
-const askForNewCode = () => h("p", "Nothing was paid now. To pay again, ask for a new code.");
+const askForNewCode = () => h("p", t("Nothing was paid now. To pay again, ask for a new code."));
 
 /** @param {number} paid @param {number} refunded */
 const givenBack = (paid, refunded) =>
   verdict(
     "plain",
-    refunded < paid ? "Partly refunded" : "Refunded",
+    refunded < paid ? t("Partly refunded") : t("Refunded"),
     figure(refunded),
-    h("p", `The shop has given this back, of the ${money.format(paid)} that you paid for this code.`),
+    h("p", t("The shop has given this back, of the {amount} that you paid for this code.", { amount: money.format(paid) })),
     askForNewCode(),
   );
 
 /** @param {string} payer */
 const perhapsGivenBack = (payer) =>
-  verdict("wait", "Refunds not known", h("p", `${payer} paid this code earlier. This device cannot see whether the shop has given that back.`), askForNewCode());
+  verdict("wait", t("Refunds not known"), h("p", payer ? t("{account} paid this code earlier.", { account: payer }) : t("You paid this code earlier."), " ", t("This device cannot see whether the shop has given that back.")), askForNewCode());
 
 export function alreadyPaid({ name, paid }) {
   if (paid === "unchecked") return perhapsGivenBack(name);
-  if (paid === "paid") return verdict("good", "Already paid", h("p", `${name} has paid this code.`));
-  if (paid === "refunded") return verdict("plain", "Refunded", h("p", `${name} paid this code, and the shop has given some or all of it back.`), askForNewCode());
+  if (paid === "paid") return verdict("good", t("Already paid"), h("p", t("{account} has paid this code.", { account: name })));
+  if (paid === "refunded") return verdict("plain", t("Refunded"), h("p", t("{account} paid this code, and the shop has given some or all of it back.", { account: name })), askForNewCode());
   return verdict(
     "wait",
-    "Already sent",
-    h("p", `${name} has sent the money for this code. It does not count as paid until it arrives.`),
-    h("p", h("b", "Do not pay it again.")),
+    t("Already sent"),
+    h("p", t("{account} has sent the money for this code. It does not count as paid until it arrives.", { account: name })),
+    h("p", h("b", t("Do not pay it again."))),
   );
 }
 
 export function orderScreen(app, { id }, signal) {
   const { outbox } = app;
   if (!outbox.get(id))
-    throw new Error("This device has no record of that order. The account's history does, if it was made.");
+    throw new Error(t("This device has no record of that order. The account's history does, if it was made."));
   // Only the form sets these. They outlast a reload, but no link, and no step back, can have an abandoned order sent.
   const isSending = history.state?.given && sessionStorage.getItem("sending") === id;
   if (isSending) outbox.send(id, signal);
@@ -136,10 +136,10 @@ export function orderScreen(app, { id }, signal) {
     if (inquiry.mayBeRefunded && inquiry.refunded === undefined) return remembered(entry);
     if (!entry.seen && !document.hidden) outbox.markSeen(id).catch(console.warn);
     if (failed(entry) && inquiry.removedFrom)
-      return verdict("bad", "Not accepted", h("p", whyRemoved(inquiry.removedFrom)), h("p", "This try did nothing."));
+      return verdict("bad", t("Not accepted"), h("p", whyRemoved(inquiry.removedFrom)), h("p", t("This try did nothing.")));
     if (about.sale && failed(entry) && inquiry.paidBy !== false)
       return inquiry.paidBy ? alreadyPaid(inquiry.paidBy) : notPaidHere(entry);
-    if (inquiry.mayBeRefunded && inquiry.refunded === null) return perhapsGivenBack("You");
+    if (inquiry.mayBeRefunded && inquiry.refunded === null) return perhapsGivenBack("");
     if (inquiry.mayBeRefunded && inquiry.refunded > 0) return givenBack(about.amount, inquiry.refunded);
     const sent = entry.state === "done" && (entry.receipt.export ?? about.export);
     return sent ? replace("export", { address, id: sent }) : endings[entry.state](entry);
@@ -153,77 +153,77 @@ export function orderScreen(app, { id }, signal) {
     const { state, why, notAfter, code, applied } = outbox.get(id);
     if (code === "not_entitled" && inquiry.removedFrom !== false) return undefined;
     if (failed({ state }))
-      return about.retry && !inquiry.paidBy && button("Try again", tryAgain);
+      return about.retry && !inquiry.paidBy && button(t("Try again"), tryAgain);
     const stuck = state === "unknown" && why && notAfter && !applied && outbox.doing(id) !== "cancelling";
-    return stuck && button("Call it off", () => outbox.callOff(id));
+    return stuck && button(t("Call it off"), () => outbox.callOff(id));
   }
   const sources = [outbox, inquiry];
   return [
-    heading(about.title),
+    heading(t(about.title)),
     h("section.card.stack", live(h("div", { role: "status" }), sources, signal, outcome), facts(...about.facts)),
     live(h("div.stack"), sources, signal, choices),
-    button("Close", () => replace("")),
+    button(t("Close"), () => replace("")),
   ];
 }
 
 const amountOf = ({ about }) => about.amount && figure(about.amount);
-const nothingHappened = ({ about }) => h("p", about.amount ? "Nothing was paid." : "Nothing changed.");
+const nothingHappened = ({ about }) => h("p", about.amount ? t("Nothing was paid.") : t("Nothing changed."));
 
 function reasonOf({ state, receipt, why }) {
-  if (state === "lost") return "It went through, but the island's ledger was then restored from a backup that lacks it.";
-  if (receipt?.foreign) return "An earlier try at this was refused, perhaps on another of your devices.";
-  if (receipt?.refusal === "expired") return "It was called off, or did not get there in time. It can never go through now.";
-  if (receipt?.refusal === "over_daily_limit") return "That is more than your daily limit has left. The wallet shows the limit under Safety.";
-  return why ?? sentence(`the ledger's reason is: ${receipt.refusal.replaceAll("_", " ")}`);
+  if (state === "lost") return t("It went through, but the island's ledger was then restored from a backup that lacks it.");
+  if (receipt?.foreign) return t("An earlier try at this was refused, perhaps on another of your devices.");
+  if (receipt?.refusal === "expired") return t("It was called off, or did not get there in time. It can never go through now.");
+  if (receipt?.refusal === "over_daily_limit") return t("That is more than your daily limit has left. The wallet shows the limit under Safety.");
+  return why ?? t("The ledger's reason is: {reason}.", { reason: told(receipt.refusal.replaceAll("_", " ")) });
 }
 
 const remembered = (entry) =>
   verdict(
     "wait",
-    "Not confirmed just now",
+    t("Not confirmed just now"),
     amountOf(entry),
-    h("p", `This device has a receipt from ${moment(entry.receipt.time)}, and is asking the island whether it stands.`),
-    h("p", h("b", "Do not do it again.")),
+    h("p", t("This device has a receipt from {time}, and is asking the island whether it stands.", { time: moment(entry.receipt.time) })),
+    h("p", h("b", t("Do not do it again."))),
   );
 
 const notPaidHere = (entry) =>
   verdict(
     "wait",
-    "This try did not pay",
+    t("This try did not pay"),
     h("p", reasonOf(entry)),
-    h("p", "It is not confirmed that no other tab or device of yours has paid this code."),
-    h("p", h("b", "Look at the till before you pay any other way.")),
+    h("p", t("It is not confirmed that no other tab or device of yours has paid this code.")),
+    h("p", h("b", t("Look at the till before you pay any other way."))),
   );
 
 const endings = {
   done: (entry) =>
     verdict(
       "good",
-      entry.about.done,
+      entry.about.done && t(entry.about.done),
       amountOf(entry),
       h("p.aside", moment(entry.receipt.time)),
-      entry.receipt.foreign && h("p", "Another of your devices had already paid this code. It was not paid again."),
+      entry.receipt.foreign && h("p", t("Another of your devices had already paid this code. It was not paid again.")),
     ),
   refused: (entry) =>
     entry.receipt.refusal === "expired"
-      ? verdict("plain", "Not made", h("p", reasonOf(entry)), nothingHappened(entry))
-      : verdict("bad", "Refused", h("p", reasonOf(entry)), nothingHappened(entry)),
-  declined: (entry) => verdict("bad", "Not accepted", h("p", reasonOf(entry)), nothingHappened(entry)),
+      ? verdict("plain", t("Not made"), h("p", reasonOf(entry)), nothingHappened(entry))
+      : verdict("bad", t("Refused"), h("p", reasonOf(entry)), nothingHappened(entry)),
+  declined: (entry) => verdict("bad", t("Not accepted"), h("p", reasonOf(entry)), nothingHappened(entry)),
   lost: (entry) =>
     verdict(
       "plain",
-      "Undone by a restore",
+      t("Undone by a restore"),
       amountOf(entry),
       h("p", reasonOf(entry)),
-      h("p", h("b", "Ask whether it was made good before you do it again.")),
+      h("p", h("b", t("Ask whether it was made good before you do it again."))),
     ),
   forgotten: (entry) =>
     verdict(
       "plain",
-      "Cannot be confirmed",
+      t("Cannot be confirmed"),
       amountOf(entry),
-      h("p", "The island's ledger was restored from a backup. This may have gone through before, and cannot now."),
-      h("p", h("b", "Ask whether it arrived before you do it again.")),
+      h("p", t("The island's ledger was restored from a backup. This may have gone through before, and cannot now.")),
+      h("p", h("b", t("Ask whether it arrived before you do it again."))),
     ),
 };
 
@@ -231,54 +231,54 @@ function unconfirmed(entry, doing) {
   if (entry.applied)
     return verdict(
       "wait",
-      "Not confirmed yet",
+      t("Not confirmed yet"),
       amountOf(entry),
-      h("p", "The island has applied it, but its backup may not have it yet, so a restore could undo it."),
-      h("p", h("b", "Do not do it again. "), "This device keeps asking."),
+      h("p", t("The island has applied it, but its backup may not have it yet, so a restore could undo it.")),
+      h("p", h("b", `${t("Do not do it again.")} `), t("This device keeps asking.")),
     );
-  if (!entry.why && doing === "sending") return verdict("wait", "Sending…", amountOf(entry));
+  if (!entry.why && doing === "sending") return verdict("wait", t("Sending…"), amountOf(entry));
   const next = {
     sending: entry.notAfter
-      ? `While this screen is open it keeps trying, until ${clock(entry.notAfter)}. It can never happen twice.`
-      : "It is saved on this device, which keeps trying. It can never happen twice.",
+      ? t("While this screen is open it keeps trying, until {time}. It can never happen twice.", { time: clock(entry.notAfter) })
+      : t("It is saved on this device, which keeps trying. It can never happen twice."),
     asking: entry.about.until
-      ? "This device finds out when it next reaches the island."
-      : "This device has stopped sending it, and keeps asking what became of it.",
-    cancelling: "This device is calling it off, and will say whether that was in time.",
+      ? t("This device finds out when it next reaches the island.")
+      : t("This device has stopped sending it, and keeps asking what became of it."),
+    cancelling: t("This device is calling it off, and will say whether that was in time."),
   }[doing];
   return verdict(
     "wait",
-    "Not confirmed yet",
+    t("Not confirmed yet"),
     amountOf(entry),
-    h("p", entry.why, " It may already have gone through."),
-    h("p", h("b", "Do not do it again. "), next),
+    h("p", entry.why, " ", t("It may already have gone through.")),
+    h("p", h("b", t("Do not do it again."), " "), next),
   );
 }
 
 /** Reminds the member of orders that have no answer yet, and of answers that came while they were not looking. */
 export function reminders({ outbox }, signal) {
-  const notMade = ["plain", " was not made."];
+  const notMade = (order) => ["plain", rich("{order} was not made.", { order })];
   const news = {
-    unknown: ["wait", " is not confirmed yet. Do not do it again."],
-    forgotten: ["wait", " cannot be confirmed."],
-    done: ["plain", " has been accepted."],
+    unknown: (order) => ["wait", rich("{order} is not confirmed yet. Do not do it again.", { order })],
+    forgotten: (order) => ["wait", rich("{order} cannot be confirmed.", { order })],
+    done: (order) => ["plain", rich("{order} has been accepted.", { order })],
     refused: notMade,
     declined: notMade,
-    lost: ["wait", " was undone by a restore."],
+    lost: (order) => ["wait", rich("{order} was undone by a restore.", { order })],
   };
   const isMemory = ({ id, state }) => state === "done" && !outbox.hasHeard(id);
   function newsOf(entry) {
     if (isMemory(entry)) return news.unknown;
-    if (entry.about.sale && failed(entry)) return ["plain", " was not made by that try. Open it to see whether another paid."];
+    if (entry.about.sale && failed(entry)) return (order) => ["plain", rich("{order} was not made by that try. Open it to see whether another paid.", { order })];
     return news[entry.state];
   }
   function reminder(entry) {
     const { id, about } = entry;
-    const [tone, words] = newsOf(entry);
-    const amount = about.amount && ` of ${money.format(about.amount)}`;
+    const title = about.amount ? t("{order} of {amount}", { order: t(about.title), amount: money.format(about.amount) }) : t(about.title);
+    const [tone, words] = newsOf(entry)(h("a", { href: link("order", { id }) }, title));
     const { To: name, Address: address, Memo: memo } = Object.fromEntries(about.facts);
-    const payee = about.payee && h("small.whose", "To ", h("bdi", name ?? address), memo && [" · ", memoText(memo)]);
-    return note(tone, h("a", { href: link("order", { id }) }, about.title, amount), words, payee);
+    const payee = about.payee && h("small.whose", rich("To {payee}", { payee: h("bdi", name ?? address) }), memo && [dot, memoText(memo)]);
+    return note(tone, words, payee);
   }
   // Cargo may bring a removal just before the device that spreads it does.
   const wasNeedless = ({ about, receipt }) => about.spread && receipt?.refusal === "unknown_key";

@@ -4,6 +4,7 @@
 // secret, and only a public change of coordinates is left for this file.
 
 import { concat, fromHex, toHex } from "/lib/bytes.js";
+import { t } from "/lib/words.js";
 
 const prime = 2n ** 255n - 19n;
 const x25519Prefix = fromHex("302e020100300506032b656e04220420"); // PKCS #8
@@ -28,7 +29,7 @@ export async function publicHalf(seed, secret) {
     const key = await crypto.subtle.importKey("raw", candidate, "Ed25519", false, ["verify"]);
     if (await crypto.subtle.verify("Ed25519", key, signature, message)) return candidate;
   }
-  throw new Error("This browser does not sign rightly with that key. Update it.");
+  throw new Error(t("This browser does not sign rightly with that key. Update it."));
 }
 
 /** @param {Uint8Array<ArrayBuffer>} seed */

@@ -7,7 +7,7 @@ import { Hedge } from "/lib/hedge.js";
 import { sign } from "/lib/keys.js";
 import { declined, Problem } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
-import { capital } from "/lib/words.js";
+import { capital, t } from "/lib/words.js";
 
 export { declined, Problem };
 
@@ -226,7 +226,7 @@ export class Region {
   }
 
   silence() {
-    return new Problem({ answer: "unknown", code: "unknown", detail: `${this.title} is not answering just now` });
+    return new Problem({ answer: "unknown", code: "unknown", detail: t("{island} is not answering just now.", { island: this.title }) });
   }
 
   async #pass(key) {

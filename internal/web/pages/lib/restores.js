@@ -89,7 +89,7 @@ export class Restores {
         await region.attempt("/v1/notices", { ...request, body: utf8(document) });
       } catch (problem) {
         // The device checks no signatures, so a captured node could have made the restore up.
-        if (declined(problem) && /trustees' signatures/.test(String(problem))) await this.#forget();
+        if (declined(problem) && /trustees' signatures/.test(/** @type {any} */ (problem).detail)) await this.#forget();
         throw problem;
       }
     }

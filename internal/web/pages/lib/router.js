@@ -2,6 +2,7 @@
 
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
+import { t } from "/lib/words.js";
 
 export function link(screen, query = {}) {
   const given = new URLSearchParams(Object.entries(query).filter(([, value]) => value)).toString();
@@ -31,7 +32,7 @@ export function route(app, screens) {
     const { signal } = (leaving = new AbortController());
     const [name, query] = location.hash.slice(1).split(/\?(.*)/);
     const screen = Object.hasOwn(screens, name) ? screens[name] : screens[""];
-    main.replaceChildren(h("p.loading", { role: "status" }, "One moment…"));
+    main.replaceChildren(h("p.loading", { role: "status" }, t("One moment…")));
     const content = await (async () => screen(app, Object.fromEntries(new URLSearchParams(query)), signal))().catch(
       trouble,
     );
@@ -60,9 +61,9 @@ function dropStrayTap(event) {
 
 export function trouble(error) {
   return [
-    heading("This did not open"),
+    heading(t("This did not open")),
     note("wait", error.message),
-    h("button.quiet", { onclick: () => location.reload() }, "Try again"),
+    h("button.quiet", { onclick: () => location.reload() }, t("Try again")),
   ];
 }
 

@@ -1,5 +1,7 @@
 // What a device keeps, in IndexedDB: the one store that holds a key without revealing it, and that syncs to disk.
 
+import { t } from "/lib/words.js";
+
 const identityName = "identity";
 
 const finished = (request) =>
@@ -82,7 +84,7 @@ export class Shelf {
         else store.put(value, name);
       };
       transaction.oncomplete = () => resolve(value);
-      transaction.onabort = () => reject(new Error("This device could not save anything. Is its storage full?"));
+      transaction.onabort = () => reject(new Error(t("This device could not save anything. Is its storage full?")));
     }));
   }
 }

@@ -2,6 +2,8 @@
 // A till's short code, for a phone that cannot scan: the till's address, and eight more characters. Those hold the sale's
 // reference, and a check of both it and the amount, which the buyer types apart.
 
+import { t } from "/lib/words.js";
+
 const alphabet = "0123456789abcdefghjkmnpqrstvwxyz"; // as in an address
 // A prime above the alphabet's size, so that any one wrong digit of the amount, and nearly any other slip, is caught.
 const modulus = 251;
@@ -41,6 +43,6 @@ export function readShortCode(text, amount) {
   const number = digits.reduce((number, digit) => number * 32 + digit, 0);
   const reference = Math.floor(number / 256);
   if (digits.includes(-1) || number % 256 !== checkOf(reference, amount) || typed.slice(8) !== lengthOf(amount))
-    throw new Error("The code and the amount do not match. Check both against the till.");
+    throw new Error(t("The code and the amount do not match. Check both against the till."));
   return { address, sale: reference.toString(16).padStart(8, "0") };
 }

@@ -4,6 +4,7 @@ import { h, show } from "/lib/dom.js";
 import { note } from "/lib/parts.js";
 import { inconclusive } from "/lib/problem.js";
 import { poll } from "/lib/wait.js";
+import { t, typedCode } from "/lib/words.js";
 
 /**
  * Has the region check the address of one of its own accounts as it is typed. `address` is how the region spells it, once
@@ -19,14 +20,14 @@ export function checkedAddress(network, input, signal) {
   /** @type {string | undefined} */
   let judged;
   async function look() {
-    const text = input.value.trim();
+    const text = typedCode(input.value).trim();
     if (text === judged) return;
     judged = typed.address = undefined;
     const isUnfinished = !text || (document.activeElement === input && !/-.*-.{4}/.test(text));
-    if (isUnfinished) return show(typed.status, h("p.aside", `Type the whole address, such as ${input.placeholder}.`));
+    if (isUnfinished) return show(typed.status, h("p.aside", t("Type the whole address, such as {address}.", { address: input.placeholder })));
     try {
       typed.address = await lookUp(network, text);
-      show(typed.status, h("p.aside", `Waiting for ${typed.address} to add this device…`));
+      show(typed.status, h("p.aside", t("Waiting for {address} to add this device…", { address: typed.address })));
     } catch (problem) {
       show(typed.status, note("bad", /** @type {Error} */ (problem).message));
       if (inconclusive(problem)) return;
@@ -45,7 +46,7 @@ export function checkedAddress(network, input, signal) {
 async function lookUp(network, text) {
   const { region, number } = await network.find(text);
   const { address } = await network.here.ask(`/v1/payees/${encodeURIComponent(text)}`);
-  if (number === 0) throw new Error("That is a treasury, which takes no devices. Your address is under your balance.");
+  if (number === 0) throw new Error(t("That is a treasury, which takes no devices. Your address is under your balance."));
   if (region === network.here) return address;
-  throw new Error(`That account is on ${region.title}. Set this device up at ${region.doors[0]}${location.pathname}.`);
+  throw new Error(t("That account is on {island}. Set this device up at {link}.", { island: region.title, link: region.doors[0] + location.pathname }));
 }

@@ -5,7 +5,7 @@ import { h, live } from "/lib/dom.js";
 import * as money from "/lib/money.js";
 import { badge, form, heading, memoText } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { moment, t } from "/lib/words.js";
 import { memoOf, placeOf } from "/till/sale-link.js";
 
 /** @typedef {Record<string, string>} Sale The query of its screen. */
@@ -20,7 +20,7 @@ const awaitedSales = (till) => till.network.shelf.under(prefix(till));
 export const awaitButton = (till, sale) =>
   form(
     () => till.network.shelf.put(prefix(till) + sale.sale, sale).then(() => replace("awaited")),
-    h("button.quiet", "The money is coming by boat"),
+    h("button.quiet", t("The money is coming by boat")),
   );
 
 /** Returns the list, oldest first, and has the history read back to its beginning. @param {any} till @param {AbortSignal} signal */
@@ -41,8 +41,8 @@ const canTell = (day, sale) => day.account.contact === "live" && day.whole && !d
 /** Why a sale that shows no payment may have had one. A correction does not bear its memo. @param {any} day @param {Sale} sale */
 function doubtOf(day, sale) {
   const place = placeOf(sale);
-  if (day.mayBeCorrected(money.parse(sale.amount), place)) return "May have arrived";
-  return (day.account.summary.history ?? "") === place.history ? undefined : "Ledger restored";
+  if (day.mayBeCorrected(money.parse(sale.amount), place)) return t("May have arrived");
+  return (day.account.summary.history ?? "") === place.history ? undefined : t("Ledger restored");
 }
 
 /** @param {any} till @param {AbortSignal} signal */
@@ -51,10 +51,10 @@ export async function awaitedLink(till, signal) {
   const sales = await watchList(till, signal);
   function label() {
     const due = sales.filter((sale) => !hasArrived(day, sale));
-    if (!due.every((sale) => canTell(day, sale))) return "Awaiting a boat: checking";
+    if (!due.every((sale) => canTell(day, sale))) return t("Awaiting a boat: checking");
     const arrived = sales.length - due.length;
     const doubtful = due.filter((sale) => doubtOf(day, sale)).length;
-    return `Awaiting a boat: ${due.length}${doubtful ? ` (${doubtful} in doubt)` : ""}${arrived ? ` (${arrived} arrived)` : ""}`;
+    return [t("Awaiting a boat: {number}", { number: due.length }), doubtful && t("({number} in doubt)", { number: doubtful }), arrived && t("({number} arrived)", { number: arrived })].filter(Boolean).join(" ");
   }
   return sales.length > 0 && live(h("a.button.quiet", { href: "#awaited" }), day, signal, label);
 }
@@ -63,13 +63,13 @@ export async function awaitedLink(till, signal) {
 export async function awaited(till, _, signal) {
   const { day, network } = till;
   const sales = await watchList(till, signal);
-  if (!sales.length) return [heading("Awaiting a boat"), h("p", "None. On a sale's screen, choose “The money is coming by boat”.")];
+  if (!sales.length) return [heading(t("Awaiting a boat")), h("p", t("None. On a sale's screen, choose “The money is coming by boat”."))];
   /** Only the sale's own screen says Paid, since that takes more to know. @param {Sale} sale */
   function stateOf(sale) {
-    if (hasArrived(day, sale)) return badge("good", "Arrived");
-    if (!canTell(day, sale)) return badge("plain", "Checking");
+    if (hasArrived(day, sale)) return badge("good", t("Arrived"));
+    if (!canTell(day, sale)) return badge("plain", t("Checking"));
     const doubt = doubtOf(day, sale);
-    return doubt ? [badge("wait", doubt), h("small", "Ask before you charge again.")] : badge("wait", "Not here yet");
+    return doubt ? [badge("wait", doubt), h("small", t("Ask before you charge again."))] : badge("wait", t("Not here yet"));
   }
   /** @param {Sale} sale */
   const row = (sale) =>
@@ -79,12 +79,12 @@ export async function awaited(till, _, signal) {
       h(
         "span.end",
         h("b.sum", money.digits(money.parse(sale.amount))),
-        h("button.text", { onclick: () => network.shelf.put(prefix(till) + sale.sale, undefined).then(() => replace("awaited")) }, "Take off the list"),
+        h("button.text", { onclick: () => network.shelf.put(prefix(till) + sale.sale, undefined).then(() => replace("awaited")) }, t("Take off the list")),
       ),
     );
   return [
-    heading("Awaiting a boat"),
+    heading(t("Awaiting a boat")),
     h("ul.card.rows", sales.map(row)),
-    h("p.aside", "A buyer can ask for money back until it has arrived. This list is kept on this device only."),
+    h("p.aside", t("A buyer can ask for money back until it has arrived. This list is kept on this device only.")),
   ];
 }

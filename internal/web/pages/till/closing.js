@@ -7,7 +7,7 @@ import * as money from "/lib/money.js";
 import { form, heading, note } from "/lib/parts.js";
 import { lastLine, mostLines, mostShown, readLines } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
-import { count, moment } from "/lib/words.js";
+import { count, moment, t } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { cutOf, digestOf, digestsUpTo } from "/till/cut.js";
 import { readReport, totalsList } from "/till/report.js";
@@ -123,23 +123,23 @@ export async function closeDay(till, _, signal) {
   const row = ({ time, totals }, i) =>
     h("li", h("a.row", { href: link("closing", { number: i + 1 }) }, h("span.what", moment(time)), totals && h("b.sum", money.digits(totals.taken - totals.refunded))));
   return [
-    heading("Close the day"),
-    last && after < last.bounds.before - 1 && note("wait", "The ledger has been restored since the last closing, and may have forgotten some of its sales."),
-    !last && h("p.aside", "This is the first closing on this device, which does not know what another has closed."),
+    heading(t("Close the day")),
+    last && after < last.bounds.before - 1 && note("wait", t("The ledger has been restored since the last closing, and may have forgotten some of its sales.")),
+    !last && h("p.aside", t("This is the first closing on this device, which does not know what another has closed.")),
     h(
       "section.card.stack",
-      h("h2", `Since ${moment(since)}`),
-      whole ? totalsList(totals) : note("wait", `There are over ${count(mostLines)} lines, which is too many to add up here. The command line's statement has them all.`),
-      form(close, h("p.aside", "Payments that come after this screen opened count in the next closing."), h("button", whole ? "Close it now" : "Close it without totals")),
+      h("h2", t("Since {time}", { time: moment(since) })),
+      whole ? totalsList(totals) : note("wait", t("There are over {number} lines, which is too many to add up here. The command line's statement has them all.", { number: count(mostLines) })),
+      form(close, h("p.aside", t("Payments that come after this screen opened count in the next closing.")), h("button", whole ? t("Close it now") : t("Close it without totals"))),
     ),
-    earlier.length > 0 && [h("h2", "Earlier closings"), h("ul.card.rows", earlier.map(row).slice(-mostShown).reverse())],
+    earlier.length > 0 && [h("h2", t("Earlier closings")), h("ul.card.rows", earlier.map(row).slice(-mostShown).reverse())],
   ];
 }
 
 /** @param {any} till @param {{ number?: string }} query */
 export async function closing(till, { number }) {
   const closed = (await closingsOf(till))[Number(number) - 1];
-  if (!closed) throw new Error("This device has no such closing.");
+  if (!closed) throw new Error(t("This device has no such closing."));
   const { bounds, since, time, totals } = closed;
   async function save() {
     const { history } = await till.day.account.ask("");
@@ -148,17 +148,17 @@ export async function closing(till, { number }) {
     const stands = closed.digests
       ? (await cutOf(till.day.account, closed, history)) === bounds.before - 1
       : history === bounds.history || JSON.stringify(report.totals) === JSON.stringify(totals);
-    if (!stands) throw new Error("A restore has forgotten some of this closing's lines. Download its days from Past sales instead.");
+    if (!stands) throw new Error(t("A restore has forgotten some of this closing's lines. Download its days from Past sales instead."));
     download(report, `closing-${number}`);
   }
   return [
-    heading(`Closing ${number}`, "#close"),
+    heading(t("Closing {number}", { number: Number(number) }), "#close"),
     h(
       "section.card.stack",
-      h("p", `From ${moment(since)} to ${moment(time)}.`),
-      totals ? totalsList(totals) : note("wait", "It had too many lines to add up."),
-      totals && form(save, h("button.quiet", "Download as CSV")),
+      h("p", t("From {time} to {end}.", { time: moment(since), end: moment(time) })),
+      totals ? totalsList(totals) : note("wait", t("It had too many lines to add up.")),
+      totals && form(save, h("button.quiet", t("Download as CSV"))),
     ),
-    h("a.button", { href: "#" }, "Back to the till"),
+    h("a.button", { href: "#" }, t("Back to the till")),
   ];
 }

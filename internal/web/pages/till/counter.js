@@ -8,7 +8,7 @@ import { reminders } from "/lib/progress.js";
 import { go, link } from "/lib/router.js";
 import { bareMemo, shortCode } from "/lib/short-code.js";
 import { poll } from "/lib/wait.js";
-import { clock, clockToSecond, takesNoPayments } from "/lib/words.js";
+import { clock, clockToSecond, dotted, rich, t, takesNoPayments } from "/lib/words.js";
 import { awaitButton, awaitedLink } from "/till/awaited.js";
 import { nextReference } from "/till/references.js";
 import { canBeTyped, eraOf, memoOf, placeOf, requestOf } from "/till/sale-link.js";
@@ -18,28 +18,28 @@ import { partyOf } from "/till/trade.js";
 
 /** If nobody can pay the stall, returns a word for that, and the reason. */
 function shut({ summary, region }) {
-  if (summary?.state === "closed") return { word: "Closed", why: "This account is closed, so nobody can pay it." };
-  return summary?.fenced && { word: "Not taking payments", why: takesNoPayments(region) };
+  if (summary?.state === "closed") return { word: t("Closed"), why: t("This account is closed, so nobody can pay it.") };
+  return summary?.fenced && { word: t("Not taking payments"), why: takesNoPayments(region) };
 }
 
 function warning({ network, day: { account } }) {
   if (account.removed) return revoked(network, "till", account);
   if (shut(account)) return note("bad", shut(account).why);
-  return isFrozen(account.summary) && note("wait", account.summary.state === "closed" ? "This account is also frozen, and cannot refund." : "This account is frozen. It can be paid, but cannot refund.");
+  return isFrozen(account.summary) && note("wait", account.summary.state === "closed" ? t("This account is also frozen, and cannot refund.") : t("This account is frozen. It can be paid, but cannot refund."));
 }
 
 function layout(till, signal, ...front) {
   const { account } = till.day;
   const contact = {
-    live: ["good", "Live"],
-    connecting: ["plain", "Connecting"],
-    unreachable: ["wait", "Reconnecting"],
-    revoked: ["bad", "Removed"],
+    live: ["good", t("Live")],
+    connecting: ["plain", t("Connecting")],
+    unreachable: ["wait", t("Reconnecting")],
+    revoked: ["bad", t("Removed")],
   };
   return [
     live(h("div.shopfront"), account, signal, () => [
-      h("div", h("h1", h("bdi", account.summary?.name ?? "Till")), h("p.code.aside", account.address)),
-      account.summary?.state === "closed" ? badge("bad", "Closed") : badge(...contact[account.contact]),
+      h("div", h("h1", h("bdi", account.summary?.name ?? t("Till"))), h("p.code.aside", account.address)),
+      account.summary?.state === "closed" ? badge("bad", t("Closed")) : badge(...contact[account.contact]),
     ]),
     live(h("div.stack", { role: "status" }), account, signal, () => warning(till)),
     reminders(till, signal),
@@ -49,13 +49,13 @@ function layout(till, signal, ...front) {
 
 async function otherScreens(till, signal) {
   const button = (href, label) => h("a.button.quiet", { href }, label);
-  return h("nav.buttons", button("#past", "Past sales"), button("#close", "Close the day"), await awaitedLink(till, signal));
+  return h("nav.buttons", button("#past", t("Past sales")), button("#close", t("Close the day")), await awaitedLink(till, signal));
 }
 
 export async function counter(till, _, signal) {
   async function charge({ amount, item }) {
     const { account } = till.day;
-    if (account.removed) throw new Error("This device has been removed, and could not see the payment.");
+    if (account.removed) throw new Error(t("This device has been removed, and could not see the payment."));
     if (shut(account)) throw new Error(shut(account).why);
     const sale = await nextReference(till.network.shelf);
     orders.text(memoOf({ for: item, sale }));
@@ -67,8 +67,8 @@ export async function counter(till, _, signal) {
   return layout(
     till,
     signal,
-    h("h2", "New sale"),
-    form(charge, amount, field("For (optional)", { name: "item", maxlength: 60 }), h("button", "Show the code")),
+    h("h2", t("New sale")),
+    form(charge, amount, field(t("For (optional)"), { name: "item", maxlength: 60 }), h("button", t("Show the code"))),
     await otherScreens(till, signal),
   );
 }
@@ -76,7 +76,7 @@ export async function counter(till, _, signal) {
 /** The square with a sale's link. It is drawn again when the link's era or time moves on. */
 function saleCode(account, query, signal) {
   const current = () => `${location.origin}/wallet${link("pay", { ...requestOf(account.address, query), ...eraOf(account.region.clock) })}`;
-  const element = qr(current(), `Link that pays ${money.format(money.parse(query.amount))}`);
+  const element = qr(current(), t("Link that pays {amount}", { amount: money.format(money.parse(query.amount)) }));
   function draw() {
     const request = current();
     if (request === element.getAttribute("href")) return;
@@ -93,27 +93,27 @@ export function sale(till, query, signal) {
   const amount = money.parse(query.amount);
   const memo = memoOf(query);
   const code = saleCode(day.account, query, signal);
-  const typed = canBeTyped(query) && h("p", h("small", "Or type "), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
+  const typed = canBeTyped(query) && h("p", h("small", `${t("Or type")} `), h("b.code.short", shortCode(day.account.address, amount, query.sale)));
   const shown = placeOf(query);
   day.reachBackTo(shown, signal);
   function unpaid() {
     const { account } = day;
     if (account.contact !== "live" || !day.whole || day.lacksFrom(shown) || account.mayLackAfter(0))
-      return note("wait", "The till cannot see payments just now. One made meanwhile will show here: do not ask for it again.");
+      return note("wait", t("The till cannot see payments just now. One made meanwhile will show here: do not ask for it again."));
     // The trustees make a forgotten payment good by a correction, which does not bear the sale's memo.
     if (day.mayBeCorrected(amount, shown))
-      return note("wait", "The trustees have credited this amount by a correction. It may be for this sale: ask before you charge again.");
+      return note("wait", t("The trustees have credited this amount by a correction. It may be for this sale: ask before you charge again."));
     if ((account.summary.history ?? "") !== shown.history)
-      return note("wait", "The ledger has been restored since this code was made, and may have forgotten its payment. Ask before you charge again.");
-    return h("p", shut(account) ? badge("bad", shut(account).word) : badge("wait", "Waiting for payment"));
+      return note("wait", t("The ledger has been restored since this code was made, and may have forgotten its payment. Ask before you charge again."));
+    return h("p", shut(account) ? badge("bad", shut(account).word) : badge("wait", t("Waiting for payment")));
   }
   function state() {
     const { payments, kept, asOf } = day.standingOf({ memo, amount, began: shown });
     const inDoubt = payments.some((line) => day.mayBeTakenBack(line));
     const standing = { kept, asOf, inDoubt, mayBeCorrected: day.mayBeCorrected(amount, shown) };
-    if (payments.length) return [settled({ ...day.leastRefunded(payments), memo }, standing), h("a.button", { href: "#" }, "Next sale")];
-    const back = h("a.button.quiet", { href: "#" }, "Back to the till");
-    if (day.account.removed) return [verdict("bad", "Removed", h("p", "This device cannot see whether this sale is paid.")), back];
+    if (payments.length) return [settled({ ...day.leastRefunded(payments), memo }, standing), h("a.button", { href: "#" }, t("Next sale"))];
+    const back = h("a.button.quiet", { href: "#" }, t("Back to the till"));
+    if (day.account.removed) return [verdict("bad", t("Removed"), h("p", t("This device cannot see whether this sale is paid."))), back];
     return [
       figure(amount),
       h("p", memoText(memo)),
@@ -123,8 +123,8 @@ export function sale(till, query, signal) {
       h(
         "p.aside",
         till.network.demo
-          ? "In the demo, click the code to pay it."
-          : "Money from another island counts only once it has arrived.",
+          ? t("In the demo, click the code to pay it.")
+          : t("Money from another island counts only once it has arrived."),
       ),
       awaitButton(till, query),
       back,
@@ -148,33 +148,33 @@ export function sale(till, query, signal) {
 /** @param {import("/lib/period.js").Line} [line] */
 function strayNote(line) {
   if (!line) return undefined;
-  const payer = line.name ? [h("bdi", line.name), ` (${partyOf(line)})`] : partyOf(line);
-  return note("wait", payer, ` paid this amount at ${clock(line.time)}, without a sale's code. It may be for this sale: ask before you charge again.`);
+  const payer = line.name ? h("span", h("bdi", line.name), ` (${partyOf(line)})`) : partyOf(line);
+  return note("wait", rich("{payer} paid this amount at {time}, without a sale's code. It may be for this sale: ask before you charge again.", { payer, time: clock(line.time) }));
 }
 
 /** A sale is paid while the stall has kept its price. */
 function settled({ amount, memo, time, counterparty }, { kept, asOf, inDoubt, mayBeCorrected }) {
   const say = (tone, title, shown) =>
-    verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", `${clock(time)} · ${counterparty}`));
-  if (kept === undefined) return say("wait", "Checking for refunds…", amount);
-  const dated = asOf && h("p.aside", `As the ledger stood at ${clockToSecond(asOf)}.`);
+    verdict(tone, title, figure(shown), h("p", memoText(memo)), h("p.aside", dotted(clock(time), counterparty)));
+  if (kept === undefined) return say("wait", t("Checking for refunds…"), amount);
+  const dated = asOf && h("p.aside", t("As the ledger stood at {time}.", { time: clockToSecond(asOf) }));
   // What went back may have been the duplicate of a payment that a correction made good, and that bears no memo.
   if (kept < amount && mayBeCorrected)
     return [
-      say("wait", "May be paid by a correction", amount),
-      note("wait", `${money.format(amount - kept)} has gone back, but the trustees have credited the price by a correction. It may be for this sale: ask before you charge again.`),
+      say("wait", t("May be paid by a correction"), amount),
+      note("wait", t("{amount} has gone back, but the trustees have credited the price by a correction. It may be for this sale: ask before you charge again.", { amount: money.format(amount - kept) })),
     ];
-  if (kept === 0) return [say("plain", "Refunded", amount), dated];
+  if (kept === 0) return [say("plain", t("Refunded"), amount), dated];
   if (inDoubt)
     return [
-      say("wait", "May have been taken back", amount),
-      note("wait", "The trustees have since charged this account by a correction. It may be for this sale: ask them."),
+      say("wait", t("May have been taken back"), amount),
+      note("wait", t("The trustees have since charged this account by a correction. It may be for this sale: ask them.")),
     ];
   if (kept < amount)
-    return [say("plain", "Partly refunded", amount - kept), h("p", `${money.format(kept)} has been kept.`), dated];
+    return [say("plain", t("Partly refunded"), amount - kept), h("p", t("{amount} has been kept.", { amount: money.format(kept) })), dated];
   return [
-    say("good", "Paid", amount),
+    say("good", t("Paid"), amount),
     kept > amount &&
-      note("wait", `This code has been overpaid by ${money.format(kept - amount)}. Refund that from today's list.`),
+      note("wait", t("This code has been overpaid by {amount}. Refund that from today's list.", { amount: money.format(kept - amount) })),
   ];
 }

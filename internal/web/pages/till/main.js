@@ -8,6 +8,7 @@ import { Pin } from "/lib/pin.js";
 import { orderScreen } from "/lib/progress.js";
 import { route } from "/lib/router.js";
 import { start } from "/lib/start.js";
+import { t } from "/lib/words.js";
 import { awaited } from "/till/awaited.js";
 import { closeDay, closing, noteFirstSight } from "/till/closing.js";
 import { counter, sale } from "/till/counter.js";
@@ -22,12 +23,12 @@ async function setUp({ network }) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", `A till on ${network.here.title}`),
-      h("p", "Show a code, and see it turn to paid."),
+      h("h1", t("A till on {island}", { island: network.here.title })),
+      h("p", t("Show a code, and see it turn to paid.")),
     ),
     sampleMembers(network),
-    wallet?.address && form(() => hold(network, "till", wallet), h("button", `Take payments into ${wallet.address}`)),
-    h("a.button.quiet", { href: "#join" }, "Link to a wallet on another device"),
+    wallet?.address && form(() => hold(network, "till", wallet), h("button", t("Take payments into {address}", { address: wallet.address }))),
+    h("a.button.quiet", { href: "#join" }, t("Link to a wallet on another device")),
   ];
 }
 
@@ -35,10 +36,10 @@ function join(app, _, signal) {
   return awaitOwnAccount(
     app,
     signal,
-    "Link this till",
+    t("Link this till"),
     h(
       "p",
-      "Type the stall's address, and point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them.",
+      t("Type the stall's address, and point the camera of the phone that has the stall's wallet at this code. A till that may only look can take payments, but cannot refund them."),
     ),
   );
 }

@@ -4,7 +4,7 @@ import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
 import { boundsOf, dateOf, matches, mostLines, mostShown, searchForm } from "/lib/period.js";
 import { replace } from "/lib/router.js";
-import { count, plural } from "/lib/words.js";
+import { count, plural, t } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { readReport, totalsList } from "/till/report.js";
 import { tradeRows } from "/till/takings.js";
@@ -14,11 +14,11 @@ import { partyOf } from "/till/trade.js";
 export async function pastSales({ day }, asked, signal) {
   const yesterday = dateOf(new Date(await day.account.region.time()).setHours(-12));
   const wanted = Object.keys(asked).length ? asked : { first: yesterday, last: yesterday };
-  const results = h("div.screen", h("p.loading", { role: "status" }, "Reading the history…"));
+  const results = h("div.screen", h("p.loading", { role: "status" }, t("Reading the history…")));
   found(day, wanted, signal)
     .catch((problem) => note("wait", problem.message))
     .then((content) => results.replaceChildren(h("div.screen", content)));
-  return [heading("Past sales"), searchForm(wanted, (fields) => replace("past", { ...fields, shown: "yes" }), results)];
+  return [heading(t("Past sales")), searchForm(wanted, (fields) => replace("past", { ...fields, shown: "yes" }), results)];
 }
 
 /** @param {any} day @param {import("/lib/period.js").Search} wanted @param {AbortSignal} signal */
@@ -32,10 +32,10 @@ async function found(day, wanted, signal) {
   const save = () => download(report, `${wanted.first ?? "start"}-to-${wanted.last ?? "now"}`);
   const rows = tradeRows(day, { sales: hits, lateRefunds: report.lateRefunds.filter(isHit), givenBack, isPast: true });
   return [
-    !report.whole && note("wait", `Only the newest ${count(mostLines)} lines were read. Choose fewer days to see the rest, or for totals.`),
-    report.whole && !wanted.q && h("section.card.stack", h("h2", "Totals"), totalsList(report.totals), h("button.quiet", { onclick: save }, "Download as CSV")),
-    h("p", { role: "status" }, `${plural(hits.length, "sale")} found.`, hits.length > mostShown && ` These are the newest ${mostShown}: search for others.`),
-    later?.whole === false && note("wait", `Over ${count(mostLines)} lines have followed these days, so what is shown as refunded may be out of date.`),
+    !report.whole && note("wait", t("Only the newest {number} lines were read. Choose fewer days to see the rest, or for totals.", { number: count(mostLines) })),
+    report.whole && !wanted.q && h("section.card.stack", h("h2", t("Totals")), totalsList(report.totals), h("button.quiet", { onclick: save }, t("Download as CSV"))),
+    h("p", { role: "status" }, plural(hits.length, "{count} sale found.", "{count} sales found."), hits.length > mostShown && ` ${t("These are the newest {number}: search for others.", { number: mostShown })}`),
+    later?.whole === false && note("wait", t("Over {number} lines have followed these days, so what is shown as refunded may be out of date.", { number: count(mostLines) })),
     rows.length > 0 && h("ul.card.rows", rows),
   ];
 }

@@ -4,7 +4,7 @@
 import * as money from "/lib/money.js";
 import { facts } from "/lib/parts.js";
 import { balances, readLines, sum } from "/lib/period.js";
-import { plural } from "/lib/words.js";
+import { plural, t } from "/lib/words.js";
 import { needsAsking, saleRefundedBy } from "/till/trade.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
@@ -49,10 +49,10 @@ export async function readReport(day, bounds, signal, isRepeat) {
 /** @param {Totals} totals */
 export const totalsList = ({ count, taken, refunded, other, opening, closing }) =>
   facts(
-    [plural(count, "payment"), money.format(taken)],
-    ["Refunded", money.format(refunded)],
-    ["Takings", money.format(taken - refunded)],
-    ["Other money in or out", money.format(other)],
-    ["Opening balance", money.format(opening)],
-    ["Closing balance", money.format(closing)],
+    [plural(count, "{count} payment", "{count} payments"), money.format(taken)],
+    [t("Refunded"), money.format(refunded)],
+    [t("Takings"), money.format(taken - refunded)],
+    [t("Other money in or out"), money.format(other)],
+    [t("Opening balance"), money.format(opening)],
+    [t("Closing balance"), money.format(closing)],
   );

@@ -6,12 +6,13 @@ import { readCodes, viewfinder } from "/lib/camera.js";
 import { orderFor } from "/lib/code.js";
 import { h, show } from "/lib/dom.js";
 import { field, form } from "/lib/parts.js";
+import { t } from "/lib/words.js";
 
 /** @type {Record<string, string>} */
 const reasons = {
-  insufficient_funds: "The buyer's balance is too small.",
-  over_daily_limit: "It is over the buyer's daily limit.",
-  expired: "The code has run out, or the buyer called it off.",
+  insufficient_funds: t("The buyer's balance is too small."),
+  over_daily_limit: t("It is over the buyer's daily limit."),
+  expired: t("The code has run out, or the buyer called it off."),
 };
 
 // No copy of such an order can have been carried out. After any other answer, an earlier copy may have been.
@@ -19,11 +20,11 @@ const worthless = ["bad_signature", "malformed", "wrong_network"];
 
 /** @param {any} problem */
 function explain({ earlier, receipt = earlier, code, message }) {
-  if (receipt?.refusal) return `Refused. ${reasons[receipt.refusal] ?? message} This code paid nothing. Begin a new sale to try again.`;
-  if (worthless.includes(code)) return `Not taken. ${message}`;
+  if (receipt?.refusal) return t("Refused. {reason} This code paid nothing. Begin a new sale to try again.", { reason: reasons[receipt.refusal] ?? message });
+  if (worthless.includes(code)) return t("Not taken. {reason}", { reason: message });
   if (code === "id_conflict")
-    return "This code can never pay. The buyer has called it off, or has paid this sale from another device. Ask which before you take any other payment.";
-  return `Not confirmed. ${message} If the till does not say Paid, scan the same code again before you take any other payment.`;
+    return t("This code can never pay. The buyer has called it off, or has paid this sale from another device. Ask which before you take any other payment.");
+  return t("Not confirmed. {reason} If the till does not say Paid, scan the same code again before you take any other payment.", { reason: message });
 }
 
 /**
@@ -34,7 +35,7 @@ function explain({ earlier, receipt = earlier, code, message }) {
  * @param {AbortSignal} signal
  */
 export function scanner(account, sale, signal) {
-  const box = field("The buyer's code", { name: "code", class: "code", inputmode: "none", required: true });
+  const box = field(t("The buyer's code"), { name: "code", class: "code", inputmode: "none", required: true });
   const input = /** @type {HTMLInputElement} */ (box.querySelector("input"));
   const view = viewfinder();
   const status = h("p.aside", { role: "status" });
@@ -47,10 +48,10 @@ export function scanner(account, sale, signal) {
       const wasPaid = problem.earlier && !problem.earlier.refusal;
       if (!wasPaid) throw new Error(explain(problem));
     });
-    show(status, "Sent. Wait for the till to say Paid.");
+    show(status, t("Sent. Wait for the till to say Paid."));
   }
-  const reader = /** @type {HTMLFormElement} */ (form(send, view, box, status, h("button.quiet", "Take the code")));
-  const element = /** @type {HTMLDetailsElement} */ (h("details.scanner", h("summary.button.quiet", "The buyer has no signal"), reader));
+  const reader = /** @type {HTMLFormElement} */ (form(send, view, box, status, h("button.quiet", t("Take the code"))));
+  const element = /** @type {HTMLDetailsElement} */ (h("details.scanner", h("summary.button.quiet", t("The buyer has no signal")), reader));
 
   /** @type {AbortController | undefined} */
   let camera;
@@ -61,7 +62,7 @@ export function scanner(account, sale, signal) {
   }
   function noCamera() {
     view.hidden = true;
-    show(status, "The camera did not start. Allow it, or use a scanner that types.");
+    show(status, t("The camera did not start. Allow it, or use a scanner that types."));
   }
   element.addEventListener("toggle", () => {
     camera?.abort();

@@ -6,7 +6,7 @@ import { orderForm } from "/lib/order-form.js";
 import { amountField, badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
 import { lineAt, mostShown, refundOf } from "/lib/period.js";
 import { link } from "/lib/router.js";
-import { clock, day as dayName, moment, plural } from "/lib/words.js";
+import { accountName, clock, day as dayName, dotted, inEnglish, moment, plural, t } from "/lib/words.js";
 import { download } from "/till/csv.js";
 import { readReport } from "/till/report.js";
 import { partyOf } from "/till/trade.js";
@@ -22,31 +22,31 @@ export function takings(day, signal) {
     const rows = tradeRows(day, { sales, lateRefunds, givenBack: (seq) => refunds.get(seq) ?? 0 });
     return [
       (day.account.contact !== "live" || day.account.isBehind) &&
-        note("wait", "The newest payments may be missing from these figures."),
+        note("wait", t("The newest payments may be missing from these figures.")),
       totals.charged > 0 &&
-        note("wait", `Corrections have charged ${money.format(totals.charged)} today. That may be for refunds, and is not in these figures.`),
+        note("wait", t("Corrections have charged {amount} today. That may be for refunds, and is not in these figures.", { amount: money.format(totals.charged) })),
       h(
         "div.sea",
-        h("h2", `Takings, ${dayName(day.midnight)}`),
+        h("h2", t("Takings, {day}", { day: dayName(day.midnight) })),
         figure(totals.net),
         h(
           "p.foot",
-          h("span", `${plural(sales.length, "payment")}: ${money.digits(totals.taken)}`),
-          h("span", `Refunded: ${money.digits(totals.refunded)}`),
+          h("span", plural(sales.length, "{count} payment: {amount}", "{count} payments: {amount}", { amount: money.digits(totals.taken) })),
+          h("span", t("Refunded: {amount}", { amount: money.digits(totals.refunded) })),
         ),
       ),
-      !sales.length && h("p.aside", "No payments yet today."),
+      !sales.length && h("p.aside", t("No payments yet today.")),
       rows.length > 0 && h("ul.card.rows", rows),
-      sales.length > mostShown && h("p.aside", "Earlier payments are under Past sales, and in the download."),
-      h("button.quiet", { onclick: () => download(day) }, "Download today as CSV"),
+      sales.length > mostShown && h("p.aside", t("Earlier payments are under Past sales, and in the download.")),
+      h("button.quiet", { onclick: () => download(day) }, t("Download today as CSV")),
     ];
   });
 }
 
 function notAddedUp({ removed, contact, region }) {
-  if (removed) return h("p.aside", "This device can no longer see the takings.");
-  if (contact === "unreachable") return note("wait", `The day cannot be added up until ${region.title} answers.`);
-  return h("p.loading", "Adding up the day…");
+  if (removed) return h("p.aside", t("This device can no longer see the takings."));
+  if (contact === "unreachable") return note("wait", t("The day cannot be added up until {island} answers.", { island: region.title }));
+  return h("p.loading", t("Adding up the day…"));
 }
 
 /**
@@ -61,11 +61,11 @@ export function tradeRows(day, { sales, lateRefunds, givenBack, isPast }) {
 }
 
 /** @param {Line} line @param {boolean} [isPast] */
-const whenAndWho = (line, isPast) => h("small", `${(isPast ? moment : clock)(line.time)} · ${partyOf(line)}`);
+const whenAndWho = (line, isPast) => h("small", dotted((isPast ? moment : clock)(line.time), partyOf(line)));
 
 /** @param {Line} line @param {boolean} [isPast] */
 function refundRow(line, isPast) {
-  const title = line.amount < 0 ? "Refund of an earlier sale" : "A refund came back";
+  const title = line.amount < 0 ? t("Refund of an earlier sale") : t("A refund came back");
   return h(
     "li.row",
     h("span.what", h("b", title), line.memo && memoText(memoOn(line)), whenAndWho(line, isPast)),
@@ -81,11 +81,11 @@ function saleRow(day, line, refunded, isPast) {
       "span.what",
       h(
         "b",
-        memoText(day.items.memoOf(line) ?? "Payment"),
+        memoText(day.items.memoOf(line) ?? t("Payment")),
         " ",
-        refunded > 0 && badge("plain", `${money.digits(refunded)} refunded`),
+        refunded > 0 && badge("plain", t("{amount} refunded", { amount: money.digits(refunded) })),
       ),
-      line.name && h("bdi", line.name),
+      line.name && h("bdi", accountName(line.name, line.counterparty)),
       whenAndWho(line, isPast),
     ),
     h(
@@ -93,7 +93,7 @@ function saleRow(day, line, refunded, isPast) {
       h("b.sum", money.digits(line.amount)),
       mayRefund(day.account) &&
         refunded < line.amount &&
-        h("a", { href, "aria-label": `Refund ${money.format(line.amount)} paid at ${clock(line.time)}` }, "Refund"),
+        h("a", { href, "aria-label": t("Refund {amount} paid at {time}", { amount: money.format(line.amount), time: clock(line.time) }) }, t("Refund")),
     ),
   );
 }
@@ -103,31 +103,31 @@ export async function refund(till, query, signal) {
   const [line, pin] = await account.region.pin(() => lineAt(account, query));
   const since = !query.amount && (await readReport(till.day, { after: line.seq, history: line.history }, signal));
   const left = since?.whole ? line.amount - since.givenBack(line.seq) : undefined;
-  if (left === 0) return [heading("Refund"), note("plain", "All of that sale has been refunded.")];
+  if (left === 0) return [heading(t("Refund")), note("plain", t("All of that sale has been refunded."))];
   const details = [
-    ["To", line.name],
-    ["Address", partyOf(line)],
-    ["Was paid", `${money.format(line.amount)}, ${moment(line.time)}`],
-    ["Memo", till.day.items.memoOf(line)],
+    [inEnglish("To"), accountName(line.name, line.counterparty)],
+    [inEnglish("Address"), partyOf(line)],
+    [inEnglish("Was paid"), t("{amount}, {time}", { amount: money.format(line.amount), time: moment(line.time) })],
+    [inEnglish("Memo"), till.day.items.memoOf(line)],
   ];
   async function compose(fields) {
     const amount = money.parse(fields.amount);
     return [
       account,
       await refundOf(account, line, pin, amount, line.memo),
-      { title: "Refund", done: "Refunded", amount, facts: details, pin },
+      { title: inEnglish("Refund"), done: inEnglish("Refunded"), amount, facts: details, pin },
     ];
   }
   return [
-    heading("Refund"),
+    heading(t("Refund")),
     h(
       "section.card",
       orderForm(
         till,
-        { compose, consent: "I mean to give this money back", signal },
-        facts(...details, ["Left to refund", left && money.format(left)]),
+        { compose, consent: t("I mean to give this money back"), signal },
+        facts(...details, [t("Left to refund"), left && money.format(left)]),
         amountField(left ? money.plain(left) : query.amount),
-        h("button", "Give the refund"),
+        h("button", t("Give the refund")),
       ),
     ),
   ];

@@ -7,6 +7,7 @@ import { fingerprint } from "/lib/keys.js";
 import { formatClaim, prove } from "/lib/letters.js";
 import { copyButton, field, form, heading, note, qrImage } from "/lib/parts.js";
 import { go, link } from "/lib/router.js";
+import { rich, t } from "/lib/words.js";
 
 /** @typedef {{ network: any, page: string }} App */
 
@@ -28,15 +29,15 @@ function askForLetter({ network }, key, known) {
   }
   const typed = { class: "code", required: true, autocapitalize: "none", spellcheck: "false" };
   return [
-    heading("Claim your account"),
+    heading(t("Claim your account")),
     h(
       "section.card",
       form(
         sign,
-        field("Account", { ...typed, name: "address", value: known, placeholder: `${network.here.name}-1042-7kq2` }, "As your letter gives it."),
-        field("Secret", { ...typed, name: "secret" }, "Type it yourself, and show it to nobody."),
-        note("plain", "The account's key will be kept in this browser only. Do not use a private window, or clear this site's data."),
-        h("button", "Continue"),
+        field(t("Account"), { ...typed, name: "address", value: known, placeholder: `${network.here.name}-1042-7kq2` }, t("As your letter gives it.")),
+        field(t("Secret"), { ...typed, name: "secret" }, t("Type it yourself, and show it to nobody.")),
+        note("plain", t("The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.")),
+        h("button", t("Continue")),
       ),
     ),
   ];
@@ -48,15 +49,15 @@ function showClaim(app, key, { address, proof }, signal) {
   const wasHandedOver = recoveredOnly(app.network, app.page);
   const fits = async (/** @type {unknown} */ key, /** @type {string} */ found) => found === address && wasHandedOver(key, found);
   return [
-    heading("Claim your account"),
-    h("p", "Show this code to a registrar, with proof of who you are. Keep your letter to yourself."),
-    offerAccount({ ...app, fits, waiting: h("p.aside", `Waiting for a registrar to give ${address} to this device…`) }, key, signal),
+    heading(t("Claim your account")),
+    h("p", t("Show this code to a registrar, with proof of who you are. Keep your letter to yourself.")),
+    offerAccount({ ...app, fits, waiting: h("p.aside", t("Waiting for a registrar to give {address} to this device…", { address })) }, key, signal),
     h(
       "section.card.stack.centred",
-      h("div.qr", { role: "img", "aria-label": "Code for the registrar" }, qrImage(code)),
-      h("p", "Check code ", h("b.code", fingerprint(key.id))),
+      h("div.qr", { role: "img", "aria-label": t("Code for the registrar") }, qrImage(code)),
+      h("p", rich("Check code {code}", { code: h("b.code", fingerprint(key.id)) })),
       h("p.code.aside", { id: "claim" }, code),
-      copyButton("Copy the code", code),
+      copyButton(t("Copy the code"), code),
     ),
   ];
 }

@@ -14,7 +14,7 @@ import { replace, trouble } from "/lib/router.js";
 import { saleDigest } from "/lib/sale-digest.js";
 import { memoToPay } from "/lib/short-code.js";
 import { sleep } from "/lib/wait.js";
-import { clock } from "/lib/words.js";
+import { clock, inEnglish, t } from "/lib/words.js";
 import { confirm } from "/wallet/pay.js";
 import { earlierPayment, payeeOf, saleID } from "/wallet/sale.js";
 
@@ -47,8 +47,8 @@ export async function payEitherWay(wallet, query, signal) {
   const turnTo = (next) => next.catch(trouble).then((content) => screen.replaceChildren(h("div.screen", content)));
   const screen = h(
     "div.screen",
-    h("p.loading", { role: "status" }, "One moment…"),
-    h("button.quiet", { onclick: () => turnTo(byCode()) }, "No signal? Pay by code"),
+    h("p.loading", { role: "status" }, t("One moment…")),
+    h("button.quiet", { onclick: () => turnTo(byCode()) }, t("No signal? Pay by code")),
   );
   ended.then((how) => void (givenUp.signal.aborted || turnTo(how === "silent" ? byCode() : asked)));
   return screen;
@@ -81,49 +81,49 @@ async function confirmByCode(wallet, account, query, signal) {
   const { region } = account;
   const address = query.to.trim().toLowerCase();
   const to = wallet.network.locate(address);
-  if (to.number === account.number) throw new Error("That is your own account, so paying it would move nothing.");
+  if (to.number === account.number) throw new Error(t("That is your own account, so paying it would move nothing."));
   const amount = money.parse(query.amount);
   const sale = await saleDigest(to, amount, query.memo, query.sale);
   const opened = performance.now();
   await names.learnFrom(outbox).catch(console.warn); // A member who only ever scans has not been to the first screen.
   const details = [
-    ["To", names.learnt(address)],
-    ["Your contact", names.contact(address)],
-    ["Address", address],
-    ["Memo", memoToPay(query)],
-    ["From", wallet.describe(region)],
+    [inEnglish("To"), names.learnt(address)],
+    [inEnglish("Your contact"), names.contact(address)],
+    [inEnglish("Address"), address],
+    [inEnglish("Memo"), memoToPay(query)],
+    [inEnglish("From"), wallet.describe(region)],
   ];
   // Only the ledger can say that a later id is safe.
   async function compose() {
     const { id } = await saleID(account, sale, false);
-    if ((await outbox.savedFor(sale)).some(usedUp)) throw new Error("An earlier try at this sale was refused. Ask the till for a new code.");
+    if ((await outbox.savedFor(sale)).some(usedUp)) throw new Error(t("An earlier try at this sale was refused. Ask the till for a new code."));
     const { recent } = wallet.home;
     await recent.loaded;
     const own = { era: await region.era(), time: region.clock.reliable ? region.clock.now() : Date.now() + recent.skew };
     const { era, time } = withMissedEra(own, query, performance.now() - opened);
     const until = time + codeLife;
-    const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until, era };
+    const about = { title: inEnglish("Payment"), done: inEnglish("Paid"), amount, facts: details, payee: payeeOf(to), retry: ["pay", query], sale, region: region.id, until, era };
     return [account, orders.pay(to, amount, memoToPay(query)), about, id];
   }
   return [
-    heading("Pay by code"),
+    heading(t("Pay by code")),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I mean to pay this", signal },
+        { compose, consent: t("I mean to pay this"), signal },
         h("div.centred", figure(amount)),
         facts(...details),
         note(
           "wait",
-          `${region.title} is not answering just now, but the till can send your payment. `,
-          !names.of(address) && h("b", "Whose address this is has not been checked, so compare it with the till's."),
+          t("{island} is not answering just now, but the till can send your payment.", { island: region.title }), " ",
+          !names.of(address) && h("b", t("Whose address this is has not been checked, so compare it with the till's.")),
         ),
         earlierPayment(wallet, to, undefined, signal),
-        h("button", `Show a code for ${money.format(amount)}`),
+        h("button", t("Show a code for {amount}", { amount: money.format(amount) })),
       ),
     ),
-    h("button.quiet", { onclick: () => replace("pay", query) }, "Try again"),
+    h("button.quiet", { onclick: () => replace("pay", query) }, t("Try again")),
   ];
 }
 
@@ -143,12 +143,12 @@ export function orderWithCode(wallet, { id }, signal) {
   }
   function draw() {
     if (!isOpen()) return undefined;
-    if (!code) return outbox.get(id).why && form(reveal, h("button", "Show the till a code instead"));
+    if (!code) return outbox.get(id).why && form(reveal, h("button", t("Show the till a code instead")));
     return h(
       "section.card.stack.centred",
-      h("h2", "Show this to the till"),
-      h("div.qr.wide", { role: "img", "aria-label": "Code of this payment", "data-code": code }, qrImage(code)),
-      h("p", `It pays only this sale, once, until ${clock(outbox.get(id).notAfter)}. The till will say whether it is paid.`),
+      h("h2", t("Show this to the till")),
+      h("div.qr.wide", { role: "img", "aria-label": t("Code of this payment"), "data-code": code }, qrImage(code)),
+      h("p", t("It pays only this sale, once, until {time}. The till will say whether it is paid.", { time: clock(outbox.get(id).notAfter) })),
     );
   }
   if (about.until && history.state?.given) reveal().catch(console.warn);

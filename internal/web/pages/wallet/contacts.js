@@ -3,6 +3,7 @@
 import { h } from "/lib/dom.js";
 import { field, form, heading } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
+import { t } from "/lib/words.js";
 
 /** @param {any} wallet */
 export function contacts({ names }) {
@@ -10,14 +11,14 @@ export function contacts({ names }) {
   const row = ([address, name]) =>
     h(
       "li.row",
-      h("a.what", { href: link("new-payment", { to: address }), "aria-label": `Pay ${name}` }, h("b", h("bdi", name)), h("small.code", address)),
-      h("a", { href: link("contact", { address }), "aria-label": `Edit ${name}` }, "Edit"),
+      h("a.what", { href: link("new-payment", { to: address }), "aria-label": t("Pay {name}", { name }) }, h("b", h("bdi", name)), h("small.code", address)),
+      h("a", { href: link("contact", { address }), "aria-label": t("Edit {name}", { name }) }, t("Edit")),
     );
   return [
-    heading("Contacts"),
-    names.contacts.length ? h("ul.card.rows", names.contacts.map(row)) : h("p", "None yet. Add one here, or from a payment in your history."),
-    h("a.button.quiet", { href: "#contact" }, "Add a contact"),
-    h("p.aside", "Choose one to pay it. Contacts are kept on this device only."),
+    heading(t("Contacts")),
+    names.contacts.length ? h("ul.card.rows", names.contacts.map(row)) : h("p", t("None yet. Add one here, or from a payment in your history.")),
+    h("a.button.quiet", { href: "#contact" }, t("Add a contact")),
+    h("p.aside", t("Choose one to pay it. Contacts are kept on this device only.")),
   ];
 }
 
@@ -31,26 +32,26 @@ export function contact({ names, home, key, pin }, { address = "" }) {
   const known = names.contact(address);
   /** @param {Record<string, string>} fields */
   async function save(fields) {
-    if (!fields.name.trim()) throw new Error("Give the contact a name.");
+    if (!fields.name.trim()) throw new Error(t("Give the contact a name."));
     await pin.check(fields.pin);
     const checked = known ? address : (await home.region.ask(`/v1/payees/${encodeURIComponent(fields.address.trim())}`, { key })).address;
-    if (!known && names.contact(checked)) throw new Error(`That address is already saved as ${names.contact(checked)}. Edit that contact to rename it.`);
+    if (!known && names.contact(checked)) throw new Error(t("That address is already saved as {name}. Edit that contact to rename it.", { name: names.contact(checked) }));
     await names.write("contacts", [checked, fields.name]);
     replace("contacts");
   }
   const remove = () => names.write("contacts", [address, ""]).then(() => replace("contacts"));
   return [
-    heading(known ? "Contact" : "New contact", "#contacts"),
+    heading(known ? t("Contact") : t("New contact"), "#contacts"),
     h(
       "section.card",
       form(
         save,
-        field("Address", { name: "address", class: "code", value: address, required: true, readonly: Boolean(known), autocapitalize: "none", spellcheck: "false" }),
-        field("Name", { name: "name", value: names.of(address), required: true, maxlength: 60 }),
+        field(t("Address"), { name: "address", class: "code", value: address, required: true, readonly: Boolean(known), autocapitalize: "none", spellcheck: "false" }),
+        field(t("Name"), { name: "name", value: names.of(address), required: true, maxlength: 60 }),
         pin.field(),
-        h("button", "Save the contact"),
+        h("button", t("Save the contact")),
       ),
     ),
-    known && form(remove, h("button.quiet", "Remove the contact")),
+    known && form(remove, h("button.quiet", t("Remove the contact"))),
   ];
 }

@@ -7,6 +7,7 @@ import * as orders from "/lib/orders.js";
 import { choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { go, link, replace } from "/lib/router.js";
 import { withinReach } from "/wallet/reach.js";
+import { dot, inEnglish, t } from "/lib/words.js";
 
 export async function devices(wallet, _, signal) {
   const { network, home, names } = wallet;
@@ -22,42 +23,42 @@ export async function devices(wallet, _, signal) {
         { href: link("name-device", { key }) },
         names.device(key) && h("b", h("bdi", names.device(key))),
         h(names.device(key) ? "small.code" : "b.code", fingerprint(key)),
-        h("small", mine && "This device · ", read_only ? "Can only look" : "Can pay"),
+        h("small", mine && [t("This device"), dot], read_only ? t("Can only look") : t("Can pay")),
       ),
-      !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": `Remove ${fingerprint(key)}` }, "Remove"),
+      !mine && home.spends && h("a", { href: link("remove-device", { key }), "aria-label": t("Remove {key}", { key: fingerprint(key) }) }, t("Remove")),
     );
   }
   function review({ key }) {
     const pasted = key.replace(/[\s\p{Cf}]/gu, "").toLowerCase();
-    if (!isKey(pasted)) throw new Error("A device's key is 64 letters and digits.");
+    if (!isKey(pasted)) throw new Error(t("A device's key is 64 letters and digits."));
     go("add-device", { key: pasted });
   }
   return [
-    heading("Devices"),
+    heading(t("Devices")),
     reached !== home &&
-      note("plain", `${home.region.title} cannot be reached. These are the devices that can use your purse on ${reached.region.title}. You can remove one here.`),
+      note("plain", t("{home} cannot be reached. These are the devices that can use your purse on {island}. You can remove one here.", { home: home.region.title, island: reached.region.title })),
     h("ul.card.rows", keys.map(row)),
-    h("p.aside", "Choose a device to name it."),
+    h("p.aside", t("Choose a device to name it.")),
     home.spends &&
       keys.filter(({ read_only }) => !read_only).length === 1 &&
-      note("plain", "With a second device that can pay, you keep your account if this one is lost."),
+      note("plain", t("With a second device that can pay, you keep your account if this one is lost.")),
     !home.spends && moreRights(wallet),
     home.spends && reached === home && h(
       "section.card.stack",
-      h("h2", "Add a device"),
+      h("h2", t("Add a device")),
       h(
         "p",
-        `On the new device, open ${location.host}/wallet and choose “I have a wallet on another device”. Then choose Scan on this one, and point it at that code.`,
+        t("On the new device, open {link} and choose “I have a wallet on another device”. Then choose Scan on this one, and point it at that code.", { link: `${location.host}/wallet` }),
       ),
       form(
         review,
-        field("Or paste its key", { name: "key", class: "code", required: true }),
-        h("button.quiet", "Review"),
+        field(t("Or paste its key"), { name: "key", class: "code", required: true }),
+        h("button.quiet", t("Review")),
       ),
     ),
     await earlierKeys(network, "wallet", signal),
-    h("a", { href: "#lost-key" }, "What to do if a phone or its key is lost"),
-    h("a", { href: "#inherit" }, "I have inherited an account"),
+    h("a", { href: "#lost-key" }, t("What to do if a phone or its key is lost")),
+    h("a", { href: "#inherit" }, t("I have inherited an account")),
   ];
 }
 
@@ -65,119 +66,119 @@ export async function devices(wallet, _, signal) {
 const moreRights = ({ network, key }) =>
   h(
     "section.card.stack",
-    h("h2", "To pay from this device"),
-    h("p", "It needs a new key, which a device that can pay must add. It keeps this one too."),
-    form(() => startAgain(network, "wallet", key, "join"), h("button.quiet", "Show a new key")),
+    h("h2", t("To pay from this device")),
+    h("p", t("It needs a new key, which a device that can pay must add. It keeps this one too.")),
+    form(() => startAgain(network, "wallet", key, "join"), h("button.quiet", t("Show a new key"))),
   );
 
 /** A second wallet must be able to take a lost one's place. A till on a counter need not. */
 export function addDevice(wallet, { key, for: page }, signal) {
-  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
   const details = [
-    ["Check code", fingerprint(key)],
-    ["Your address", wallet.home.address],
+    [inEnglish("Check code"), fingerprint(key)],
+    [inEnglish("Your address"), wallet.home.address],
   ];
-  const about = { title: "New device", done: "Device added", facts: details };
+  const about = { title: inEnglish("New device"), done: inEnglish("Device added"), facts: details };
   const rights = [
-    ["pay", "Pay, and do all that this one can"],
-    ["look", "Only look, and be paid as a till"],
+    ["pay", t("Pay, and do all that this one can")],
+    ["look", t("Only look, and be paid as a till")],
   ];
   async function compose({ rights, name }) {
     await wallet.names.write("devices", [key, name]);
     return [wallet.home, orders.addKey(key, rights !== "pay"), about];
   }
   return [
-    heading("Add a device", "#devices"),
+    heading(t("Add a device"), "#devices"),
     note(
       "bad",
-      "Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend your money. Nobody needs this in order to pay you.",
+      t("Go on only if the device is yours, is in front of you, and shows the same check code. A device that may pay can spend your money. Nobody needs this in order to pay you."),
     ),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "That device is mine, and is in front of me", signal },
+        { compose, consent: t("That device is mine, and is in front of me"), signal },
         facts(...about.facts),
         nameField(wallet, key),
-        choice("It may", "rights", rights, page === "till" ? "look" : "pay"),
-        h("button", "Add this device"),
+        choice(t("It may"), "rights", rights, page === "till" ? "look" : "pay"),
+        h("button", t("Add this device")),
       ),
     ),
   ];
 }
 
 export function removeDevice(wallet, { key }, signal) {
-  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
   const about = {
-    title: "Removing a device",
-    done: "Device removed",
+    title: inEnglish("Removing a device"),
+    done: inEnglish("Device removed"),
     lasting: true,
     removes: key,
-    facts: [["Name", wallet.names.device(key)], ["Check code", fingerprint(key)]],
+    facts: [[inEnglish("Name"), wallet.names.device(key)], [inEnglish("Check code"), fingerprint(key)]],
   };
   async function compose() {
     // If no island answers, the order waits on this device for home.
     const account = await withinReach(wallet, key).catch(() => wallet.home);
-    const where = account === wallet.home ? [] : [["Removed from", wallet.describe(account.region)]];
+    const where = account === wallet.home ? [] : [[inEnglish("Removed from"), wallet.describe(account.region)]];
     return [account, orders.revokeKey(key), { ...about, facts: [...about.facts, ...where] }];
   }
   return [
-    heading("Remove a device", "#devices"),
+    heading(t("Remove a device"), "#devices"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I want that device removed", signal },
+        { compose, consent: t("I want that device removed"), signal },
         facts(...about.facts),
         h(
           "p",
-          "It stops working at once on each island that this device can reach. The others hear of it by the next link or boat. Any mandate that it gave ends too, and can be given again under Mandates.",
+          t("It stops working at once on each island that this device can reach. The others hear of it by the next link or boat. Any mandate that it gave ends too, and can be given again under Mandates."),
         ),
-        h("button", "Remove it"),
+        h("button", t("Remove it")),
       ),
     ),
   ];
 }
 
 const nameField = ({ names }, key) =>
-  field("Name (optional)", { name: "name", value: names.device(key), maxlength: 40, placeholder: "Kitchen tablet" }, "Only this device will know it.");
+  field(t("Name (optional)"), { name: "name", value: names.device(key), maxlength: 40, placeholder: t("Kitchen tablet") }, t("Only this device will know it."));
 
 export function nameDevice(wallet, { key }) {
-  if (!isKey(key)) throw new Error("That link has no device's key in it.");
+  if (!isKey(key)) throw new Error(t("That link has no device's key in it."));
   const save = ({ name }) => wallet.names.write("devices", [key, name]).then(() => replace("devices"));
   return [
-    heading("Name a device", "#devices"),
-    h("section.card", form(save, facts(["Check code", fingerprint(key)]), nameField(wallet, key), h("button", "Save the name"))),
+    heading(t("Name a device"), "#devices"),
+    h("section.card", form(save, facts([t("Check code"), fingerprint(key)]), nameField(wallet, key), h("button", t("Save the name")))),
   ];
 }
 
-export const lostKey = () => [heading("If a key is lost", "#devices"), recoverySteps()];
+export const lostKey = () => [heading(t("If a key is lost"), "#devices"), recoverySteps()];
 
 export const inherit = ({ network, key }) => [
-  heading("Inherit an account", "#devices"),
+  heading(t("Inherit an account"), "#devices"),
   h(
     "section.card.stack",
-    h("p", "Two registrars give the account to a new key on this device. Your own key is kept, and Devices then offers a way back to it."),
-    form(() => startAgain(network, "wallet", key, "recover"), h("button", "Show the registrars a new key")),
+    h("p", t("Two registrars give the account to a new key on this device. Your own key is kept, and Devices then offers a way back to it.")),
+    form(() => startAgain(network, "wallet", key, "recover"), h("button", t("Show the registrars a new key"))),
   ),
 ];
 
 export function recoverySteps() {
   return h(
     "section.card.stack",
-    h("p", "Your money is in the cooperative's ledger, not in the phone."),
+    h("p", t("Your money is in the cooperative's ledger, not in the phone.")),
     h(
       "ol.steps",
-      h("li", h("b", "If you have another device,"), " open Devices there and remove the lost one."),
+      h("li", h("b", t("Do you have another device?")), " ", t("Open Devices there and remove the lost one.")),
       h(
         "li",
-        h("b", "If not, tell a registrar at once."),
-        " They can freeze the account so that nobody spends from it.",
+        h("b", t("If not, tell a registrar at once.")),
+        " ", t("They can freeze the account so that nobody spends from it."),
       ),
       h(
         "li",
-        h("b", "Take a new phone to the office,"),
-        " and choose “I have lost my phone or my key”. Two registrars who know you give the account to that phone's key.",
+        h("b", t("Take a new phone to the office.")),
+        " ", t("Choose “I have lost my phone or my key”. Two registrars who know you give the account to that phone's key."),
       ),
     ),
   );

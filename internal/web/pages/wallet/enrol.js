@@ -10,6 +10,7 @@ import { choice, field, form, heading, note } from "/lib/parts.js";
 import { chosenPin, newPinFields, Pin } from "/lib/pin.js";
 import { declined } from "/lib/region.js";
 import { link, replace } from "/lib/router.js";
+import { t } from "/lib/words.js";
 import { recoverySteps } from "/wallet/devices.js";
 import { home } from "/wallet/home.js";
 import { chooseFirstLimit, limitField, setFirstLimit } from "/wallet/limit.js";
@@ -19,22 +20,22 @@ export async function welcome({ network }, _, signal) {
     h(
       "section.sea",
       h("p", network.charter.name),
-      h("h1", `Your wallet on ${network.here.title}`),
-      h("p", "Its key is made on this device, and never leaves it."),
+      h("h1", t("Your wallet on {island}", { island: network.here.title })),
+      h("p", t("Its key is made on this device, and never leaves it.")),
     ),
     sampleMembers(network),
-    h("a.button", { href: "#enrol" }, "I have an invitation"),
-    h("a.button.quiet", { href: "#claim" }, "I have a letter about my account"),
-    h("a.button.quiet", { href: "#join" }, "I have a wallet on another device"),
-    h("a.button.quiet", { href: "#recover" }, "I have lost my phone or my key"),
-    h("p.aside", "New here? A registrar at the cooperative's office will invite you."),
+    h("a.button", { href: "#enrol" }, t("I have an invitation")),
+    h("a.button.quiet", { href: "#claim" }, t("I have a letter about my account")),
+    h("a.button.quiet", { href: "#join" }, t("I have a wallet on another device")),
+    h("a.button.quiet", { href: "#recover" }, t("I have lost my phone or my key")),
+    h("p.aside", t("New here? A registrar at the cooperative's office will invite you.")),
     await earlierKeys(network, "wallet", signal),
   ];
 }
 
 const refusals = {
-  not_entitled: "No registrar here made that invitation. Check it, or ask for another.",
-  invitation_used: "That invitation has already been used. If it was not you, tell a registrar.",
+  not_entitled: t("No registrar here made that invitation. Check it, or ask for another."),
+  invitation_used: t("That invitation has already been used. If it was not you, tell a registrar."),
 };
 
 // A mail may have wrapped it, or put it between brackets. It may come with what "account invite" prints around it.
@@ -47,7 +48,7 @@ export function enrol({ network }, { invitation }, signal) {
     const [digits, daily] = [chosenPin(fields), money.parse(fields.daily)];
     await network.here.catchUp(); // The island may be new to this device, or have been restored.
     const region = network.region(name);
-    if (!region) throw new Error("An invitation is an island's name, a dot, and 64 letters and digits.");
+    if (!region) throw new Error(t("An invitation is an island's name, a dot, and 64 letters and digits."));
     if (region !== network.here)
       return location.assign(`${region.doors[0]}/wallet${link("enrol", { invitation: `${name}.${seed}` })}`);
 
@@ -60,7 +61,7 @@ export function enrol({ network }, { invitation }, signal) {
     );
     const receipt = await region.ask("/v1/orders", { body, patient: true }).catch((problem) => {
       const { code, message } = problem;
-      throw new Error(declined(problem) ? (refusals[code] ?? message) : `${message} It is safe to try again.`);
+      throw new Error(declined(problem) ? (refusals[code] ?? message) : t("{reason} It is safe to try again.", { reason: message }));
     });
     await network.shelf.put(`invitation/${invited.id}`, receipt.opened);
     const held = { key, address: receipt.opened };
@@ -70,24 +71,24 @@ export function enrol({ network }, { invitation }, signal) {
     await hold(network, "wallet", held);
   }
   return [
-    heading("Open your account"),
+    heading(t("Open your account")),
     h(
       "section.card",
       consentForm(
         accept,
-        { consent: "A registrar gave this invitation to me", signal },
+        { consent: t("A registrar gave this invitation to me"), signal },
         field(
-          "Invitation",
+          t("Invitation"),
           { name: "invitation", class: "code", value: invitation, required: true, autocapitalize: "none" },
-          "It works once.",
+          t("It works once."),
         ),
-        newPinFields(),
         limitField(),
+        newPinFields(),
         note(
           "plain",
-          "The account's key will be kept in this browser only. Do not use a private window, or clear this site's data.",
+          t("The account's key will be kept in this browser only. Do not use a private window, or clear this site's data."),
         ),
-        h("button", "Open my account"),
+        h("button", t("Open my account")),
       ),
     ),
   ];
@@ -100,8 +101,8 @@ export async function alreadyEnrolled(wallet, { invitation }, signal) {
   if (signal.aborted) return undefined;
   if (!seed || opened === wallet.home.address) return replace("");
   const words = opened
-    ? `That invitation has been used. It opened ${opened}, whose key is under Devices.`
-    : "This browser already has a wallet, so it did nothing with that invitation. If that is for someone else, open it on their own device.";
+    ? t("That invitation has been used. It opened {address}, whose key is under Devices.", { address: opened })
+    : t("This browser already has a wallet, so it did nothing with that invitation. If that is for someone else, open it on their own device.");
   return [note("plain", words), home(wallet, {}, signal)];
 }
 
@@ -109,18 +110,18 @@ export function join(app, _, signal) {
   return awaitOwnAccount(
     app,
     signal,
-    "Add this device",
+    t("Add this device"),
     h(
       "p",
-      "Type your address, and point the camera of the device that has your wallet at this code. Or paste the key there, under Devices.",
+      t("Type your address, and point the camera of the device that has your wallet at this code. Or paste the key there, under Devices."),
     ),
   );
 }
 
 export function recover(app, _, signal) {
   const fits = recoveredOnly(app.network, app.page);
-  const waiting = h("p.aside", "Waiting for two registrars to give your account to this device…");
-  return awaitAccount({ ...app, fits, waiting }, signal, "Recover your account", recoverySteps());
+  const waiting = h("p.aside", t("Waiting for two registrars to give your account to this device…"));
+  return awaitAccount({ ...app, fits, waiting }, signal, t("Recover your account"), recoverySteps());
 }
 
 /** A link to pay opens at the payee's island, but a key is only found at its own. */
@@ -132,18 +133,18 @@ export function visitor({ network }) {
   network.here.catchUp().catch(console.debug); // Nothing else here would hear of a new charter or new pages.
   const others = network.regions.filter((region) => region !== network.here).map(({ name, title }) => [name, title]);
   return [
-    heading("Where is your wallet?"),
-    h("p", `This browser has no wallet from ${network.here.title}.`),
+    heading(t("Where is your wallet?")),
+    h("p", t("This browser has no wallet from {island}.", { island: network.here.title })),
     sampleMembers(network),
     others.length > 0 &&
       h(
         "section.card",
         form(
           goHome,
-          choice("I am visiting from", "region", others, localStorage.getItem("home")),
-          h("button", "Continue in my wallet"),
+          choice(t("I am visiting from"), "region", others, localStorage.getItem("home")),
+          h("button", t("Continue in my wallet")),
         ),
       ),
-    h("a.button.quiet", { href: "#" }, "Set up a wallet here"),
+    h("a.button.quiet", { href: "#" }, t("Set up a wallet here")),
   ];
 }

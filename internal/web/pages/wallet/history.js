@@ -3,34 +3,34 @@ import { icon } from "/lib/icons.js";
 import { isKey } from "/lib/keys.js";
 import { memoOn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
-import { badge, form, memoText } from "/lib/parts.js";
+import { badge, form, memoText, memoWords } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { capital, clock, dayWithin, moment } from "/lib/words.js";
+import { capital, clock, dayWithin, dotted, moment, rich, t, told } from "/lib/words.js";
 
 // For each kind of line: its icon, and its title.
 const kinds = {
-  issued: ["in", "Issued"],
-  paid: ["out", "Paid"],
-  collected: ["out", "Collected under a mandate"],
-  received: ["in", "Received"],
-  exported: ["boat", "Sent"],
-  imported: ["boat", "Received"],
-  moved_in: ["boat", "Moved here"],
-  returned: ["returned", "Returned"],
-  refund_sent: ["returned", "Refund given"],
-  refund_received: ["returned", "Refund"],
-  corrected: ["info", "Corrected by the trustees"],
-  key_added: ["key", "Device added"],
-  key_revoked: ["key", "Device removed"],
-  limit_set: ["key", "Daily limit"],
-  inspected: ["info", "Statement read by a registrar"],
-  recovered: ["key", "Recovered by the registrars"],
-  frozen: ["alert", "Account frozen"],
-  thawed: ["check", "Account thawed"],
-  closed: ["alert", "Account closed"],
+  issued: ["in", t("Issued")],
+  paid: ["out", t("Paid")],
+  collected: ["out", t("Collected under a mandate")],
+  received: ["in", t("Received")],
+  exported: ["boat", t("Sent")],
+  imported: ["boat", t("Received")],
+  moved_in: ["boat", t("Moved here")],
+  returned: ["returned", t("Returned")],
+  refund_sent: ["returned", t("Refund given")],
+  refund_received: ["returned", t("Refund")],
+  corrected: ["info", t("Corrected by the trustees")],
+  key_added: ["key", t("Device added")],
+  key_revoked: ["key", t("Device removed")],
+  limit_set: ["key", t("Daily limit")],
+  inspected: ["info", t("Statement read by a registrar")],
+  recovered: ["key", t("Recovered by the registrars")],
+  frozen: ["alert", t("Account frozen")],
+  thawed: ["check", t("Account thawed")],
+  closed: ["alert", t("Account closed")],
 };
 
-const underWay = { pending: "Waiting to hear", held: "Held by a cap", cancelling: "Asked to cancel" };
+const underWay = { pending: t("Waiting to hear"), held: t("Held by a cap"), cancelling: t("Asked to cancel") };
 
 /** For a purse, what has left it. For home, what has left any of the member's accounts. */
 export function pendingExports({ names }, holdings, account, signal) {
@@ -45,9 +45,14 @@ export function pendingExports({ names }, holdings, account, signal) {
         h("span.disc.wait", icon("boat")),
         h(
           "span.what",
-          h("b", `To ${capital(sent.region)}`, from.address !== account.address && `, from your purse on ${capital(from.region)}`),
+          h(
+            "b",
+            from.address === account.address
+              ? t("To {island}", { island: capital(sent.region) })
+              : t("To {island}, from your purse on {source}", { island: capital(sent.region), source: capital(from.region) }),
+          ),
           h("small", underWay[sent.held ? "held" : sent.state]),
-          mayBeHere(sent) && h("small", "It may have arrived, and be in the balance above."),
+          mayBeHere(sent) && h("small", t("It may have arrived, and be in the balance above.")),
           sent.memo && memoText(sent.memo),
           sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
         ),
@@ -59,9 +64,9 @@ export function pendingExports({ names }, holdings, account, signal) {
     const shown = holdings.sums.underWay.filter(({ from }) => !home || from.address === account.address);
     return (
       shown.length > 0 && [
-        h("h2", "On its way"),
+        h("h2", t("On its way")),
         h("ul.card.rows", shown.map(row)),
-        all > pending.length && h("p.aside", `And ${all - pending.length} more.`),
+        all > pending.length && h("p.aside", t("And {number} more.", { number: all - pending.length })),
       ]
     );
   });
@@ -73,11 +78,11 @@ export function history(wallet, holdings, account, signal) {
     const lines = isSaved ? account.recent.lines : account.lines;
     const onItsWay = new Set(holdings.sums.underWay.map(({ id }) => id));
     return [
-      (lines.length > 0 || account.contact === "live") && h("h2", "History"),
-      isSaved && lines.length > 0 && h("p.aside", "As this device last saw it. Newer lines may be missing."),
+      (lines.length > 0 || account.contact === "live") && h("h2", t("History")),
+      isSaved && lines.length > 0 && h("p.aside", t("As this device last saw it. Newer lines may be missing.")),
       byDay(wallet, account, lines, (line) => !isSaved && exportBadge(account, line, onItsWay)),
-      account.contact === "live" && !lines.length && h("p.aside", "Nothing yet. Choose Receive to show your address."),
-      account.hasOlder && form(() => account.loadOlder(), h("button.quiet", "Show earlier")),
+      account.contact === "live" && !lines.length && h("p.aside", t("Nothing yet. Choose Receive to show your address.")),
+      account.hasOlder && form(() => account.loadOlder(), h("button.quiet", t("Show earlier"))),
     ];
   });
 }
@@ -99,20 +104,31 @@ export const titleOf = ({ kind, refunds = 0 }) => kinds[kind === "exported" && r
 export const nameOn = ({ names }, line) => names.contact(line.counterparty) ?? line.name ?? names.learnt(line.counterparty);
 
 /** What the other party is to a line. An export that came back was sent by nobody else. */
-export const relationOf = ({ kind, amount }) => (kind === "returned" ? "not delivered to" : amount < 0 ? "to" : "from");
+export const relationOf = ({ kind, amount }) => (kind === "returned" ? t("Not delivered to") : amount < 0 ? t("To") : t("From"));
+
+function related({ kind, amount }, name) {
+  if (kind === "returned") return rich("not delivered to {name}", { name });
+  return amount < 0 ? rich("to {name}", { name }) : rich("from {name}", { name });
+}
 
 export function describeMemo({ names }, line) {
   const { kind, amount } = line;
   const memo = memoOn(line);
-  if (kind === "limit_set") return memo.replace(/\S+Z$/, (time) => moment(Date.parse(time)));
-  return !amount && isKey(memo) ? names.describeDevice(memo) : memo;
+  if (kind === "limit_set") return describeLimit(memo);
+  if (["corrected", "frozen", "thawed"].includes(kind)) return told(memo);
+  return !amount && isKey(memo) ? names.describeDevice(memo) : memoWords(memo);
+}
+
+function describeLimit(memo) {
+  const withSums = memo.replace(new RegExp(`([\\d.]+) ${money.code()}`, "g"), (_, sum) => money.format(Number(sum.replace(".", ""))));
+  return told(withSums.replace(/\S+\dZ$/, (time) => moment(Date.parse(time))));
 }
 
 function lineRow(wallet, account, line, badgeOfExport) {
   const { address } = account;
   const memo = describeMemo(wallet, line);
   const name = line.amount !== 0 && !line.counterparty?.includes("-0-") && nameOn(wallet, line);
-  const party = line.kind === "returned" && !name ? `${relationOf(line)} ${counterparty(line)}` : counterparty(line);
+  const party = line.kind === "returned" && !name ? related(line, counterparty(line)).join("") : counterparty(line);
   const sent = ["exported", "returned"].includes(line.kind);
   const href = sent ? link("export", { address, id: line.export }) : link("line", { address, seq: line.seq, history: line.history });
   return h(
@@ -125,8 +141,8 @@ function lineRow(wallet, account, line, badgeOfExport) {
         "span.what",
         h("b", titleOf(line), " ", line.kind === "exported" && badgeOfExport?.(line)),
         memo && memoText(memo),
-        name && h("span", `${relationOf(line)} `, h("b", h("bdi", name))),
-        h("small", [clock(line.time), line.amount && party].filter(Boolean).join(" · ")),
+        name && h("span", related(line, h("b", h("bdi", name)))),
+        h("small", dotted(clock(line.time), line.amount && party)),
       ),
       line.amount !== 0 && h("b.sum", { class: line.amount > 0 && "good" }, money.signed(line.amount)),
     ),
@@ -139,16 +155,16 @@ function counterparty({ corrects, purpose, counterparty: booked = "", export: cr
   const counterparty = corrects?.counterparty ?? booked;
   const [region, number] = counterparty.split("-");
   if (number !== "0") return counterparty;
-  if (purpose === "load") return `Purse on ${capital(region)}`;
-  return crossed && !purpose ? capital(region) : `${capital(region)}'s treasury`;
+  if (purpose === "load") return t("Purse on {island}", { island: capital(region) });
+  return crossed && !purpose ? capital(region) : t("{island}'s treasury", { island: capital(region) });
 }
 
 // "Arrived" is inferred from an export being neither pending nor returned, so both lists must be whole and of one instant.
 function exportBadge({ summary, lines, removed }, line, onItsWay) {
   if (lines.some((other) => other.kind === "returned" && other.export === line.export))
-    return badge("plain", "returned");
-  if (onItsWay.has(line.export)) return badge("wait", "on its way");
+    return badge("plain", t("returned"));
+  if (onItsWay.has(line.export)) return badge("wait", t("on its way"));
   const sure =
     summary.seq >= line.seq && summary.seq <= lines.at(-1).seq && summary.pending.length === summary.pending_count;
-  return sure && !removed && badge("good", "arrived");
+  return sure && !removed && badge("good", t("arrived"));
 }

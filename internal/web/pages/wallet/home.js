@@ -4,7 +4,7 @@ import { icon } from "/lib/icons.js";
 import { figure, heading, note } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { link } from "/lib/router.js";
-import { sentence, takesNoPayments } from "/lib/words.js";
+import { sentence, t, takesNoPayments } from "/lib/words.js";
 import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
 import { raiseNote, setFirstLimit } from "/wallet/limit.js";
@@ -22,13 +22,13 @@ export function home(wallet, _, signal) {
   wallet.names.learnFrom(wallet.outbox).catch(console.warn);
   setFirstLimit(wallet.network, account).catch(console.debug);
   return [
-    h("h1.unseen", "Wallet"),
+    h("h1.unseen", t("Wallet")),
     balance(wallet, holdings, account, signal),
     warnings(wallet, account, signal),
     wallet.safeguards.warning(signal),
     reminders(wallet, signal),
     requestNotes(wallet, signal),
-    live(h("nav.actions", { "aria-label": "Wallet" }), account, signal, () => !account.removed && homeActions(account)),
+    live(h("nav.actions", { "aria-label": t("Wallet") }), account, signal, () => !account.removed && homeActions(account)),
     purseList(wallet, holdings, signal),
     pendingExports(wallet, holdings, account, signal),
     history(wallet, holdings, account, signal),
@@ -36,15 +36,15 @@ export function home(wallet, _, signal) {
 }
 
 const homeActions = ({ spends, summary }) => [
-  spends && action("#new-payment", "out", "Pay"),
-  spends && action("#scan", "till", "Scan"),
-  summary?.state !== "closed" && action("#receive", "in", "Receive"),
-  spends && summary?.state !== "closed" && action("#load-purse", "boat", "Travel"),
-  action("#contacts", "person", "Contacts"),
-  action("#search", "search", "Search"),
-  action("#mandates", "clock", "Mandates"),
-  action("#devices", "device", "Devices"),
-  action("#safety", "key", "Safety"),
+  spends && action("#new-payment", "out", t("Pay")),
+  spends && action("#scan", "till", t("Scan")),
+  summary?.state !== "closed" && action("#receive", "in", t("Receive")),
+  spends && summary?.state !== "closed" && action("#load-purse", "boat", t("Travel")),
+  action("#contacts", "person", t("Contacts")),
+  action("#search", "search", t("Search")),
+  action("#mandates", "clock", t("Mandates")),
+  action("#devices", "device", t("Devices")),
+  action("#safety", "key", t("Safety")),
 ];
 
 export function purse(wallet, { region: name }, signal) {
@@ -60,7 +60,7 @@ export function purse(wallet, { region: name }, signal) {
   }
   const news = () => describeRecall(wallet, watch) ?? describeRetirement(wallet, watch, holdings.sums.purses.get(region.name));
   return [
-    heading(`Purse on ${region.title}`),
+    heading(t("Purse on {island}", { island: region.title })),
     live(h("div.stack"), holdings, signal, () => news() && note("wait", sentence(news()))),
     live(h("div.stack"), holdings, signal, draw),
   ];
@@ -72,7 +72,7 @@ function unreadPurse(wallet, watch) {
   return [
     note("wait", whyUnread(wallet, watch)[1]),
     home.removed && watch.contact === "unreachable" && removedFrom(wallet, home),
-    mayRecall && h("a.button.quiet", { href: link("send-home", { region: watch.region.name }) }, "Send it home"),
+    mayRecall && h("a.button.quiet", { href: link("send-home", { region: watch.region.name }) }, t("Send it home")),
   ];
 }
 
@@ -84,11 +84,11 @@ function readPurse(wallet, holdings, account, signal) {
     warnings(wallet, account, signal),
     h(
       "nav.actions",
-      { "aria-label": "Purse" },
-      action(link("new-payment", { from: name }), "out", "Pay"),
-      action(link("load-purse", { region: name }), "boat", "Add more"),
-      action(link("send-home", { region: name }), "returned", "Send home"),
-      action(link("search", { address: account.address }), "search", "Search"),
+      { "aria-label": t("Purse") },
+      action(link("new-payment", { from: name }), "out", t("Pay")),
+      action(link("load-purse", { region: name }), "boat", t("Add more")),
+      action(link("send-home", { region: name }), "returned", t("Send home")),
+      action(link("search", { address: account.address }), "search", t("Search")),
     ),
     pendingExports(wallet, holdings, account, signal),
     history(wallet, holdings, account, signal),
@@ -96,12 +96,12 @@ function readPurse(wallet, holdings, account, signal) {
 }
 
 function balance({ outbox, home }, holdings, account, signal) {
-  return live(h("section.sea", { "aria-label": "Balance" }), holdings, signal, () => {
+  return live(h("section.sea", { "aria-label": t("Balance") }), holdings, signal, () => {
     const { sums } = holdings;
     const { balance, since } = account === home ? sums.home : sums.purses.get(account.region.name);
     const read = account.balance(outbox);
     return [
-      h("p", h("bdi", account === home ? (account.summary?.name ?? "Your account") : "Travel purse")),
+      h("p", h("bdi", account === home ? (account.summary?.name ?? t("Your account")) : t("Travel purse"))),
       balance === undefined ? h("p.figure", "…") : figure(balance),
       h(
         "p.foot",
@@ -117,10 +117,10 @@ function warnings(wallet, account, signal) {
     const { contact, summary, region } = account;
     if (account.removed) return removedFrom(wallet, account);
     return [
-      contact === "unreachable" && note("wait", `${region.title} cannot be reached from here just now.`),
+      contact === "unreachable" && note("wait", t("{island} cannot be reached from here just now.", { island: region.title })),
       summary?.fenced && note("bad", takesNoPayments(region)),
-      isFrozen(summary) && note("bad", "This account is frozen, and cannot pay. A registrar can say why."),
-      summary?.state === "closed" && note("bad", "This account is closed."),
+      isFrozen(summary) && note("bad", t("This account is frozen, and cannot pay. A registrar can say why.")),
+      summary?.state === "closed" && note("bad", t("This account is closed.")),
       !account.spends && onlyLooks(),
       account === wallet.home && [pinWarning(wallet), raiseNote(summary?.limit)],
     ];

@@ -7,21 +7,21 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { facts, field, heading, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { inEnglish, moment, t } from "/lib/words.js";
 
 /** @typedef {{ daily: number, left: number, raise?: { daily: number, from: number } }} Limit */
 
 const suggested = "1000";
 
 /** @param {number} daily */
-const describe = (daily) => (daily ? money.format(daily) : "None");
+const describe = (daily) => (daily ? money.format(daily) : t("None"));
 
 /** @param {number} [daily] */
 export const limitField = (daily) =>
   field(
-    `Daily limit in ${money.code()}`,
-    { name: "daily", inputmode: "decimal", required: true, value: money.plain(daily ?? money.parse(suggested)) },
-    "The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day.",
+    t("Daily limit in {currency}", { currency: money.code() }),
+    { name: "daily", inputmode: "decimal", required: true, value: money.typed(daily ?? money.parse(suggested)) },
+    t("The most that you, or a thief with this phone, can take from the account in 24 hours, besides what is in travel purses. Raising it later takes a day."),
   );
 
 /** What is left changes with each payment from any device, so it is shown only if the island has just said. @param {any} account */
@@ -31,8 +31,8 @@ export async function limitFacts(account) {
   /** @type {Limit | undefined} */
   const limit = account.summary.limit;
   return [
-    facts(["Daily limit", describe(limit?.daily ?? 0)], ["Left for now", isFresh && limit && money.format(limit.left)]),
-    !isFresh && note("wait", `That is as this device last saw it. Only ${account.region.title} knows what is left, and it has not said.`),
+    facts([inEnglish("Daily limit"), describe(limit?.daily ?? 0)], [t("Left for now"), isFresh && limit && money.format(limit.left)]),
+    !isFresh && note("wait", t("That is as this device last saw it. Only {island} knows what is left, and it has not said.", { island: account.region.title })),
   ];
 }
 
@@ -42,8 +42,9 @@ export function raiseNote(limit) {
   const { daily, from } = limit.raise;
   return note(
     "wait",
-    `The daily limit ${daily ? `rises to ${money.format(daily)}` : "ends"} on ${moment(from)}. `,
-    h("a", { href: "#limit" }, "Stop that"),
+    daily ? t("The daily limit rises to {amount} on {time}.", { amount: money.format(daily), time: moment(from) }) : t("The daily limit ends on {time}.", { time: moment(from) }),
+    " ",
+    h("a", { href: "#limit" }, t("Stop that")),
   );
 }
 
@@ -58,22 +59,22 @@ export async function changeLimit(wallet, { none }, signal) {
   function compose(fields) {
     const daily = none ? 0 : money.parse(fields.daily);
     const waits = limit && (!daily || daily > limit.daily);
-    const details = [["Daily limit", describe(daily)], ["From", waits ? "24 hours after this order" : "Now"]];
-    return [home, named(orders.setLimit(daily)), { title: "Daily limit", done: waits ? "Asked for" : "Limit set", facts: details }];
+    const details = [[inEnglish("Daily limit"), describe(daily)], [t("From"), waits ? t("24 hours after this order") : t("Now")]];
+    return [home, named(orders.setLimit(daily)), { title: inEnglish("Daily limit"), done: waits ? inEnglish("Asked for") : inEnglish("Limit set"), facts: details }];
   }
   return [
-    heading(none ? "No daily limit" : "Daily limit", "#safety"),
+    heading(none ? t("No daily limit") : t("Daily limit"), "#safety"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I mean to change my limit", signal },
-        none ? note("bad", "With no limit, a thief who learns your PIN can take all your money.") : limitField(limit?.daily),
-        h("p.aside", "A lower limit holds at once, and stops any raise. A registrar can raise it without the wait."),
-        h("button", none ? "End the limit" : "Set the limit"),
+        { compose, consent: t("I mean to change my limit"), signal },
+        none ? note("bad", t("With no limit, a thief who learns your PIN can take all your money.")) : limitField(limit?.daily),
+        h("p.aside", t("A lower limit holds at once, and stops any raise. A registrar can raise it without the wait.")),
+        h("button", none ? t("End the limit") : t("Set the limit")),
       ),
     ),
-    limit && !none && h("a.button.quiet", { href: link("limit", { none: "yes" }) }, "Have no limit"),
+    limit && !none && h("a.button.quiet", { href: link("limit", { none: "yes" }) }, t("Have no limit")),
   ];
 }
 
@@ -83,7 +84,7 @@ export const chooseFirstLimit = (network, address, daily) => network.shelf.put(`
 /** Says so if the account still lacks that limit. @param {any} network @param {any} home */
 export async function notYetInForce(network, { address, summary, region }) {
   const chosen = summary && !summary.limit && (await network.shelf.get(`limit/${address}`));
-  return chosen && note("wait", `You chose ${money.format(chosen.daily)}, which is not in force yet. The wallet sets it when it can next reach ${region.title}.`);
+  return chosen && note("wait", t("You chose {amount}, which is not in force yet. The wallet sets it when it can next reach {island}.", { amount: money.format(chosen.daily), island: region.title }));
 }
 
 /**

@@ -8,7 +8,7 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, badge, choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { inEnglish, moment, t } from "/lib/words.js";
 
 /** @typedef {{ period: string, amount: number, time: number, refusal?: string }} Collection */
 /** @typedef {{ payee: string, name: string, cap: number, every: string, given: number, ended?: boolean, total: number, taken: Collection[], missed?: Collection }} Mandate */
@@ -16,17 +16,20 @@ import { moment } from "/lib/words.js";
 
 /** @type {Record<string, string>} */
 const whyMissed = {
-  insufficient_funds: "your balance was too small",
-  over_daily_limit: "it was over your daily limit",
-  account_frozen: "your account was frozen",
-  account_closed: "your account is closed",
+  insufficient_funds: t("your balance was too small"),
+  over_daily_limit: t("it was over your daily limit"),
+  account_frozen: t("your account was frozen"),
+  account_closed: t("your account is closed"),
 };
 
 /** @param {any} wallet @param {string} address */
-const nameOf = ({ names, home }, address) => (address.includes("-0-") ? `${home.region.title}'s treasury` : names.of(address));
+const nameOf = ({ names, home }, address) => (address.includes("-0-") ? t("{island}'s treasury", { island: home.region.title }) : names.of(address));
+
+/** @type {Record<string, string>} */
+const intervalWords = { day: t("day"), week: t("week"), month: t("month"), quarter: t("quarter"), year: t("year") };
 
 /** @param {number} cap @param {string} every */
-const termsOf = (cap, every) => `${money.format(cap)} a ${every}`;
+const termsOf = (cap, every) => t("{amount} a {interval}", { amount: money.format(cap), interval: intervalWords[every] });
 
 /** @param {any} wallet */
 export async function mandates(wallet) {
@@ -35,11 +38,11 @@ export async function mandates(wallet) {
   const { mandates: given } = await home.ask("/mandates");
   const liveFirst = given.toReversed().sort((a, b) => Number(Boolean(a.ended)) - Number(Boolean(b.ended)));
   return [
-    heading("Mandates"),
+    heading(t("Mandates")),
     liveFirst.map((mandate) => card(wallet, mandate)),
-    !given.length && h("p.aside", "A mandate lets one payee collect rent, dues or fees from your account. You have given none."),
-    home.spends && h("a.button", { href: "#new-mandate" }, "Give a mandate"),
-    home.spends && h("a.button.quiet", { href: "#collect" }, "Collect from others"),
+    !given.length && h("p.aside", t("A mandate lets one payee collect rent, dues or fees from your account. You have given none.")),
+    home.spends && h("a.button", { href: "#new-mandate" }, t("Give a mandate")),
+    home.spends && h("a.button.quiet", { href: "#collect" }, t("Collect from others")),
   ];
 }
 
@@ -48,15 +51,15 @@ function card(wallet, { payee, name, cap, every, given, ended, total, taken, mis
   const terms = { to: payee, for: name, amount: money.plain(cap), every };
   return h(
     "section.card.stack",
-    h("h2", h("bdi", name), " ", ended && badge("plain", "Ended")),
-    facts(["To", nameOf(wallet, payee)], ["Address", payee], ["Up to", termsOf(cap, every)], ["Given", moment(given)], ["Taken in all", money.format(total)]),
-    missed && note("wait", `${money.format(missed.amount)} for ${missed.period} was not taken: ${whyMissed[missed.refusal ?? ""]}.`, !ended && " The payee may try again in that period."),
-    taken.length > 0 && facts(...taken.toReversed().map(({ period, amount, time }) => [period, `${money.format(amount)}, on ${moment(time)}`])),
+    h("h2", h("bdi", name), " ", ended && badge("plain", t("Ended"))),
+    facts([t("To"), nameOf(wallet, payee)], [t("Address"), payee], [t("Up to"), termsOf(cap, every)], [t("Given"), moment(given)], [t("Taken in all"), money.format(total)]),
+    missed && note("wait", t("{amount} for {period} was not taken: {reason}.", { amount: money.format(missed.amount), period: missed.period, reason: whyMissed[missed.refusal ?? ""] }), !ended && ` ${t("The payee may try again in that period.")}`),
+    taken.length > 0 && facts(...taken.toReversed().map(({ period, amount, time }) => [period, t("{amount}, on {time}", { amount: money.format(amount), time: moment(time) })])),
     wallet.home.spends &&
       h(
         "div.buttons",
-        h("a.button.quiet", { href: link("new-mandate", terms) }, ended ? "Give it again" : "Change it"),
-        !ended && h("a.button.quiet", { href: link("end-mandate", { to: payee, for: name }) }, "End it"),
+        h("a.button.quiet", { href: link("new-mandate", terms) }, ended ? t("Give it again") : t("Change it")),
+        !ended && h("a.button.quiet", { href: link("end-mandate", { to: payee, for: name }) }, t("End it")),
       ),
   );
 }
@@ -69,16 +72,16 @@ export function newMandate(wallet, query) {
     replace("give-mandate", terms);
   }
   return [
-    heading("Give a mandate", "#mandates"),
+    heading(t("Give a mandate"), "#mandates"),
     h(
       "section.card",
       form(
         review,
-        field("To", { name: "to", class: "code", value: query.to, required: true, autocapitalize: "none", spellcheck: "false" }, `An address on ${wallet.home.region.title}.`),
-        field("For", { name: "for", value: query.for, required: true, placeholder: "rent", autocapitalize: "none" }, "Use the payee's own word for it."),
+        field(t("To"), { name: "to", class: "code", value: query.to, required: true, autocapitalize: "none", spellcheck: "false" }, t("An address on {island}.", { island: wallet.home.region.title })),
+        field(t("For"), { name: "for", value: query.for, required: true, placeholder: "rent", autocapitalize: "none" }, t("Use the payee's own word for it.")),
         amountField(query.amount),
-        choice("At most once a", "every", orders.intervals.map((every) => [every, every]), query.every ?? "month"),
-        h("button", "Review"),
+        choice(t("At most once a"), "every", orders.intervals.map((every) => [every, intervalWords[every]]), query.every ?? "month"),
+        h("button", t("Review")),
       ),
     ),
   ];
@@ -87,7 +90,7 @@ export function newMandate(wallet, query) {
 /** @param {any} wallet @param {string} address */
 async function findLocal({ network, home }, address) {
   const to = await network.find(address);
-  if (to.region !== home.region) throw new Error(`A mandate can be given only to an account on ${home.region.title}.`);
+  if (to.region !== home.region) throw new Error(t("A mandate can be given only to an account on {island}.", { island: home.region.title }));
   return to;
 }
 
@@ -96,8 +99,8 @@ async function check(wallet, terms) {
   const { home, key } = wallet;
   const [name, cap, to] = [orders.mandateName(terms.for), money.parse(terms.amount), await findLocal(wallet, terms.to)];
   const payee = await home.region.ask(`/v1/payees/${terms.to.trim()}`, { key });
-  if (payee.state === "closed") throw new Error("That account is closed.");
-  if (payee.address === home.address) throw new Error("That is your own account.");
+  if (payee.state === "closed") throw new Error(t("That account is closed."));
+  if (payee.address === home.address) throw new Error(t("That is your own account."));
   return { name, cap, payee, body: orders.giveMandate(to.number, name, cap, terms.every) };
 }
 
@@ -109,21 +112,21 @@ export async function giveMandate(wallet, terms, signal) {
   const [{ name, cap, payee, body }, { mandates: given }] = await Promise.all([check(wallet, terms), home.ask("/mandates"), home.refresh()]);
   if (payee.name) await names.write("learnt", [payee.address, payee.name]);
   const earlier = given.find((/** @type {Mandate} */ other) => other.payee === payee.address && other.name === name && !other.ended);
-  const details = [["To", nameOf(wallet, payee.address)], ["Address", payee.address], ["For", name], ["Up to", termsOf(cap, terms.every)]];
-  const about = { title: "Mandate", done: "Mandate given", facts: details };
+  const details = [[inEnglish("To"), nameOf(wallet, payee.address)], [inEnglish("Address"), payee.address], [inEnglish("For"), name], [inEnglish("Up to"), termsOf(cap, terms.every)]];
+  const about = { title: inEnglish("Mandate"), done: inEnglish("Mandate given"), facts: details };
   const daily = home.summary.limit?.daily;
   return [
-    heading("Check and give", link("new-mandate", terms)),
-    note("bad", "This payee can then take your money without asking. Nobody needs a mandate in order to pay you."),
+    heading(t("Check and give"), link("new-mandate", terms)),
+    note("bad", t("This payee can then take your money without asking. Nobody needs a mandate in order to pay you.")),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose: () => [home, named(body), about], consent: "I mean to let this payee collect", signal },
-        facts(...details, ["In place of", earlier && termsOf(earlier.cap, earlier.every)]),
-        daily < cap && note("wait", `Your daily limit is ${money.format(daily)}, so a larger collection would be refused.`),
-        h("p.aside", `It begins with this ${terms.every}, and lasts until you end it, or remove this device.`),
-        h("button", "Give the mandate"),
+        { compose: () => [home, named(body), about], consent: t("I mean to let this payee collect"), signal },
+        facts(...details, [t("In place of"), earlier && termsOf(earlier.cap, earlier.every)]),
+        daily < cap && note("wait", t("Your daily limit is {amount}, so a larger collection would be refused.", { amount: money.format(daily) })),
+        h("p.aside", t("It begins with this {interval}, and lasts until you end it, or remove this device.", { interval: intervalWords[terms.every] })),
+        h("button", t("Give the mandate")),
       ),
     ),
   ];
@@ -132,17 +135,17 @@ export async function giveMandate(wallet, terms, signal) {
 /** @param {any} wallet @param {Terms} terms @param {AbortSignal} signal */
 export async function endMandate(wallet, { to, for: name }, signal) {
   const body = orders.endMandate((await findLocal(wallet, to)).number, name);
-  const about = { title: "Ending a mandate", done: "Mandate ended", facts: [["To", nameOf(wallet, to)], ["Address", to], ["For", name]] };
+  const about = { title: inEnglish("Ending a mandate"), done: inEnglish("Mandate ended"), facts: [[inEnglish("To"), nameOf(wallet, to)], [inEnglish("Address"), to], [inEnglish("For"), name]] };
   return [
-    heading("End a mandate", "#mandates"),
+    heading(t("End a mandate"), "#mandates"),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose: () => [wallet.home, body, about], consent: "I mean to end this mandate", signal },
+        { compose: () => [wallet.home, body, about], consent: t("I mean to end this mandate"), signal },
         facts(...about.facts),
-        h("p.aside", "It ends at once. What has been taken comes back only if the payee refunds it."),
-        h("button", "End the mandate"),
+        h("p.aside", t("It ends at once. What has been taken comes back only if the payee refunds it.")),
+        h("button", t("End the mandate")),
       ),
     ),
   ];
@@ -151,5 +154,5 @@ export async function endMandate(wallet, { to, for: name }, signal) {
 /** @param {any} wallet @param {unknown} _ @param {AbortSignal} signal */
 export async function collect({ home: { region, key, address, number }, pin }, _, signal) {
   const payee = { region, key, address, number, mayOrder: (/** @type {Record<string, string>} */ fields) => pin.check(fields.pin), pinField: () => pin.field() };
-  return [heading("Collect from others", "#mandates"), await collection(payee, signal)];
+  return [heading(t("Collect from others"), "#mandates"), await collection(payee, signal)];
 }

@@ -11,7 +11,7 @@ import * as orders from "/lib/orders.js";
 import { facts, figure, form, heading, note } from "/lib/parts.js";
 import { lastLine, lineAt, readLines, refundOf } from "/lib/period.js";
 import { link, replace } from "/lib/router.js";
-import { moment } from "/lib/words.js";
+import { inEnglish, moment, t } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
@@ -27,9 +27,9 @@ const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty 
 export function mistakeLink(account, line) {
   const { address, spends } = account;
   const href = link("give-back", { address, seq: line.seq, history: line.history });
-  if (spends && requestIn(line)) return h("a.button", { href }, "See the request");
-  if (spends && canBeGivenBack(line)) return h("a.button.quiet", { href }, "Give it back");
-  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, seq: line.seq, ...claimOn(line) }) }, "Paid by mistake? Ask for it back");
+  if (spends && requestIn(line)) return h("a.button", { href }, t("See the request"));
+  if (spends && canBeGivenBack(line)) return h("a.button.quiet", { href }, t("Give it back"));
+  return spends && canBeAskedBack(line) && h("a.button.quiet", { href: link("ask-back", { address, seq: line.seq, ...claimOn(line) }) }, t("Paid by mistake? Ask for it back"));
 }
 
 /** The first screen's word of each request. It asks the region for nothing, unless the feed has left lines out. @param {any} wallet @param {AbortSignal} signal */
@@ -40,10 +40,12 @@ export function requestNotes(wallet, signal) {
   const noteOf = (request) =>
     note(
       "wait",
-      h("bdi", nameOn(wallet, request) ?? request.counterparty),
-      ` asks you to return ${request.left ? money.format(request.left) : "money"}, paid by mistake. `,
-      request.paidSince && `You have paid them ${money.format(request.paidSince)} since. `,
-      h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, "See the request"),
+      request.left
+        ? t("{name} asks you to return {amount}, paid by mistake.", { name: nameOn(wallet, request) ?? request.counterparty, amount: money.format(request.left) })
+        : t("{name} asks you to return money, paid by mistake.", { name: nameOn(wallet, request) ?? request.counterparty }),
+      " ",
+      request.paidSince && `${t("You have paid them {amount} since.", { amount: money.format(request.paidSince) })} `,
+      h("a", { href: link("give-back", { seq: request.seq, history: request.history }) }, t("See the request")),
     );
   let isLooking = false;
   let hasReadGap = false;
@@ -113,8 +115,8 @@ async function stillOpen(account, open, fresh, signal) {
 async function roomIn(account) {
   await account.refresh();
   const { balance, limit } = account.summary;
-  if (!limit || balance <= limit.left) return { room: balance, advice: `You have ${money.format(balance)} here, so more must come in first.` };
-  return { room: limit.left, advice: `Your daily limit has ${money.format(limit.left)} left. What you pay counts against it for up to 25 hours, and a registrar can raise it at once.` };
+  if (!limit || balance <= limit.left) return { room: balance, advice: t("You have {amount} here, so more must come in first.", { amount: money.format(balance) }) };
+  return { room: limit.left, advice: t("Your daily limit has {amount} left. What you pay counts against it for up to 25 hours, and a registrar can raise it at once.", { amount: money.format(limit.left) }) };
 }
 
 /** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
@@ -124,31 +126,31 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
   const row = lines.find((line) => line.seq === Number(seq) && line.order === reference);
   const claim = row ? claimOn(row, lines) : { party, amount: Number(amount), reference };
   const standing = standingIn(lines, claim, "payer");
-  const title = heading("Ask for it back");
-  if (!standing) return [title, note("plain", "Only a payment that you made in the last 90 days can be asked back here.")];
+  const title = heading(t("Ask for it back"));
+  if (!standing) return [title, note("plain", t("Only a payment that you made in the last 90 days can be asked back here."))];
   const { payment, isAsked, left, paidSince } = standing;
-  if (!left) return [title, note("good", "That payment has been returned.")];
+  if (!left) return [title, note("good", t("That payment has been returned."))];
   const sent = payment.export && (await account.ask(`/exports/${payment.export}`));
-  if (sent?.state === "pending") return [title, note("wait", "That payment is still on its way. ", h("a", { href: link("cancel", { address, id: sent.id }) }, "Ask to cancel it"))];
-  const details = [["Paid to", nameOn(wallet, payment)], ["Address", party], ["Memo", payment.memo], ["Time", moment(payment.time)], ["Refunded so far", left < claim.amount && money.format(claim.amount - left)]];
+  if (sent?.state === "pending") return [title, note("wait", `${t("That payment is still on its way.")} `, h("a", { href: link("cancel", { address, id: sent.id }) }, t("Ask to cancel it")))];
+  const details = [[inEnglish("Paid to"), nameOn(wallet, payment)], [inEnglish("Address"), party], [inEnglish("Memo"), payment.memo], [inEnglish("Time"), moment(payment.time)], [t("Refunded so far"), left < claim.amount && money.format(claim.amount - left)]];
   const { room, advice } = await roomIn(account);
   if (room < leastAmount)
-    return [title, note("wait", `A request costs ${money.format(leastAmount)}. ${advice} Or ask the payee yourself: they can open the payment, and choose “Give it back”.`), h("section.card", facts(...details))];
-  const about = { title: "Sending your request", done: `Asked for ${money.format(left)} back`, cost: leastAmount, facts: [...details, ["The request costs", money.format(leastAmount)]] };
+    return [title, note("wait", t("A request costs {amount}.", { amount: money.format(leastAmount) }), " ", advice, " ", t("Or ask the payee yourself: they can open the payment, and choose “Give it back”.")), h("section.card", facts(...details))];
+  const about = { title: inEnglish("Sending your request"), done: t("Asked for {amount} back", { amount: money.format(left) }), cost: leastAmount, facts: [...details, [t("The request costs"), money.format(leastAmount)]] };
   const compose = () => [account, orders.pay(wallet.network.locate(party), leastAmount, requestMemo(claim)), about];
   return [
     title,
-    isAsked && note("wait", `You have asked already, and ${money.format(left)} has not been refunded.`),
-    paidSince > 0 && note("wait", `They have paid you ${money.format(paidSince)} since, which may have been this money.`),
+    isAsked && note("wait", t("You have asked already, and {amount} has not been refunded.", { amount: money.format(left) })),
+    paidSince > 0 && note("wait", t("They have paid you {amount} since, which may have been this money.", { amount: money.format(paidSince) })),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I paid this by mistake", signal },
+        { compose, consent: t("I paid this by mistake"), signal },
         h("div.centred", figure(left)),
         facts(...details),
-        h("p", `The payee decides: nobody else can take it from their account. Your request goes to them as a payment of ${money.format(leastAmount)}.`),
-        h("button", isAsked ? "Ask again" : "Send the request"),
+        h("p", t("The payee decides: nobody else can take it from their account. Your request goes to them as a payment of {amount}.", { amount: money.format(leastAmount) })),
+        h("button", isAsked ? t("Ask again") : t("Send the request")),
       ),
     ),
   ];
@@ -166,13 +168,13 @@ async function repaidElsewhere(wallet, account, standing, signal) {
   async function read(region) {
     const other = region === home.region ? home : await wallet.purse(region);
     const { lines } = other ? await readLines(other, { from: standing.payment.time }, signal) : { lines: [] };
-    return repaidWords(`${wallet.describe(region)} has`, repaidBy(lines, standing));
+    return repaidWords(wallet.describe(region), repaidBy(lines, standing));
   }
   const regions = [home.region, ...wallet.purseRegions].filter((region) => region !== account.region);
   const answers = await Promise.allSettled(regions.map(read));
   return {
     repaid: answers.map((answer) => (answer.status === "fulfilled" ? answer.value : "")).join(""),
-    unread: answers.map(({ status }, i) => (status === "rejected" ? `${wallet.describe(regions[i])} cannot be read just now. ` : "")).join(""),
+    unread: answers.map(({ status }, i) => (status === "rejected" ? `${t("{account} cannot be read just now.", { account: wallet.describe(regions[i]) })} ` : "")).join(""),
   };
 }
 
@@ -180,17 +182,17 @@ async function repaidElsewhere(wallet, account, standing, signal) {
 export async function giveBack(wallet, query, signal) {
   const account = await (wallet.owns(query.address) ? wallet.account(query.address) : wallet.home);
   const [{ request, standing, memoFor }, pin] = await account.region.pin(() => readReturn(account, query, signal));
-  const title = heading(request ? "A request to return" : "Give it back");
-  if (!standing) return [title, note("bad", "Your history has no such payment from that account. Do not send them anything.")];
+  const title = heading(request ? t("A request to return") : t("Give it back"));
+  if (!standing) return [title, note("bad", t("Your history has no such payment from that account. Do not send them anything."))];
   const { payment, left } = standing;
-  if (!left) return [title, note("good", "You have returned that payment.")];
-  const details = [["From", nameOn(wallet, payment)], ["Address", partyTo(payment)], ["Paid you", `${money.format(payment.amount)}, ${moment(payment.time)}`], ["Memo", payment.memo]];
+  if (!left) return [title, note("good", t("You have returned that payment."))];
+  const details = [[inEnglish("From"), nameOn(wallet, payment)], [inEnglish("Address"), partyTo(payment)], [inEnglish("Paid you"), t("{amount}, {time}", { amount: money.format(payment.amount), time: moment(payment.time) })], [inEnglish("Memo"), payment.memo]];
   const [{ room, advice }, elsewhere] = await Promise.all([roomIn(account), repaidElsewhere(wallet, account, standing, signal)]);
-  const repaid = repaidWords("You have", standing) + elsewhere.repaid;
+  const repaid = repaidWords(undefined, standing) + elsewhere.repaid;
   const amount = Math.min(left, room);
   async function compose() {
     const body = await refundOf(account, payment, pin, amount, memoFor(amount));
-    return [account, body, { title: "Return", done: "Returned", amount, facts: details, pin }];
+    return [account, body, { title: inEnglish("Return"), done: inEnglish("Returned"), amount, facts: details, pin }];
   }
   async function keep() {
     await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
@@ -198,20 +200,20 @@ export async function giveBack(wallet, query, signal) {
   }
   return [
     title,
-    repaid && note("bad", repaid, "If that was this money, returning it pays them twice."),
-    elsewhere.unread && note("wait", elsewhere.unread, "If you have repaid this from there, returning it pays them twice."),
-    amount < left && note("wait", `You can return ${amount ? money.format(amount) : "none"} of the ${money.format(left)} now. ${advice}`),
+    repaid && note("bad", repaid, t("If that was this money, returning it pays them twice.")),
+    elsewhere.unread && note("wait", elsewhere.unread, t("If you have repaid this from there, returning it pays them twice.")),
+    amount < left && note("wait", amount ? t("You can return {part} of the {amount} now.", { part: money.format(amount), amount: money.format(left) }) : t("You can return none of the {amount} now.", { amount: money.format(left) }), " ", advice),
     amount > 0 && h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: repaid ? "What was paid since was for something else" : "I mean to give this money back", signal },
+        { compose, consent: repaid ? t("What was paid since was for something else") : t("I mean to give this money back"), signal },
         h("div.centred", figure(amount)),
         facts(...details),
-        h("p", request && "They say that they paid this by mistake. If it was due to you, keep it. ", "It can go back only to the account that it came from."),
-        h("button", amount < left ? "Return that part" : "Return it"),
+        h("p", request && `${t("They say that they paid this by mistake. If it was due to you, keep it.")} `, t("It can go back only to the account that it came from.")),
+        h("button", amount < left ? t("Return that part") : t("Return it")),
       ),
     ),
-    request && form(keep, h("button.quiet", repaid ? "Send nothing more" : "Keep it")),
+    request && form(keep, h("button.quiet", repaid ? t("Send nothing more") : t("Keep it"))),
   ];
 }

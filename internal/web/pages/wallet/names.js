@@ -2,6 +2,7 @@
 // What this device calls addresses and keys. None of it leaves the device, and none of it decides who is paid.
 
 import { fingerprint } from "/lib/keys.js";
+import { dotted } from "/lib/words.js";
 
 // Enough for years of one member's shops.
 const mostLearnt = 1000;
@@ -58,7 +59,7 @@ export class Names extends EventTarget {
 
   /** @param {string} key */
   describeDevice(key) {
-    return [this.device(key), fingerprint(key)].filter(Boolean).join(" · ");
+    return dotted(this.device(key), fingerprint(key));
   }
 
   /** Gives each subject its name. A blank one takes it out. @param {Book} book @param {...[string, string]} entries */

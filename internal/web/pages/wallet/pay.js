@@ -8,6 +8,7 @@ import { link, replace } from "/lib/router.js";
 import { saleDigest } from "/lib/sale-digest.js";
 import { bareMemo, memoToPay, readShortCode } from "/lib/short-code.js";
 import { poll, sleep } from "/lib/wait.js";
+import { accountName, inEnglish, t } from "/lib/words.js";
 import { findPayee, otherAccount } from "/wallet/payer.js";
 import { removedScreen, unlessRemoved } from "/wallet/rights.js";
 import { earlierPayment, givenFor, payeeOf, returnedFor, saleID } from "/wallet/sale.js";
@@ -28,12 +29,12 @@ function pay(wallet, query) {
     replace("pay", { to: payee.address, amount, memo, from: query.from });
   }
   return [
-    heading("Pay"),
+    heading(t("Pay")),
     h(
       "section.card",
       form(
         review,
-        field("To", {
+        field(t("To"), {
           name: "to",
           class: "code",
           value: query.to,
@@ -41,13 +42,13 @@ function pay(wallet, query) {
           autocapitalize: "none",
           spellcheck: "false",
           placeholder: `${wallet.home.region.name}-1042-7kq2`,
-        }, "An address, or the code under a till's square."),
+        }, t("An address, or the code under a till's square.")),
         amountField(query.amount),
-        field("Memo (optional)", { name: "memo", value: query.memo, maxlength: 140 }),
-        h("button", "Review"),
+        field(t("Memo (optional)"), { name: "memo", value: query.memo, maxlength: 140 }),
+        h("button", t("Review")),
       ),
     ),
-    h("div.buttons", h("a.button.quiet", { href: "#scan" }, "Scan a code"), h("a.button.quiet", { href: "#contacts" }, "Choose a contact")),
+    h("div.buttons", h("a.button.quiet", { href: "#scan" }, t("Scan a code")), h("a.button.quiet", { href: "#contacts" }, t("Choose a contact"))),
   ];
 }
 
@@ -74,7 +75,7 @@ export async function confirm(wallet, query, signal) {
       paid ||= Boolean(other.paid);
       if (offered !== account || signal.aborted) return;
       if (cameBack) replace("pay", query);
-      else if (paid) show(screen, heading("Payment"), h("section.card", alreadyPaid(other)));
+      else if (paid) show(screen, heading(t("Payment")), h("section.card", alreadyPaid(other)));
     }
     // A member is told a local payee's name, so a scan that gets one need ask nothing more.
     const asked = (account.removed || !payee.name) && account.refresh().catch(console.debug);
@@ -98,6 +99,17 @@ export async function confirm(wallet, query, signal) {
   return screen;
 }
 
+/** The other island may answer while the member is typing her PIN. She must tick the new form, but need not type it again. */
+function keepingPin(screen, redraw) {
+  const before = screen.querySelector(".pin");
+  const isTyping = before === document.activeElement;
+  redraw();
+  const after = screen.querySelector(".pin");
+  if (!before || !after) return;
+  after.value = before.value;
+  if (isTyping) after.focus();
+}
+
 /**
  * Asks whether the member's other account has paid a sale, and calls `onAnswer` with { name, paid }. The `warning` says when
  * it is silent. `mustBeUnpaid` asks again, and throws unless the account says no or the member had been warned.
@@ -111,8 +123,8 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
   const find = () => otherAccount(wallet, account, to.region, sale);
   function warnOf({ isPurse, name }) {
     const home = wallet.home.region.title;
-    if (isPurse) show(warning, note("bad", `${name} has not said whether another device has paid this code.`));
-    else show(warning, note("wait", `${home} has not said whether another device has paid this code from home.`));
+    if (isPurse) show(warning, note("bad", t("{account} has not said whether another device has paid this code.", { account: name })));
+    else show(warning, note("wait", t("{home} has not said whether another device has paid this code from home.", { home })));
   }
   // An island that is read-only can say no and yet not be forestalled. Its warning must stay, or nothing could be paid.
   let forestallFailed = false;
@@ -134,7 +146,7 @@ async function watchOtherAccount(wallet, { account, to, sale }, signal, onAnswer
     if (paid === false) return;
     forestallFailed = mustForestall && paid === undefined;
     if (paid !== "paid") keepAsking(other);
-    throw new Error("Nothing has been sent. Read the warning, and press again if you still mean to pay.");
+    throw new Error(t("Nothing has been sent. Read the warning, and press again if you still mean to pay."));
   }
   const other = await find();
   if (other) await Promise.race([keepAsking(other), sleep(nearby)]);
@@ -148,13 +160,13 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
   const body = orders.pay(to, amount, memo);
   const known = account.balance(outbox);
   const details = [
-    ["To", payee.name],
-    ["Your contact", wallet.names.contact(payee.address)],
-    ["Address", payee.address],
-    ["Memo", memo],
-    ["From", wallet.describe(account.region)],
+    [inEnglish("To"), accountName(payee.name, payee.address)],
+    [inEnglish("Your contact"), wallet.names.contact(payee.address)],
+    [inEnglish("Address"), payee.address],
+    [inEnglish("Memo"), memo],
+    [inEnglish("From"), wallet.describe(account.region)],
   ];
-  const about = { title: "Payment", done: "Paid", amount, facts: details, payee: payeeOf(to), retry: ["pay", query] };
+  const about = { title: inEnglish("Payment"), done: inEnglish("Paid"), amount, facts: details, payee: payeeOf(to), retry: ["pay", query] };
   // The screen may have been open for long, so all that decides whether the sale is paid is looked at afresh.
   async function compose() {
     if (!sale) return [account, body, about];
@@ -164,26 +176,26 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
     return [account, body, { ...about, sale, region: to.region.id, pin, despite: returned?.id }, id];
   }
   return [
-    heading("Check and pay", sale ? "#" : link("new-payment", query)),
+    heading(t("Check and pay"), sale ? "#" : link("new-payment", query)),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I mean to pay this", signal },
+        { compose, consent: t("I mean to pay this"), signal },
         h("div.centred", figure(amount)),
-        facts(...details, ["Last known balance", known && money.format(known.balance)]),
+        facts(...details, [t("Last known balance"), known && money.format(known.balance)]),
         passedOver && note("plain", passedOver),
         abroad &&
           note(
             "wait",
-            `This goes to ${to.region.title} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.`,
+            t("This goes to {island} by the next link or boat, and is not paid until it arrives. The name cannot be checked from here.", { island: to.region.title }),
           ),
         payee.name_withheld &&
           !payee.name &&
-          note("wait", "You have looked up many names lately, so this one is not shown. Check the address with care."),
+          note("wait", t("You have looked up many names lately, so this one is not shown. Check the address with care.")),
         twin?.warning,
         earlierPayment(wallet, to, returned, signal),
-        h("button", `Pay ${money.format(amount)}`),
+        h("button", t("Pay {amount}", { amount: money.format(amount) })),
       ),
     ),
     account !== home &&
@@ -191,33 +203,22 @@ function checkAndPay(wallet, query, signal, { account, payee, to, amount, sale, 
       h(
         "a.button.quiet",
         { href: link("pay", { ...query, from: home.region.name }) },
-        `Pay from ${home.region.title} instead`,
+        t("Pay from {home} instead", { home: home.region.title }),
       ),
   ];
 }
 
 export function receive({ home }) {
-  if (home.summary?.state === "closed") return [heading("Receive"), note("bad", "This account is closed, so nobody can pay it.")];
-  const code = qr(`${location.origin}/wallet${link("pay", { to: home.address })}`, "Link that pays this account");
+  if (home.summary?.state === "closed") return [heading(t("Receive")), note("bad", t("This account is closed, so nobody can pay it."))];
+  const code = qr(`${location.origin}/wallet${link("pay", { to: home.address })}`, t("Link that pays this account"));
   return [
-    heading("Receive"),
+    heading(t("Receive")),
     h(
       "section.card.stack.centred",
       code,
       h("p.code.large", home.address),
-      copyButton("Copy the address", home.address),
+      copyButton(t("Copy the address"), home.address),
     ),
-    h("p.aside", `Anyone on any island can pay this address. Members on ${home.region.title} who have it can see your name.`),
+    h("p.aside", t("Anyone on any island can pay this address. Members on {home} who have it can see your name.", { home: home.region.title })),
   ];
-}
-
-/** The other island may answer while the member is typing her PIN. She must tick the new form, but need not type it again. */
-function keepingPin(screen, redraw) {
-  const before = screen.querySelector(".pin");
-  const isTyping = before === document.activeElement;
-  redraw();
-  const after = screen.querySelector(".pin");
-  if (!before || !after) return;
-  after.value = before.value;
-  if (isTyping) after.focus();
 }

@@ -5,6 +5,7 @@
 import * as money from "/lib/money.js";
 import { declined } from "/lib/problem.js";
 import { sleep } from "/lib/wait.js";
+import { t } from "/lib/words.js";
 import { isDisowned } from "/wallet/anchors.js";
 import { forestall, hasPaid } from "/wallet/sale.js";
 
@@ -19,9 +20,9 @@ const flicker = 200;
 export async function findPayee(wallet, { to, amount, from, sale }) {
   async function check(account, { patient = true } = {}) {
     const payee = await account.region.ask(`/v1/payees/${to.trim()}?recent=true`, { key: wallet.key, patient });
-    if (payee.state === "closed") throw new Error("That account is closed.");
+    if (payee.state === "closed") throw new Error(t("That account is closed."));
     if (payee.address === account.address)
-      throw new Error("That is your own account, so paying it would move nothing.");
+      throw new Error(t("That is your own account, so paying it would move nothing."));
     return { account, payee };
   }
   const { home, network } = wallet;
@@ -40,10 +41,10 @@ export async function findPayee(wallet, { to, amount, from, sale }) {
   async function unlessUnable(choice) {
     const lack = await whyUnable(home, choice.account, money.parse(amount));
     if (!lack) return choice;
-    const passedOver = `${wallet.describe(region)} ${lack}, so this is paid from ${home.region.title}.`;
+    const passedOver = t("{reason}, so this is paid from {home}.", { reason: lack, home: home.region.title });
     return byHome.then(
       (instead) => ({ ...instead, passedOver }),
-      () => ({ ...choice, passedOver: `${wallet.describe(region)} ${lack}, and ${home.region.title} is not answering.` }),
+      () => ({ ...choice, passedOver: t("{reason}, and {home} is not answering.", { reason: lack, home: home.region.title }) }),
     );
   }
   const later = byPurse.then(
@@ -60,11 +61,12 @@ export async function findPayee(wallet, { to, amount, from, sale }) {
 /** Returns what would have a purse refuse a payment, if its island says that anything would. */
 async function whyUnable(home, purse, amount) {
   const { state, fenced, balance, limit } = await purse.refresh().then(() => purse.summary, () => ({}));
-  if (await isDisowned(home, purse)) return `is not confirmed by ${home.region.title}`;
-  if (state && state !== "open") return `is ${state}`;
-  if (fenced) return "cannot be spent just now";
-  if (limit?.left < amount && balance >= amount) return "has too little of its daily limit left";
-  return balance < amount && (balance ? `has only ${money.format(balance)}` : "is empty");
+  const island = purse.region.title;
+  if (await isDisowned(home, purse)) return t("Your purse on {island} is not confirmed by {home}", { island, home: home.region.title });
+  if (state && state !== "open") return state === "closed" ? t("Your purse on {island} is closed", { island }) : t("Your purse on {island} is frozen", { island });
+  if (fenced) return t("Your purse on {island} cannot be spent just now", { island });
+  if (limit?.left < amount && balance >= amount) return t("Your purse on {island} has too little of its daily limit left", { island });
+  return balance < amount && (balance ? t("Your purse on {island} has only {amount}", { island, amount: money.format(balance) }) : t("Your purse on {island} is empty", { island }));
 }
 
 /**
@@ -105,7 +107,7 @@ export async function otherAccount(wallet, payer, payeesRegion, sale) {
  */
 export async function whoPaid(wallet, { address, about, receipt }) {
   // The payee's own ledger has said so, and the other account's island may be away for weeks.
-  if (receipt?.refusal === "already_paid") return { name: "One of your accounts", paid: "paid" };
+  if (receipt?.refusal === "already_paid") return { name: t("One of your accounts"), paid: "paid" };
   const payer = await wallet.account(address);
   const paidHere = await hasPaid(payer, about.sale);
   if (paidHere) return { name: wallet.describe(payer.region), paid: paidHere };

@@ -1,7 +1,7 @@
 // @ts-check
 // What the wallet says of a purse. Each sentence rests on what one island or the other has said.
 
-import { capital, moment } from "/lib/words.js";
+import { moment, t } from "/lib/words.js";
 import { anchorAt, entryFor } from "/wallet/anchors.js";
 import { isHomecoming } from "/wallet/whereabouts.js";
 
@@ -30,29 +30,29 @@ export function whyUnread(wallet, { region, contact }) {
   const [there, moves] = [region.title, movesWith(wallet, region)];
   const hasArrived = moves.some(({ state }) => state === "imported" || state === "received");
   if (!home.spends)
-    return ["Seen only by a device that can pay", "This device can only look, and a purse knows only the devices that can pay."];
-  if (contact === "looking" || home.moves.reading) return ["Looking…", `Asking ${there}…`];
+    return [t("Seen only by a device that can pay"), t("This device can only look, and a purse knows only the devices that can pay.")];
+  if (contact === "looking" || home.moves.reading) return [t("Looking…"), t("Asking {island}…", { island: there })];
   if (contact === "in_doubt")
-    return ["Frozen until word comes from home", `It is frozen until ${there} hears from ${home.region.title}.`];
+    return [t("Frozen until word comes from home"), t("It is frozen until {island} hears from {home}.", { island: there, home: home.region.title })];
   if (contact === "disowned")
     return [
-      `Not confirmed by ${home.region.title}`,
-      `The purse that ${there} has is not the one that ${home.region.title} knows, so it is not used. The next link or boat should put that right.`,
+      t("Not confirmed by {home}", { home: home.region.title }),
+      t("The purse that {island} has is not the one that {home} knows, so it is not used. The next link or boat should put that right.", { island: there, home: home.region.title }),
     ];
   const isSilent = contact === "unreachable";
   if (home.removed && !isSilent)
-    return ["This device may no longer use it", "This device has been removed from the account, and may not use its purse."];
+    return [t("This device may no longer use it"), t("This device has been removed from the account, and may not use its purse.")];
   if (!hasArrived && moves.at(-1)?.state === "refunded")
-    return ["Its load came back", `The money that you sent to ${there} came back to your account.`];
+    return [t("Its load came back"), t("The money that you sent to {island} came back to your account.", { island: there })];
   if (!hasArrived && !home.removed && home.summary?.pending.some((/** @type {any} */ { id, held }) => held && id === moves.at(-1)?.id))
-    return ["Held by a cap", `The money has reached ${there}, which has a cap on what it takes from ${home.region.title}.`];
+    return [t("Held by a cap"), t("The money has reached {island}, which has a cap on what it takes from {home}.", { island: there, home: home.region.title })];
   if (!hasArrived && !home.removed && moves.at(-1)?.state === "pending")
-    return ["Waiting to hear", `The money has left ${home.region.title}, which has yet to hear that it reached ${there}.`];
-  if (isSilent) return ["Out of reach from here", `${there} cannot be reached from here, and only it knows what a purse there holds.`];
-  if (!wallet.purseRegions.includes(region)) return ["No purse there", `${there} has no purse for this device.`];
+    return [t("Waiting to hear"), t("The money has left {home}, which has yet to hear that it reached {island}.", { home: home.region.title, island: there })];
+  if (isSilent) return [t("Out of reach from here"), t("{island} cannot be reached from here, and only it knows what a purse there holds.", { island: there })];
+  if (!wallet.purseRegions.includes(region)) return [t("No purse there"), t("{island} has no purse for this device.", { island: there })];
   return [
-    "Nothing there for this device",
-    `${there} has no purse that knows this device. It hears of a new device by the next link or boat.`,
+    t("Nothing there for this device"),
+    t("{island} has no purse that knows this device. It hears of a new device by the next link or boat.", { island: there }),
   ];
 }
 
@@ -68,15 +68,15 @@ export function describePurse(wallet, watch, { balance, since }) {
   const { account, contact, region } = watch;
   // Until its history is read, its balance may hold a load that is also shown as on its way.
   const isAwaited = wallet.home.summary?.pending.some((/** @type {{ region: string }} */ sent) => sent.region === region.name);
-  if (contact === "live" && isAwaited && !account.moves.isLevel) return { words: "Looking…" };
-  if (contact === "unreachable" && mayHoldUnheardLoad(wallet, watch)) return { words: "Out of reach. What is on its way may have arrived" };
+  if (contact === "live" && isAwaited && !account.moves.isLevel) return { words: t("Looking…") };
+  if (contact === "unreachable" && mayHoldUnheardLoad(wallet, watch)) return { words: t("Out of reach. What is on its way may have arrived") };
   if (contact === "live" && !since.length) return { words: readiness(account.summary), balance };
   const isUnread = (contact !== "live" && contact !== "unreachable") || wallet.home.moves.reading;
   const known = account?.balance(wallet.outbox);
   if (isUnread || (!known && !since.length)) return { words: whyUnread(wallet, watch)[0] };
-  if (balance === undefined) return { words: "Came home. Any rest is out of reach" };
-  if (balance === 0 && since.length) return { words: "Came home", balance };
-  if (!known) return { words: "Arrived. Any spending is not counted", balance };
+  if (balance === undefined) return { words: t("Came home. Any rest is out of reach") };
+  if (balance === 0 && since.length) return { words: t("Came home"), balance };
+  if (!known) return { words: t("Arrived. Any spending is not counted"), balance };
   return { words: asOf(known.time, since), balance };
 }
 
@@ -97,13 +97,14 @@ function mayHoldUnheardLoad(wallet, { account, region }) {
  * @param {number} time
  * @param {Move[]} since
  */
-export const asOf = (time, since) => `As of ${moment(time)}${since.length ? ", with what you have moved since" : ""}`;
+export const asOf = (time, since) =>
+  since.length ? t("As of {time}, with what you have moved since", { time: moment(time) }) : t("As of {time}", { time: moment(time) });
 
 /** @param {{ state: string, fenced?: boolean, balance: number }} summary */
 function readiness({ state, fenced, balance }) {
-  if (state !== "open") return capital(state);
-  if (fenced) return "Cannot be spent just now";
-  return balance > 0 ? "Ready to spend there" : "Empty";
+  if (state !== "open") return state === "closed" ? t("Closed") : t("Frozen");
+  if (fenced) return t("Cannot be spent just now");
+  return balance > 0 ? t("Ready to spend there") : t("Empty");
 }
 
 /**
@@ -145,7 +146,7 @@ export function describeRecall(wallet, { region, account, contact }) {
   // A later load does not stop the recall, whose answer comes no later than the load's.
   const isOver = movesWith(wallet, region).some((move) => move.time > asked && (isHomecoming(move) || move.state === "imported"));
   if (!asked || isEmpty || isOver) return undefined;
-  return `Asked home ${moment(asked)}. Nothing has come yet`;
+  return t("Asked home {time}. Nothing has come yet", { time: moment(asked) });
 }
 
 /**
@@ -159,6 +160,6 @@ export function describeRetirement({ home }, { region, account }, holding) {
   const entry = entryFor(home, region);
   if (!entry || !account?.summary || account.summary.anchor || !holding?.balance) return undefined;
   return entry.anchor
-    ? `Being replaced. It stops paying when ${region.title} hears from ${home.region.title}, and what is left comes home`
-    : "An old kind of purse. The next upgrade sends it home, so load a new one before you travel";
+    ? t("Being replaced. It stops paying when {island} hears from {home}, and what is left comes home", { island: region.title, home: home.region.title })
+    : t("An old kind of purse. The next upgrade sends it home, so load a new one before you travel");
 }

@@ -5,6 +5,7 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, choice, heading, note } from "/lib/parts.js";
 import { link } from "/lib/router.js";
+import { inEnglish, t } from "/lib/words.js";
 import { asOf, describePurse, describeRecall, describeRetirement, leftInReplaced } from "/wallet/purse-words.js";
 import { removedScreen } from "/wallet/rights.js";
 
@@ -12,7 +13,7 @@ export function purseList(wallet, holdings, signal) {
   return live(h("section.stack"), holdings, signal, () => {
     const { purses, sums } = holdings;
     const row = (watch) => [purseRow(wallet, watch, sums.purses.get(watch.region.name)), replacedRow(wallet, watch)];
-    return purses.length > 0 && [h("h2", "Travel purses"), h("ul.card.rows", purses.map(row))];
+    return purses.length > 0 && [h("h2", t("Travel purses")), h("ul.card.rows", purses.map(row))];
   });
 }
 
@@ -38,7 +39,7 @@ function replacedRow(wallet, watch) {
     h(
       "li.row",
       h("span.disc.wait", icon("boat")),
-      h("span.what", h("b", `Earlier purse on ${watch.region.title}`), h("small", `Coming home. ${asOf(left.time, [])}`)),
+      h("span.what", h("b", t("Earlier purse on {island}", { island: watch.region.title })), h("small", t("Coming home."), " ", asOf(left.time, []))),
       h("b.sum", money.digits(left.balance)),
     )
   );
@@ -48,33 +49,33 @@ export function loadPurse(wallet, query, signal) {
   const { network, home } = wallet;
   const others = network.regions.filter((region) => region !== home.region).map(({ name, title }) => [name, title]);
   if (!others.length)
-    return [heading("Load a travel purse"), note("plain", "The cooperative has no other island yet.")];
+    return [heading(t("Load a travel purse")), note("plain", t("The cooperative has no other island yet."))];
   const older = (home.summary?.purses ?? []).filter(({ anchor }) => !anchor);
   function compose(fields) {
     const [region, amount] = [network.region(fields.region), money.parse(fields.amount)];
     return [
       home,
       orders.loadPurse(region, amount),
-      { title: `Purse for ${region.title}`, amount, purse: region.name, facts: [] },
+      { title: t("Purse for {island}", { island: region.title }), amount, purse: region.name, facts: [] },
     ];
   }
   return [
-    heading("Load a travel purse"),
+    heading(t("Load a travel purse")),
     h(
       "p",
-      `Send money ahead of a trip. What the purse then holds, you can spend there from this phone, even while ${home.region.title} is cut off.`,
+      t("Send money ahead of a trip. What the purse then holds, you can spend there from this phone, even while {home} is cut off.", { home: home.region.title }),
     ),
     older.map(({ region }) =>
-      note("plain", `A load to ${network.region(region).title} opens a new purse there. Whatever the old one holds comes home.`),
+      note("plain", t("A load to {island} opens a new purse there. Whatever the old one holds comes home.", { island: network.region(region).title })),
     ),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I mean to send this ahead", signal },
-        choice("Island", "region", others, query.region),
+        { compose, consent: t("I mean to send this ahead"), signal },
+        choice(t("Island"), "region", others, query.region),
         amountField(),
-        h("button", "Load the purse"),
+        h("button", t("Load the purse")),
       ),
     ),
   ];
@@ -95,22 +96,22 @@ export async function sendHome(wallet, query, signal) {
   const compose = () => [
     account,
     orders.sendHome(region),
-    { title: "Sending a purse home", done: "Asked for", recalls, facts: [["Purse", region.title]] },
+    { title: inEnglish("Sending a purse home"), done: inEnglish("Asked for"), recalls, facts: [[inEnglish("Purse"), region.title]] },
   ];
   return [
-    heading("Send the purse home"),
+    heading(t("Send the purse home")),
     h(
       "section.card",
       orderForm(
         wallet,
-        { compose, consent: "I have finished spending there", signal },
+        { compose, consent: t("I have finished spending there"), signal },
         h(
           "p",
           recalls
-            ? `${home} asks for it by the next link or boat. All that is then left on ${there} returns by the one after.`
-            : `All that is left on ${there} returns to ${home} by the next link or boat.`,
+            ? t("{home} asks for it by the next link or boat. All that is then left on {island} returns by the one after.", { home, island: there })
+            : t("All that is left on {island} returns to {home} by the next link or boat.", { island: there, home }),
         ),
-        h("button", "Send it home"),
+        h("button", t("Send it home")),
       ),
     ),
   ];

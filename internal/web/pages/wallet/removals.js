@@ -4,6 +4,7 @@
 import { sha256 } from "/lib/bytes.js";
 import { revokeKey, signerOf } from "/lib/orders.js";
 import { poll } from "/lib/wait.js";
+import { inEnglish } from "/lib/words.js";
 
 const lookEvery = 2000;
 
@@ -48,6 +49,6 @@ export const hasRemoved = (wallet, key) => removals(wallet).some(({ about }) => 
 export async function giveAgain({ home, outbox, key }, about, generation, signal) {
   // Every tab derives the same id, so they give one order between them.
   const id = (await sha256(`remove again ${key.id} ${about.removes} ${generation}`)).slice(0, 32);
-  const title = "Removing a device that a restore brought back";
+  const title = inEnglish("Removing a device that a restore brought back");
   await outbox.give(home, id, revokeKey(about.removes), { ...about, title }, signal);
 }

@@ -3,18 +3,19 @@
 import { revoked } from "/lib/device.js";
 import { h } from "/lib/dom.js";
 import { heading, note } from "/lib/parts.js";
+import { t } from "/lib/words.js";
 
 /** @typedef {(wallet: any, query: any, signal: AbortSignal) => any} Screen */
 
 /** @param {any} wallet */
-export const removedScreen = (wallet, account = wallet.home) => [heading("Removed"), removedFrom(wallet, account)];
+export const removedScreen = (wallet, account = wallet.home) => [heading(t("Removed")), removedFrom(wallet, account)];
 
 /**
  * @param {any} wallet
  * @param {any} account
  */
 export const removedFrom = ({ network, home }, account) =>
-  account === home ? revoked(network, "wallet", home) : note("bad", "This device may no longer use this purse.");
+  account === home ? revoked(network, "wallet", home) : note("bad", t("This device may no longer use this purse."));
 
 /**
  * Returns a screen that gives way to the reason, as soon as home says that this device has been removed. It does not
@@ -38,4 +39,4 @@ export const unlessRemoved = (screen) => async (wallet, query, signal) => {
   }
 };
 
-export const onlyLooks = () => note("plain", "This device can look, but not pay. ", h("a", { href: "#devices" }, "Change that"));
+export const onlyLooks = () => note("plain", t("This device can look, but not pay."), " ", h("a", { href: "#devices" }, t("Change that")));

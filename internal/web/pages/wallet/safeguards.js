@@ -8,6 +8,7 @@ import { h, live } from "/lib/dom.js";
 import { fingerprint } from "/lib/keys.js";
 import { form, note } from "/lib/parts.js";
 import { poll } from "/lib/wait.js";
+import { inEnglish, t } from "/lib/words.js";
 import { giveAgain, hasRemoved } from "/wallet/removals.js";
 
 const lookEvery = 2000;
@@ -42,11 +43,10 @@ export class Safeguards extends EventTarget {
   warning(signal) {
     const dismiss = () => this.#update((seen) => ({ ...seen, frozenIn: undefined }));
     const words =
-      "This account was frozen, and is open again since the island's ledger was restored or restarted. " +
-      "Unless a registrar has thawed it, ask one to freeze it at once.";
+      t("This account was frozen, and is open again since the island's ledger was restored or restarted. Unless a registrar has thawed it, ask one to freeze it at once.");
     return live(h("div.stack", { role: "status" }), this, signal, () => {
       const { frozenIn, history } = this.#seen ?? {};
-      return frozenIn !== undefined && frozenIn !== history && [note("bad", words), form(dismiss, h("button.quiet", "It is meant to be open"))];
+      return frozenIn !== undefined && frozenIn !== history && [note("bad", words), form(dismiss, h("button.quiet", t("It is meant to be open")))];
     });
   }
 
@@ -90,7 +90,7 @@ export class Safeguards extends EventTarget {
     await home.region.learning;
     if (home.summary.history?.startsWith("f")) return; // The fence lets nothing through before the trustees' amendment.
     for (const key of revived()) {
-      const about = { done: "Device removed", lasting: true, removes: key, facts: [["Check code", fingerprint(key)]] };
+      const about = { done: inEnglish("Device removed"), lasting: true, removes: key, facts: [[inEnglish("Check code"), fingerprint(key)]] };
       await giveAgain(wallet, about, home.region.generation ?? 0, new AbortController().signal);
     }
   }

@@ -9,7 +9,7 @@ import { longExpired, pay, signOrder } from "/lib/orders.js";
 import { stands } from "/lib/outbox.js";
 import { note } from "/lib/parts.js";
 import { givesBack, readLines, sum } from "/lib/period.js";
-import { moment } from "/lib/words.js";
+import { moment, t } from "/lib/words.js";
 
 // A refusal uses an id up, and the member may come back with more money, so each account has a sequence of ids for a
 // sale. A device moves to the next only on the ledger's receipt for a refusal. So at most one of them is ever paid.
@@ -112,9 +112,9 @@ export function earlierPayment({ outbox, network }, to, returned, signal) {
     const restoredSince = latest.generation !== network.locate(latest.address).region.generation;
     const news =
       latest.state === "done" && !latest.receipt.export && !restoredSince
-        ? `Your earlier payment of ${amount} to this address went through.`
-        : `Your earlier payment of ${amount} to this address may have gone through, whatever the till says.`;
-    return note("wait", h("b", news), " ", `It was made ${moment(latest.made)}. Do not pay for the same thing twice.`);
+        ? t("Your earlier payment of {amount} to this address went through.", { amount })
+        : t("Your earlier payment of {amount} to this address may have gone through, whatever the till says.", { amount });
+    return note("wait", h("b", news), " ", t("It was made {time}. Do not pay for the same thing twice.", { time: moment(latest.made) }));
   });
 }
 

@@ -6,6 +6,7 @@ import { readCodes, viewfinder } from "/lib/camera.js";
 import { h } from "/lib/dom.js";
 import { heading } from "/lib/parts.js";
 import { replace } from "/lib/router.js";
+import { t } from "/lib/words.js";
 
 /** @param {unknown} _ @param {unknown} __ @param {AbortSignal} signal */
 export function scan(_, __, signal) {
@@ -15,12 +16,12 @@ export function scan(_, __, signal) {
   function found(text) {
     const [, screen, query] = /^https?:\/\/[^/]+\/wallet#(pay|add-device)\?(.*)$/.exec(text) ?? [];
     if (screen) replace(screen, Object.fromEntries(new URLSearchParams(query)));
-    else complaint.textContent = "That is not a till's code, or a device's.";
+    else complaint.textContent = t("That is not a till's code, or a device's.");
   }
   readCodes(view, found, signal).catch((error) => {
     console.warn(error);
     view.remove();
-    complaint.textContent = "The camera did not start. Allow it in the browser's settings.";
+    complaint.textContent = t("The camera did not start. Allow it in the browser's settings.");
   });
-  return [heading("Scan a code"), view, complaint, h("a.button.quiet", { href: "#new-payment" }, "Type it instead")];
+  return [heading(t("Scan a code")), view, complaint, h("a.button.quiet", { href: "#new-payment" }, t("Type it instead"))];
 }

@@ -5,6 +5,7 @@
 import { sha256 } from "/lib/bytes.js";
 import { revokeKey } from "/lib/orders.js";
 import { poll } from "/lib/wait.js";
+import { inEnglish } from "/lib/words.js";
 import { lists } from "/wallet/reach.js";
 import { removalsAnywhere } from "/wallet/removals.js";
 
@@ -44,7 +45,7 @@ async function spreadTo(wallet, region) {
     if (outbox.get(id) || (account.summary && !lists(account, about.removes))) continue;
     await account.refresh();
     if (!lists(account, about.removes)) continue;
-    const facts = [...(about.facts ?? []).filter(([label]) => label !== "Removed from"), ["Removed from", wallet.describe(region)]];
+    const facts = [...(about.facts ?? []).filter(([label]) => label !== "Removed from"), [inEnglish("Removed from"), wallet.describe(region)]];
     await outbox.give(account, id, revokeKey(about.removes), { ...about, facts, spread: true }, new AbortController().signal);
   }
 }

@@ -1,6 +1,7 @@
 import { Account } from "/lib/account.js";
 import { Outbox } from "/lib/outbox.js";
 import { sleep } from "/lib/wait.js";
+import { t } from "/lib/words.js";
 import { noteReplaced } from "/wallet/anchors.js";
 import { Moves } from "/wallet/moves.js";
 import { whoPaid } from "/wallet/payer.js";
@@ -41,13 +42,13 @@ export class Wallet {
   /** The region that a link names for a purse. */
   otherRegion(name) {
     const region = this.network.region(name);
-    if (!region || region === this.home.region) throw new Error("That link names no island where you could have a purse.");
+    if (!region || region === this.home.region) throw new Error(t("That link names no island where you could have a purse."));
     return region;
   }
 
   /** What the member has in a region, in words. */
   describe(region) {
-    return region === this.home.region ? `Your account on ${region.title}` : `Your purse on ${region.title}`;
+    return region === this.home.region ? t("Your account on {island}", { island: region.title }) : t("Your purse on {island}", { island: region.title });
   }
 
   /** The purse in a region, or undefined if none has arrived there for this device. Throws if that cannot be learned. */
