@@ -35,7 +35,7 @@ func (w *world) openShop(t *testing.T, owner member) string {
 		nodes = append(nodes, node.URL())
 	}
 	shop := exec.Command("node", filepath.Join(dir, "example", "shop.js"))
-	shop.Env = append(os.Environ(), "NODES="+strings.Join(nodes, ","), "AUTHORITY="+w.AuthorityFile(), "ADDRESS="+owner.address,
+	shop.Env = append(os.Environ(), "NODES="+strings.Join(nodes, ","), "AUTHORITY="+w.AuthorityFile(), "CHARTER="+w.CharterFile(), "ADDRESS="+owner.address,
 		"KEY="+key, "SECRET="+secret, "ORDERS="+filepath.Join(dir, "orders.json"), "WALLET="+owner.origin+"/wallet", "PORT=0")
 	printed := bufio.NewScanner(must(shop.StdoutPipe())(t))
 	start(shop)
