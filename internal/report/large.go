@@ -42,10 +42,22 @@ func (r *reader) rankPayments() {
 func (r *reader) findLoads() {
 	r.loads = map[ledger.ExportID]bool{}
 	for _, line := range r.Payments {
-		if to := line.Counterparty; line.Kind == ledger.Exported && to.Account == charter.Treasury && line.Account != charter.Treasury {
-			export, _ := r.view.Export(to.Region, line.Index)
-			purpose := export.Record.Purpose
-			r.loads[ledger.ExportID{Destination: to.Region, Index: line.Index}] = purpose == certificate.Purse || purpose == certificate.Grant
+		if r.isLoad(&line) {
+			r.loads[ledger.ExportID{Destination: line.Counterparty.Region, Index: line.Index}] = true
 		}
 	}
+}
+
+// isLoad tells a purse's load, or its return, from a payment to that region's treasury. The lines of both name account 0.
+func (r *reader) isLoad(line *ledger.Posting) bool {
+	to := line.Counterparty
+	if line.Kind != ledger.Exported && line.Kind != ledger.Returned || to.Account != charter.Treasury || line.Account == charter.Treasury {
+		return false
+	}
+	export, _ := r.view.Export(to.Region, line.Index)
+	return export.Record.Purpose == certificate.Purse || export.Record.Purpose == certificate.Grant
+}
+
+func (r *Report) ownPurseOn(region charter.RegionID) string {
+	return "own purse on " + r.regionName(region)
 }

@@ -159,3 +159,19 @@ func TestEveryPostingOfThePeriodIsExportedOnce(t *testing.T) {
 	}
 	n.expect(n.report(n.skerry, report.Request{Until: start + day}), "balances.csv", "name,member_number", "Treasury,", "ada,'007", "ben,")
 }
+
+func TestNoPostingCallsAPursesLoadAPaymentToATreasury(t *testing.T) {
+	n := newIslands(t, ledgertest.New(2))
+	n.Now += day
+	n.ok(n.cai.Order(order.LoadPurse{Region: n.skerry.ID, Amount: 40}))
+	n.ok(n.cai.Pay(n.skerry.Treasury(), 41))
+	var file bytes.Buffer
+	n.report(n.holm, report.Request{From: start + day, Postings: &file})
+	var with []string
+	for _, row := range must(csv.NewReader(&file).ReadAll())[1:] {
+		with = append(with, row[7])
+	}
+	if want := []string{"own purse on " + n.Charter.Region(1).Name, n.Charter.FormatAddress(n.skerry.Treasury().Address())}; !slices.Equal(with, want) {
+		t.Errorf("they are with %q, and not %q", with, want)
+	}
+}

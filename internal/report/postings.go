@@ -13,11 +13,11 @@ const PostingsFile = "postings.csv"
 
 // postings writes each line that moved money, in the order of the history. An address and a line's number are its key.
 type postings struct {
-	*Report
+	*reader
 	file *csvFile
 }
 
-func newPostings(r *Report) *postings {
+func newPostings(r *reader) *postings {
 	columns := []string{"time", "address", "member_number", "line", "kind", "amount", "balance", "with", "order", "export", "memo"}
 	return &postings{r, newCSV(r.Postings, r.Currency, columns)}
 }
@@ -27,7 +27,9 @@ func (p *postings) add(line *ledger.Posting) error {
 		return nil
 	}
 	var with, id, export string
-	if line.Counterparty != (charter.Address{}) {
+	if p.isLoad(line) {
+		with = p.ownPurseOn(line.Counterparty.Region)
+	} else if line.Counterparty != (charter.Address{}) {
 		with = p.Charter.FormatAddress(line.Counterparty)
 	}
 	if line.Order != (order.ID{}) {

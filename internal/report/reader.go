@@ -48,7 +48,7 @@ func newReader(report *Report, view ledger.View, timeline ledger.Timeline, fail 
 		}
 	}
 	if r.Postings != nil {
-		r.postings = newPostings(report)
+		r.postings = newPostings(r)
 	}
 	return r
 }

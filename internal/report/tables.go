@@ -153,7 +153,7 @@ func (r *Report) large() table {
 			}
 			to := r.Charter.FormatAddress(payee)
 			if line.Kind == ledger.Exported && r.loads[ledger.ExportID{Destination: payee.Region, Index: line.Index}] {
-				to = "own purse on " + r.regionName(payee.Region)
+				to = r.ownPurseOn(payee.Region)
 			}
 			from, paid := r.local(payer), r.local(payee)
 			return []any{

@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
-| Wrong answers | 335 | 1 | 2 |
+| Wrong answers | 336 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 165 | 5 | 0 |
 | Security | 103 | 2 | 2 |
 | Under load | 40 | 0 | 0 |
@@ -335,6 +335,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
+- [A report's postings gave a purse's load to a treasury](postings-gave-a-load-to-a-treasury.md)
 - [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
