@@ -169,6 +169,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
 | [The registrar's desk](desk.md) | Cards and a record as orders that no rule reads, and a search with no index |
 | [Bringing in the existing members](roll.md) | Keys that nobody holds, and a run that funds each account once |
+| [Moving in and closing a month, from the manual](moving-in-trial.md) | What an independent tester did, and found |
 | [Claiming an account](claims.md) | A letter's secret and a registrar who did not print it |
 | [A payroll asks, where it used to guess](similar-rows.md) | A row that is only like a paid one stops the run until a person answers |
 | [Payrolls have named runs](payroll-runs.md) | The ledger keeps what each run has sent to whom, and refuses an order that has gone stale |

@@ -89,6 +89,8 @@ func Judge(r *record.Record) (*Findings, error) {
 	j.bills()
 	j.errands()
 	j.webhooks()
+	j.rolls()
+	j.reports()
 	j.scans()
 	j.faults()
 	for _, note := range r.Notes {
