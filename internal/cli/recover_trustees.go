@@ -62,7 +62,7 @@ func (r *recoverer) liftFence(fence client.Fence) error {
 	return r.announce("reopened", "The fence is lifted, and members of %s can pay. Payments to and from each other region wait for its corrections.", r.by.Region.Name)
 }
 
-const askRegistrars = `have each registrar run "islandline resend", and ask members to open their wallets. The backup may have forgotten a revocation, freeze or recovery, and until that is given again a stolen key works.`
+const askRegistrars = `have each registrar run "islandline resend", as must a treasurer who has suspended an officer, and ask members to open their wallets. The backup may have forgotten a revocation, freeze or recovery, and until that is given again a stolen key works.`
 
 func roundUp(seconds int64) time.Duration {
 	return (time.Duration(seconds+59) * time.Second).Truncate(time.Minute)

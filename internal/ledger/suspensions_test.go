@@ -1,0 +1,45 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/order"
+)
+
+func TestWhatASuspendedRegistrarLeftWaitingIsVoid(t *testing.T) {
+	s := tell(t)
+	officers := s.Regions[1]
+	honest, stolen, letter, phone := officers.Registrars[0], officers.Registrars[1], s.Secret("letter"), s.Secret("his phone").Key()
+	opened := s.skerry.AsRegistrars(order.Open{Members: []order.Member{{Key: order.MemberHash{1}.Placeholder()}}})
+	newcomer := charter.Address{Region: 1, Account: charter.AccountID(opened.Number)}
+	s.accepted(s.skerry.Order(charter.Treasury, order.Letters{Letters: []order.Letter{{Account: newcomer.Account, Number: 1, Key: letter.Key()}}}, stolen))
+	s.accepted(s.skerry.Treasury().Order(order.AddKey{Key: stolen.Key(), ReadOnly: true}))
+	handover := s.skerry.Sign(charter.Treasury, order.Recover{Account: newcomer.Account, Key: phone}, stolen)
+	s.accepted(s.skerry.Order(charter.Treasury, order.Note{Errand: order.Recovery, Account: newcomer.Account, Draft: handover.Bytes()}, stolen))
+
+	s.accepted(s.skerry.Order(charter.Treasury, order.Suspend{Officer: stolen.Key()}, honest, officers.Treasurer))
+	s.skerry.Restart(s.skerry.Books)
+	handover.Countersign(honest)
+	if _, _, err := s.skerry.Submit(handover); !errors.Is(err, ledger.ErrSuspended) {
+		t.Errorf("her hand-over, countersigned: %v", err)
+	}
+	s.refused(s.skerry.Order(charter.Treasury, order.NewClaim(s.Charter.Network, newcomer, phone, letter), honest), ledger.WrongLetter)
+	if s.skerry.MayRead(charter.Treasury, stolen.Key()) {
+		t.Error("she still reads the treasury")
+	}
+	s.passesTheDeepAudit()
+}
+
+func TestASuspendedTreasurersOtherKeysReadTheTreasuryNoMore(t *testing.T) {
+	s := tell(t)
+	rogue, phone := s.skerry.Treasury(), s.Secret("his other phone").Key()
+	s.accepted(rogue.Order(order.AddKey{Key: phone, ReadOnly: true}))
+	s.accepted(s.skerry.AsRegistrars(order.Suspend{Officer: rogue.Secret.Key()}))
+	if s.skerry.MayRead(charter.Treasury, phone) || s.skerry.Access(charter.Treasury, rogue.Secret.Key()).MayRead {
+		t.Error("he still reads the treasury")
+	}
+	s.passesTheDeepAudit()
+}
