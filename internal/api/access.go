@@ -69,10 +69,7 @@ func (s *Server) judgePass(shown *shownPass, need access) (client.Pass, error) {
 	if err := s.checkTime(shown.Pass); err != nil {
 		return client.Pass{}, err
 	}
-	if need >= overseer && s.isSuspended(shown.Key) {
-		return shown.Pass, refuse(client.CodeForbidden, "this key is suspended in %s, until the trustees decide", s.region().Name)
-	}
-	return shown.Pass, need.judge(s.region(), shown.Key)
+	return shown.Pass, s.judgeOffice(need, s.region(), shown.Key)
 }
 
 // authorization returns a request's header of that name. A member's read may have its

@@ -1,12 +1,14 @@
 package api_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -17,6 +19,7 @@ func TestASuspendedKeyIsAStrangerOnEveryRoute(t *testing.T) {
 			stolen := map[string]*charter.Secret{"registrar": r.officers.Registrars[0], "treasurer": r.officers.Treasurer, "operator": r.officers.Operator}[office]
 			signers := slices.DeleteFunc(append([]*charter.Secret{r.officers.Treasurer}, r.officers.Registrars...), func(s *charter.Secret) bool { return s == stolen })
 			r.decree(order.Suspend{Officer: stolen.Key()}, signers...)
+			nodetest.Eventually(t, "the node to catch up", func(ctx context.Context) bool { return r.Nodes[1].CatchUp(ctx) == nil })
 
 			fill := strings.NewReplacer("{peer}", "2", "{number}", "1", "{setting}", "set_limit", "{address}", r.address(charter.Treasury), "{id}", order.ID{}.String())
 			for _, route := range r.operations() {

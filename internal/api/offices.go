@@ -35,6 +35,15 @@ func (need access) judge(region *charter.Region, key charter.Key) error {
 	return nil
 }
 
+// judgeOffice tells a suspended officer why she is refused.
+func (s *Server) judgeOffice(need access, region *charter.Region, key charter.Key) error {
+	err := need.judge(region, key)
+	if err != nil && s.isSuspended(key) {
+		return refuse(client.CodeForbidden, "this key is suspended in %s, until the trustees decide", region.Name)
+	}
+	return err
+}
+
 // inOffice judges the bearer by all that the region has acknowledged.
 func (s *Server) inOffice(ctx context.Context) error {
 	if callerOf(ctx).office == anyone {
@@ -56,7 +65,7 @@ func (s *Server) stillInOffice(ctx context.Context) error {
 	}
 	var verdict error = errUnavailable
 	_ = s.node.ViewStale(func(view ledger.View) error {
-		verdict = who.office.judge(s.regionIn(view), who.pass.Key)
+		verdict = s.judgeOffice(who.office, s.regionIn(view), who.pass.Key)
 		return nil
 	})
 	return verdict

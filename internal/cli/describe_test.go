@@ -37,6 +37,7 @@ func TestNoSignedFieldOfADraftOrderCanChangeUnseen(t *testing.T) {
 		order.KindIssue:     order.Issue{Number: 1, Amount: 5},
 		order.KindSetBudget: order.SetBudget{Account: 7, Times: 2},
 		order.KindSetCap:    order.SetCap{Source: 2, Cap: 5},
+		order.KindReinstate: order.Reinstate{Officer: charter.Key{1}, Number: 1},
 		order.KindReconcile: order.Reconcile{
 			Corrections: []order.Correction{{Account: 7, Amount: 5}},
 			Exports:     []order.ExportCorrection{{Remedy: order.ChargePayer, Peer: 2, Amount: 5, Purpose: 5}},
