@@ -23,7 +23,7 @@ func TestANewWalletHasAPINAndADailyLimit(t *testing.T) {
 	}
 	phone.fill("Choose a PIN", thePIN)
 	phone.press("Open my account")
-	phone.see("History", "Daily limit 1000.00 KSD")
+	phone.see("History", "Daily limit 1,000.00 KSD")
 	phone.press("Safety")
 	phone.see("asks for its PIN", "Daily limit 1,000.00 KSD")
 	phone.look("safety")
