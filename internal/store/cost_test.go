@@ -50,6 +50,8 @@ var attacks = map[string]func(*victim){
 	"letters, again and again":        replaceLettersAndClaim,
 	"mandates that make room":         churnMandates,
 	"a restart with every peer":       restartEveryPeer,
+	"reports of revocations":          reportToHome,
+	"answers to reports":              answerReports,
 }
 
 // Each entry is measured on the real store, those that prepare an attack too. A new kind of
