@@ -21,6 +21,9 @@ func (w *world) planSuspensions(seed uint64) {
 
 // suspendOfficers suspends only the operator, since the rest of a story needs the others.
 func (w wisher) suspendOfficers() {
+	if w.view.Level() < charter.GateSuspensions {
+		return
+	}
 	officers := w.network.Regions[w.id]
 	operator := officers.Operator.Key()
 	times := w.view.TimesSuspended(operator)
