@@ -8,6 +8,7 @@ import (
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,20 +66,28 @@ func seal(network *charter.Charter, signer charter.NodeID, keys *charter.NodeKey
 		return nil, fmt.Errorf("sealing a slice: node %d lacks the checkpoint key that the charter names", signer)
 	}
 	parcel := Parcel{Label: Label{network.Network, span, network.Number, source.Epoch, signer, cancels}}
-	var key [keyBytes]byte
-	rand.Read(key[:])
-	sealed := []byte{byte(len(destination.Nodes))}
-	for _, node := range destination.Nodes {
-		wrapped, err := wrap(key[:], node.CargoKey, parcel.context())
-		if err != nil {
-			return nil, fmt.Errorf("sealing a slice to node %d of %s: %w", node.ID, destination.Name, err)
-		}
-		sealed = slices.Concat(sealed, node.CargoKey[:hintBytes], wrapped)
+	var err error
+	if parcel.sealed, err = Encrypt(destination.Nodes, parcel.context(), message); err != nil {
+		return nil, fmt.Errorf("sealing a slice for %s: %w", destination.Name, err)
 	}
-	parcel.sealed = contentCipher(key).Seal(sealed, zeroNonce[:], message, nil)
 	parcel.Digest = sha256.Sum256(parcel.sealed)
 	parcel.signature = secret.Sign(parcel.signedBytes())
 	return parcel.frame(), nil
+}
+
+// Encrypt returns the sealed part of a parcel, or of any other message that only some nodes may read. It proves no sender.
+func Encrypt(to []charter.Node, context, message []byte) ([]byte, error) {
+	var key [keyBytes]byte
+	rand.Read(key[:])
+	sealed := binary.AppendUvarint(nil, uint64(len(to)))
+	for _, node := range to {
+		wrapped, err := wrap(key[:], node.CargoKey, context)
+		if err != nil {
+			return nil, fmt.Errorf("node %d: %w", node.ID, err)
+		}
+		sealed = append(append(sealed, node.CargoKey[:hintBytes]...), wrapped...)
+	}
+	return contentCipher(key).Seal(sealed, zeroNonce[:], message, nil), nil
 }
 
 func wrap(key []byte, to charter.Key, context []byte) ([]byte, error) {
@@ -120,13 +129,18 @@ func (p *Parcel) Contents(secrets []*ecdh.PrivateKey) (Contents, error) {
 }
 
 func (p *Parcel) decrypt(secrets []*ecdh.PrivateKey) ([]byte, error) {
-	r := wire.NewReader(p.sealed)
-	wraps := r.Take(r.Count(charter.RegionSize) * wrapBytes)
+	return Decrypt(p.sealed, charter.RegionSize, secrets, p.context())
+}
+
+// Decrypt opens what Encrypt sealed to at most so many nodes, given the cargo secrets of one.
+func Decrypt(sealed []byte, nodes int, secrets []*ecdh.PrivateKey, context []byte) ([]byte, error) {
+	r := wire.NewReader(sealed)
+	wraps := r.Take(r.Count(nodes) * wrapBytes)
 	ciphertext := r.Rest()
 	if err := r.Close(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrForged, err)
 	}
-	key, found := unwrap(wraps, secrets, p.context())
+	key, found := unwrap(wraps, secrets, context)
 	if !found {
 		return nil, ErrNotRecipient
 	}

@@ -72,6 +72,9 @@ const (
 
 // These change what crosses between regions, and hold once the network has switched to that level.
 const (
+	// GateHealth has links and drives carry each region's alarms.
+	GateHealth = Level4
+
 	// GateSpares lets the charter name spares, and a region swap them in.
 	GateSpares = Level4
 
