@@ -190,6 +190,28 @@ groups:
         annotations:
           summary: "The store of {{ $labels.instance }} has failed, is damaged, or was set aside."
           next: "Check its disk, and do not empty it."
+      # The next three fire only for targets with the label headquarters="true", since every node has every region's report.
+      - alert: IslandInDanger
+        expr: max by (about, code) (islandline_reported_alarm_seconds{headquarters="true", urgency="now"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.about }} reports {{ $labels.code }}, raised {{ $value | humanizeDuration }} ago."
+          next: "Reach its operator now. islandline status --all says how old the report is."
+      - alert: IslandAlarm
+        expr: max by (about, code) (islandline_reported_alarm_seconds{headquarters="true", urgency!="now", code!="region_silent"})
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.about }} reports {{ $labels.code }}, raised {{ $value | humanizeDuration }} ago."
+          next: "Ask its operator. For certificates, the secretary runs islandline init certificate."
+      - alert: IslandSilent
+        expr: min by (about) (islandline_report_age_seconds{headquarters="true"}) > 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No health report of {{ $labels.about }} is less than a day old."
+          next: "Unless its boat is not yet due, ask its operator by radio or phone."
       - alert: OtherAlarm
         expr: islandline_alarms{code!~"backup_.*|follower_awaited|cap_near|cap_reached|stream_halted|charter_forked|fenced|replicas_differ|ledger_.*|two_histories|over_budget|disk_.*|store_.*"} > 0
         labels: {severity: warning}

@@ -108,3 +108,28 @@ tests:
           - {labels: '{alertname="BackupFollowerBehind"}', value: 1}
           - {labels: '{alertname="BackupContradicted"}', value: 1}
           - {labels: '{alertname="FollowerAwaited"}', value: 1}
+
+  - name: only headquarters is told of other islands' alarms and silence, once each, and not by one node that is behind
+    interval: 1m
+    input_series:
+      - {series: 'islandline_reported_alarm_seconds{headquarters="true", instance="1", about="holm", code="region_down", urgency="now"}', values: '0+60x90'}
+      - {series: 'islandline_reported_alarm_seconds{headquarters="true", instance="2", about="holm", code="region_down", urgency="now"}', values: '0+60x90'}
+      - {series: 'islandline_reported_alarm_seconds{headquarters="true", instance="1", about="voe", code="certificate_expiring", urgency="soon"}', values: '0+60x90'}
+      - {series: 'islandline_reported_alarm_seconds{headquarters="true", instance="1", about="stack", code="region_silent", urgency="today"}', values: '0+60x90'}
+      - {series: 'islandline_reported_alarm_seconds{instance="6", about="noup", code="disk_full", urgency="now"}', values: '0+60x90'}
+      - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="stack"}', values: '86401+60x90'}
+      - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="ayre"}', values: 'Infx90'}
+      - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="voe"}', values: '600x90'}
+      - {series: 'islandline_report_age_seconds{headquarters="true", instance="2", about="voe"}', values: '90000x90'}
+      - {series: 'islandline_report_age_seconds{instance="6", about="noup"}', values: '90000x90'}
+    promql_expr_test:
+      - expr: count by (alertname, about) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="IslandInDanger", about="holm"}', value: 1}]
+      - expr: count by (alertname, about) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="IslandInDanger", about="holm"}', value: 1}
+          - {labels: '{alertname="IslandAlarm", about="voe"}', value: 1}
+          - {labels: '{alertname="IslandSilent", about="stack"}', value: 1}
+          - {labels: '{alertname="IslandSilent", about="ayre"}', value: 1}

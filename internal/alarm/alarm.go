@@ -2,7 +2,10 @@
 // docs/operate.md has a row for each code, which leads to the rest.
 package alarm
 
-import "kestrelsound.coop/islandline/client"
+import (
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
+)
 
 // These are raised by whoever asks a region's nodes, since no node can say them of itself.
 const (
@@ -10,7 +13,21 @@ const (
 	NodeWaiting  = "node_waiting"
 	RegionAtRisk = "region_at_risk"
 	RegionDown   = "region_down"
+	RegionSilent = "region_silent"
 )
+
+// OfOutage returns the alarm of a region that has too few nodes ready. Unanswered is set if a node that is out does not even answer.
+func OfOutage(ready int, unanswered bool) string {
+	switch {
+	case ready < charter.Majority:
+		return RegionDown
+	case ready == charter.Majority:
+		return RegionAtRisk
+	case unanswered:
+		return NodeDown
+	}
+	return NodeWaiting
+}
 
 type advice struct {
 	urgency client.Urgency
@@ -28,6 +45,7 @@ var advised = map[string]advice{
 	NodeWaiting:  {today, "See what it waits for. If it is catching up, leave it, and stop no other node."},
 	RegionAtRisk: {now, "Bring another node back, and stop none: one more failure stops payments."},
 	RegionDown:   {now, "Start every node that you can, and see what each waits for. Keep every disk as it is."},
+	RegionSilent: {today, "Unless its boat is not yet due, ask its operator by radio or phone. Nothing is known of its health meanwhile."},
 
 	"follower_awaited":    {now, "Start the backup follower, and read `journalctl -u islandline-follower` on its machine. If it is lost, run `islandline backup allow --none`."},
 	"backup_contradicted": {now, "Keep every disk as it is. Run `islandline backup verify` on both of the follower's histories, and tell the trustees."},

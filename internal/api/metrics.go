@@ -78,6 +78,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, peer := range status.Peers {
 		series{metrics, prometheus.Labels{"peer": peer.Region}}.peer(peer, status.Time)
 	}
+	collectReports(metrics, c.courier.Health())
 }
 
 func (s series) turns(totals schedule.Totals) {
@@ -101,11 +102,7 @@ func (s series) peer(peer client.PeerStatus, now charter.Time) {
 	if peer.OldestPending != 0 {
 		s.gauge("oldest_pending_seconds", "The age of the oldest pending export.", seconds(now-peer.OldestPending))
 	}
-	silence := math.Inf(1)
-	if peer.LastHeard != 0 {
-		silence = seconds(now - peer.LastHeard)
-	}
-	s.gauge("last_heard_seconds", "How long ago the peer was last heard, or +Inf if it never was.", silence)
+	s.gauge("last_heard_seconds", "How long ago the peer was last heard, or +Inf if it never was.", secondsSince(peer.LastHeard, now))
 	if peer.Cap != nil {
 		s.gauge("inflow_cap_ratio", "Net inflow from the peer, over its cap.", float64(peer.Inflow)/float64(*peer.Cap))
 	}
@@ -125,6 +122,14 @@ func (s series) counter(name, help string, value uint64) {
 }
 
 func seconds(milliseconds charter.Time) float64 { return float64(milliseconds) / 1000 }
+
+// secondsSince is infinite for a time that never was.
+func secondsSince(then, now charter.Time) float64 {
+	if then == 0 {
+		return math.Inf(1)
+	}
+	return seconds(now - then)
+}
 
 func flag(set bool) float64 {
 	if set {

@@ -47,9 +47,11 @@ func (c loadCommand) Run(s *session) error {
 	if c.New {
 		leftOut = before
 	}
+	tellOfHealth := loadHealth(s.Office, opened, officer)
 	progress, finish := s.Progress("Loading")
 	loaded, err := opened.LoadNew(s.Ctx, officer.Region.ID, patientHarbour{officer.Client, s.Timeout}, wanted, leftOut, progress)
 	finish()
+	tellOfHealth(err)
 	// What is on this computer's own disk, or on a failing drive, will not sail.
 	unmounted := s.OnOwnDisk(c.Drive.Path)
 	if !unmounted && !errors.Is(err, drive.ErrUnwritable) {

@@ -12,7 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
-// showAll asks every region with the key of one region's operator or treasurer.
+// showAll asks every region with the key of one region's operator or treasurer, and adds the reports that any officer or trustee may read.
 func (s *session) showAll() error {
 	watchers, err := s.keys.Watchers(keyring.Operator, keyring.Treasurer)
 	if err != nil {
@@ -22,15 +22,17 @@ func (s *session) showAll() error {
 	if err != nil {
 		return err
 	}
+	reports := s.survey.Reports(watchers, answers)
 	now, known := charter.TimeOf(time.Now()), s.survey.LastKnownHealth()
 	var all []survey.RegionHealth
 	for i, region := range s.Charter.Regions {
 		health := known[region.Name]
 		health.Region, health.Current = region.Name, false
-		if slices.ContainsFunc(answers[i].Nodes, func(node survey.NodeAnswer) bool { return node.Error == "" }) {
+		if answers[i].Answers() {
 			health = survey.HealthOf(region.Name, answers[i], now)
 		}
 		health.Heard = max(health.Heard, lastHeard(region.ID, answers))
+		health.Heed(reports)
 		if all = append(all, health); !health.Healthy() {
 			err = errFinding
 		}
@@ -60,10 +62,12 @@ func describeHealth(all []survey.RegionHealth, now charter.Time) string {
 		answered, heard, ready := describe.Ago(h.Answered, now), describe.Ago(h.Heard, now), fmt.Sprintf("%d of %d", h.Ready, charter.RegionSize)
 		if h.Current {
 			answered, heard = "now", "now"
+		} else if h.GoesByReport() {
+			ready = fmt.Sprintf("%d of %d", h.Report.Ready, charter.RegionSize)
 		} else if h.Answered == 0 {
 			ready = "?"
 		}
-		p.Line("%s\t%s\t%s\t%s\t%s", h.Region, answered, heard, ready, h.Verdict())
+		p.Line("%s\t%s\t%s\t%s\t%s", h.Region, answered, heard, ready, h.Verdict(now))
 	}
 	return p.String()
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+
 	"kestrelsound.coop/islandline/cargo"
 
 	"kestrelsound.coop/islandline/internal/office/describe"
@@ -30,6 +32,7 @@ func (c unloadCommand) Run(s *session) error {
 	progress, finish := s.Progress("Unloading")
 	delivery, err := opened.Unload(s.Ctx, officer.Region.ID, patientHarbour{officer, s.Timeout}, progress)
 	finish()
+	reports := unloadHealth(s.Office, opened, officer)
 	if err != nil {
 		return interrupted("unloading", err)
 	}
@@ -37,15 +40,19 @@ func (c unloadCommand) Run(s *session) error {
 	result := struct {
 		cargo.Delivery
 		OwnDisk bool `json:"own_disk"`
-	}{delivery, s.OnOwnDisk(c.Drive.Path)}
-	var warning string
+		Reports int  `json:"health_reports"`
+	}{delivery, s.OnOwnDisk(c.Drive.Path), reports.Fresh}
+	var preface string
 	if result.OwnDisk {
-		warning = notADrive(c.Drive.Path, "unload") + "\n"
+		preface = notADrive(c.Drive.Path, "unload") + "\n"
+	}
+	if reports.Fresh > 0 {
+		preface += fmt.Sprintf("The drive brought %s.\n", describe.Count(uint64(reports.Fresh), "new health report"))
 	}
 	if delivery.Bytes == 0 && delivery.Skipped() == 0 {
-		return s.report(result, "%sThe drive holds no cargo for %s.", warning, officer.Region.Name)
+		return s.report(result, "%sThe drive holds no cargo for %s.", preface, officer.Region.Name)
 	}
-	s.report(result, "%sUnloaded %s at %s: %s", warning, describe.Size(delivery.Bytes), officer.Region.Name, describeDelivery(delivery))
+	s.report(result, "%sUnloaded %s at %s: %s", preface, describe.Size(delivery.Bytes), officer.Region.Name, describeDelivery(delivery))
 	if delivery.Skipped() > 0 {
 		return errFinding
 	}

@@ -142,6 +142,13 @@
 // makes them no faster than it could send one to every peer (from level 2, to eight) within 1,000
 // bytes a second.
 //
+// # Health
+//
+// From level 4, reports (see package health) spread beside the ledger. Every 30 seconds the leader trades its
+// reports with the other four nodes and asks how each is. It signs the region's next if anything has changed, or
+// after an hour. Every link carries the caller's own report. Standing links carry all the others too, within 0.2% of
+// the uplink. While there is no leader, each node makes that round, and calls three regions with the report by itself.
+//
 // # Relays
 //
 // # Choosing a relay
@@ -216,6 +223,9 @@
 //     from a call that was cut. `checksum` is their CRC-32. Once a call at most.
 //   - Kind 128, reseal, from a sibling: `destination:u16`. It is the whole call, and is answered by
 //     frames and an empty receipt.
+//   - Kind 129, bulletin, from the caller: `ready:u8 list(code:bytes) list(report:bytes)`. Between regions it has at
+//     most sixteen reports and gets an empty receipt, and with one it may be the whole call. From a sibling it is the
+//     whole call, and is answered by another, in which alone the first two fields mean anything.
 //
 // The lists' items are:
 //

@@ -36,7 +36,7 @@ const maxListBytes = 64 * maxListed
 
 // What each end of a call may send.
 var (
-	fromCaller   = limits{kindHello: maxListBytes, kindFrame: cargo.MaxFrameBytes, kindRest: cargo.MaxFrameBytes}
+	fromCaller   = limits{kindHello: maxListBytes, kindFrame: cargo.MaxFrameBytes, kindRest: cargo.MaxFrameBytes, kindBulletin: maxBulletinBytes}
 	fromCalled   = limits{kindAnswer: maxListBytes, kindReceipt: 128}
 	fromStranger = limits{kindHello: maxListBytes, kindFrame: maxAmendmentBytes}
 )

@@ -37,7 +37,7 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		if arrival.way == bySibling && !c.knows(line) {
 			break
 		}
-		if kind == kindHello && (answering.Load() || from.hellos.Wait(line.meter.ctx) != nil) {
+		if kind == kindHello && answering.Load() || (kind == kindHello || kind == kindBulletin) && from.hellos.Wait(line.meter.ctx) != nil {
 			break
 		}
 		if kind != kindHello && arrival.way == byLink && c.mayBePaused(arrival.ctx, from.region) {
@@ -47,6 +47,9 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 		next := make(chan reply, 1)
 		replies <- next
 		switch {
+		case kind == kindBulletin:
+			_, err := c.takeBulletin(body, reportsAtOnce)
+			next <- reply{kindReceipt, encodeReceipt(cargo.Delivery{}), err}
 		case kind != kindHello:
 			arrival.takeFrame(body, func(result cargo.Delivery) { next <- reply{kindReceipt, encodeReceipt(result), nil} })
 		case arrival.way == bySibling:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
+	"kestrelsound.coop/islandline/charter"
 )
 
 const (
@@ -43,6 +44,7 @@ type session struct {
 	// seeksBegun is set until the spool has been searched for that frame.
 	seeksBegun bool
 	greetings
+	tidings
 	consignments
 }
 
@@ -64,6 +66,7 @@ func (c *Courier) newSession(p *peer, line *line) *session {
 	return &session{
 		Courier: c, peer: p, line: line, ctx: line.meter.ctx, usedAt: time.Now(),
 		replies: make(chan reply, windowMessages), greetings: newGreetings(), consignments: newConsignments(time.Now()),
+		tidings: tidings{told: make(map[charter.RegionID][]byte)},
 	}
 }
 
@@ -87,6 +90,9 @@ func (s *session) run(afterBreak bool, opened func()) error {
 		sent, err := false, error(nil)
 		if len(s.replies) == 0 && s.awaitedBytes < windowBytes && len(s.awaited) < windowMessages {
 			if sent, err = s.greet(now); !sent && err == nil {
+				sent, err = s.tellHealth(now)
+			}
+			if !sent && err == nil {
 				sent, err = s.consign(now)
 			}
 		}

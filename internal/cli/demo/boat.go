@@ -48,7 +48,11 @@ func (d *Demo) call(ctx context.Context, dir string, port *localnet.Region, sail
 	}
 	harbour := port.Client().As(port.Operator)
 	delivery, err := aboard.Unload(ctx, port.ID, harbour, nil)
+	if err == nil {
+		_, _ = aboard.UnloadHealth(ctx, port.ID, harbour) // The cargo does not depend on it.
+	}
 	if err == nil && sailsOn {
+		_, _ = aboard.LoadHealth(ctx, port.ID, harbour)
 		_, err = aboard.Load(ctx, port.ID, harbour, cargo.Wanted{}, nil)
 	}
 	return delivery, err

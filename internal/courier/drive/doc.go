@@ -8,6 +8,7 @@
 //	islandline/NETWORK/to-002/from-001-exports-J3MZ6RT4.cargo
 //	islandline/NETWORK/to-002/from-003-control-via-40-52-WB4N6YPE.cargo
 //	islandline/NETWORK/to-002/from-003-exports-via-0-4096-7HD2LQXC.cargo
+//	islandline/NETWORK/letters/health-from-001
 //
 // Files are small, have plain names and need no links or permissions, so FAT32
 // and exFAT will do. There is no index to fall out of step: every file is a run
@@ -28,6 +29,8 @@
 // `via` marks a file that a relay wrote, which may hold junk. So its source loads those records
 // again, and a relay adds any parcel that is not identical to one there. A relay's file is
 // named for the records that it may hold: 40 to 51 above.
+//
+// From level 4, each region also leaves all the health reports that it holds, sealed as package health says. They are not cargo.
 //
 // # Loading and unloading
 //

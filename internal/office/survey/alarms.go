@@ -32,21 +32,22 @@ func Findings(nodes []NodeAnswer, raisedBy func(NodeAnswer) []client.Alarm) (fou
 	return found
 }
 
+var outageDetails = map[string]string{
+	alarm.RegionDown:   "fewer than three nodes say that they can take payments",
+	alarm.RegionAtRisk: "two nodes are out of service",
+	alarm.NodeDown:     "a node is out of reach",
+	alarm.NodeWaiting:  "a node runs, and cannot answer members",
+}
+
 // Outages returns the alarms that no node can raise of itself.
 func Outages(nodes []NodeAnswer) func(NodeAnswer) []client.Alarm {
 	ready := len(slices.DeleteFunc(slices.Clone(nodes), func(node NodeAnswer) bool { return !node.Ready }))
 	return func(node NodeAnswer) []client.Alarm {
-		switch {
-		case node.Ready:
+		if node.Ready {
 			return nil
-		case ready < charter.Majority:
-			return []client.Alarm{{Code: alarm.RegionDown, Detail: "fewer than three nodes say that they can take payments"}}
-		case ready == charter.Majority:
-			return []client.Alarm{{Code: alarm.RegionAtRisk, Detail: "two nodes are out of service"}}
-		case node.Error != "":
-			return []client.Alarm{{Code: alarm.NodeDown, Detail: "a node is out of reach"}}
 		}
-		return []client.Alarm{{Code: alarm.NodeWaiting, Detail: "a node runs, and cannot answer members"}}
+		code := alarm.OfOutage(ready, node.Error != "")
+		return []client.Alarm{{Code: code, Detail: outageDetails[code]}}
 	}
 }
 

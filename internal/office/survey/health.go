@@ -31,6 +31,8 @@ type RegionHealth struct {
 	Trouble string `json:"trouble,omitempty"`
 	// Heard is when a region that answers last had word from it, by link or by boat.
 	Heard charter.Time `json:"heard,omitempty"`
+	// Report is what it last signed, which may have come by boat. It is left out if the region has just told its alarms.
+	Report *client.RegionReport `json:"report,omitempty"`
 }
 
 type HealthAlarm struct {
@@ -40,7 +42,7 @@ type HealthAlarm struct {
 }
 
 func (h RegionHealth) Healthy() bool {
-	return h.Current && h.AlarmsSeen && len(h.Alarms) == 0 && h.Trouble == ""
+	return h.Current && (h.AlarmsSeen || h.Report != nil) && len(h.Alarms)+len(h.reported()) == 0 && h.Trouble == ""
 }
 
 func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, error) {
@@ -94,10 +96,14 @@ func (sv *Surveyor) KeepHealth(all []RegionHealth) {
 
 // Rank puts urgent alarms first, and regions that are known to be healthy last.
 func (h RegionHealth) Rank() int {
+	answered, reported := h.Alarms, h.reported()
+	if h.GoesByReport() {
+		answered = nil
+	}
 	switch {
-	case len(h.Alarms) > 0 && h.Alarms[0].Urgency == client.Now:
+	case len(answered) > 0 && answered[0].Urgency == client.Now, len(reported) > 0 && reported[0].Urgency == client.Now:
 		return 0
-	case len(h.Alarms) > 0:
+	case len(answered)+len(reported) > 0:
 		return 1
 	case !h.Healthy():
 		return 2
@@ -105,12 +111,26 @@ func (h RegionHealth) Rank() int {
 	return 3
 }
 
-func (h RegionHealth) Verdict() string {
+// Verdict says what the region's nodes answered, or what it has reported since.
+func (h RegionHealth) Verdict(now charter.Time) string {
+	switch reported := h.describeReport(now); {
+	case reported == "":
+		return h.describeAnswer()
+	case h.GoesByReport():
+		return "OUT OF REACH. " + reported
+	case h.Current && len(h.Alarms) == 0 && h.Trouble == "":
+		return reported
+	default:
+		return h.describeAnswer() + ". " + reported
+	}
+}
+
+func (h RegionHealth) describeAnswer() string {
 	var parts []string
 	for _, raised := range h.Alarms {
 		parts = append(parts, fmt.Sprintf("%s: %s on %s", DescribeUrgency(raised.Urgency), raised.Code, raised.On))
 	}
-	if !h.AlarmsSeen {
+	if !h.AlarmsSeen && (h.Report == nil || !h.Current) {
 		parts = append(parts, "its own alarms are not shown to this key")
 	}
 	words := cmp.Or(strings.Join(parts, "; "), h.Trouble, "no alarm")

@@ -1,6 +1,7 @@
 // @ts-check
 
 import { rank, urgencies } from "/console/alarms.js";
+import { askReports, reportFindings } from "/console/region-reports.js";
 import { h, show } from "/lib/dom.js";
 import { badge, heading } from "/lib/parts.js";
 import { poll, sleep } from "/lib/wait.js";
@@ -13,7 +14,8 @@ import { span } from "/lib/words.js";
  *   peers?: { id: number, last_heard?: number }[], time: number }} Status
  * @typedef {{ code: string, urgency?: import("/console/alarms.js").Urgency, nodes: number[] }} Raised
  * @typedef {{ at: number, ready: number, alarmsSeen: boolean, alarms: Raised[], trouble?: string }} Health what a region's nodes said `at` one time
- * @typedef {{ region: any, health?: Health, current?: boolean, heard?: number }} Row `current` is undefined until it has been asked
+ * @typedef {import("/console/region-reports.js").Report} Report
+ * @typedef {{ region: any, health?: Health, current?: boolean, heard?: number, report?: Report }} Row `current` is undefined until it has been asked
  */
 
 // Each round is five requests to every region, over the satellite.
@@ -23,7 +25,7 @@ const askEvery = 60_000;
 const longestTurn = 250;
 
 /**
- * Every region's health as it last told this browser, the worst first.
+ * Every region's health as it last told this browser or reported to this region, the worst first.
  *
  * @param {{ network: any, keys: { overseer: any } }} app
  * @param {unknown} _
@@ -57,6 +59,10 @@ export function regions({ network, keys }, _, signal) {
     if (row.current) await network.shelf.put(nameOf(row), row.health);
   }
   poll(signal, askEvery, askAll);
+  poll(signal, askEvery, async () => {
+    const reports = await askReports(network.here, keys.overseer, signal);
+    for (const row of rows) row.report = reports.get(row.region.name) ?? row.report;
+  });
   poll(signal, 1000, async () => void draw());
 
   const columns = ["Island", "Answered", "Last word", "Nodes ready", "Health"].map((name) => h("th", { scope: "col" }, name));
@@ -65,7 +71,7 @@ export function regions({ network, keys }, _, signal) {
     h(
       "section.card.stack",
       h("div.scroll.whole", { tabindex: 0, role: "group", "aria-label": "Table of regions" }, h("table", h("thead", h("tr", columns)), body)),
-      h("p.aside", "A region that is out of reach is shown as it last answered this browser. Its last word may have come by boat."),
+      h("p.aside", "A region that is out of reach is shown as it last reported, by link or by boat, or as it last answered this browser."),
     ),
   ];
 }
@@ -119,22 +125,37 @@ function troubleIn(/** @type {Status[]} */ statuses) {
   return statuses.some(({ replacing }) => replacing) ? "It has not finished replacing a node" : undefined;
 }
 
+/**
+ * What to go by: a region's answer, or its report if that is newer and it has not just answered. Its silence counts either way.
+ *
+ * @param {Row} row
+ */
+function newest({ health, current, report }) {
+  if (current && health?.alarmsSeen) return { health };
+  if (report?.made && (current || report.made > (health?.at ?? 0))) return { report };
+  return { health, report: report && { ...report, made: undefined, alarms: report.alarms.filter(({ code }) => code === "region_silent") } };
+}
+
 /** Urgent alarms come first, and regions that are known to be healthy last. */
-function order(/** @type {Row} */ { health, current }) {
-  if (health?.alarms.length) return rank(health.alarms[0]);
+function order(/** @type {Row} */ row) {
+  const [{ health, report }, { current }] = [newest(row), row];
+  const alarms = [...(health?.alarms ?? []), ...(report?.alarms ?? [])];
+  if (alarms.length) return Math.min(...alarms.map(rank));
   return current && health?.alarmsSeen && !health.trouble ? 4 : 3;
 }
 
 /** @param {Row} row */
-function line({ region, health, current, heard }) {
+function line(row) {
+  const [{ health, report }, { region, current, heard }] = [newest(row), row];
+  const ready = health?.ready ?? (report?.made && report.nodes_ready);
   const ago = (/** @type {number | undefined} */ time) => (time ? `${span(Date.now() - time)} ago` : "Never");
-  const cells = [ago(health?.at), ago(Math.max(heard ?? 0, health?.at ?? 0)), health ? `${health.ready} of ${region.nodes.length}` : "Unknown"];
+  const cells = [ago(row.health?.at), ago(Math.max(heard ?? 0, row.health?.at ?? 0, row.report?.made ?? 0)), ready === undefined ? "Unknown" : `${ready} of ${region.nodes.length}`];
   const reach = !current && badge("plain", current === undefined ? "Asking…" : "Out of reach");
   return h(
     "tr",
     h("th", { scope: "row" }, region.title),
     cells.map((cell) => h("td", cell)),
-    h("td", reach, health && findings(health, current)),
+    h("td", reach, health && findings(health, current), report && reportFindings(report)),
   );
 }
 
