@@ -1,35 +1,46 @@
-# Every region's health
+# Forty islands at a glance
 
 ## The problem
 
-A dead node showed as "no answer", with no word of how much that mattered or what to do. Some alarms' texts gave a step, and others none. Nothing showed more than one region.
+A model, trying the product as a new user, could not watch forty islands. `status --all` showed only what that desk had last
+fetched, boats carried no alarms, and a trustee's key saw none. An island in trouble is the likeliest to be out of reach.
+All the founding certificates also lapse on one day, and renewing them took three steps and a restart on each of 200 machines.
 
-## Urgency and the next step
+## Options
 
-One table, in `internal/alarm`, has both for each code, and a test fails if a node can raise a code that it lacks. Nodes send them with the status, so the console needs no copy.
-The command line looks them up itself, so a node of level 1 gets them too. A dead node cannot raise its own alarm, so whoever asks makes that up from the count: one out is for today, and two for now.
+These were weighed on paper. Only the last was built.
 
-## Other regions
+| Option | Why not |
+|---|---|
+| Alarms in the region's statement | It spreads by link and drive already. But it needs three signers and the log, so a region with no quorum could not speak. It also travels in the clear, and each one is written into 200 ledgers |
+| Seal each report to headquarters | The charter names no headquarters. A setting on 200 machines would, and a wrong one fails silently |
+| Seal to the officers' keys | Prometheus and the nodes could not read it, so a collector would have to hold an officer's key |
+| Seal each report to every node | 1,000 wraps of 84 bytes on each report of 102 |
+| **One node signs; TLS hides it on links, and a drive has one bundle sealed to every node** | Chosen. It needs no setting, and any region can be headquarters |
 
-| Option | For | Against |
-|---|---|---|
-| Put alarms in the statements that couriers carry | It reaches islands that have only boats | A statement is signed by three nodes that agree, and alarms are each node's own. A region that is down signs none. It changes a format, and a boat's crew would read it |
-| A new notice from the leader | The same | Another signed kind to store, relay, bound and carry through restores, for news that is weeks old on arrival |
-| Show only the public status | No change to nodes | A halted stream or a missing backup would look healthy |
-| **Ask each region, and remember its answer** | No new format. Nothing is sent unless somebody looks | An island with no link shows only when it was last heard |
+## What it costs
 
-A node tells another region's operator or treasurer the codes of its alarms. The details stay at home, since they name members and sums.
-So a captured region's officer can learn that another has, say, no cap. She could already see which of its nodes are down.
+`go test ./internal/health -bench Two`, for 200 regions, on four shared cores:
 
-## Regions are asked in turn
+| Work | Cost |
+|---|---|
+| A report with one alarm | 102 bytes |
+| Verifying all 200, once an hour | 14 ms |
+| Meeting all 200 again, in a round | 0.25 ms |
+| Sealing for a drive | 142 ms and 187 KB |
 
-The console's test failed once on an overloaded machine, with every region "Out of reach", its own too. The page began all 240 requests together, each with 8 seconds to live, and redrew the table twice for each region. The answers waited behind that work until their time was up.
-A model slowed Chromium's processor, on a busy machine, with two sound regions among 40. Each figure is one run:
+Nothing enters the log. Other regions' reports get 0.2% of the uplink at most. No drill measured payments with and without them.
 
-| Option | 15 times slower | 40 times slower |
-|---|---|---|
-| All at once | 12 s. Holm had answered in 25 ms, and was "Out of reach". Skerry had a false `region_down` | 36 s. Both "Out of reach" |
-| In turn, redrawing after each | 52 s, both right | 81 s, both right |
-| **In turn, redrawing once a second** | 23 s, both right | 52 s, both right |
+## Attacks on the design
 
-A turn ends with the answers, or after 250 ms, so 39 silent regions delay the last one's by 10 seconds. A fixed number at once was not tried: at eight, they would take 40 seconds to time out.
+- **A replay** makes nothing younger, since the age is that of the signed date.
+- **A date in the future** would outrank every true report, so one over an hour ahead is refused. That region then falls silent, which is an alarm.
+- **A retired key** cannot talk over its successor: a higher epoch wins whatever the date, and a node that has lost its seat is not believed.
+- **The size of the file** would count the alarms, so each report is padded.
+- **With no leader there are no links,** so each node then calls three regions by itself. It goes by its own clock, since the region's time may be that of its last entry.
+
+## What it does not do
+
+- One stolen node's key can lie about its own region's health, and read every region's codes. Three signers would stop the first, and silence a region just when it has most to say.
+- A node that is cut off from the other four, and not from the satellite, reports `region_down` while its leader reports `node_down`. The newer is shown.
+- Warnings that are not alarms, such as `no_bbr`, are not reported. Nor is an idle spare's certificate.

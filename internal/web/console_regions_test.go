@@ -21,6 +21,7 @@ func (b tab) seeRegions(patterns ...string) {
 
 func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	w := rough(t)
+	w.cutOff(w.holm) // So no report is newer than its answer.
 	aside := filepath.Join(w.holm.Nodes[1].DataDir(), "set-aside-1")
 	check(t, os.Mkdir(aside, 0o700))
 	defer os.Remove(aside)
@@ -35,6 +36,23 @@ func TestTheConsoleShowsEveryRegionsLastKnownHealth(t *testing.T) {
 	check(t, w.holm.KillAll())
 	console.reload()
 	console.await(row, "Holm", "^Holm .* ago .* ago 5 of 5 Out of reach .*store_set_aside, on node 2")
+}
+
+func TestTheConsoleShowsTheAlarmsThatABoatBrought(t *testing.T) {
+	w := rough(t)
+	w.cutOff(w.holm)
+	for _, node := range w.holm.Nodes[1:] {
+		check(t, node.Kill())
+	}
+	sealed, err := w.holm.Client().Pin(0).As(w.holm.Operator).LoadHealth(t.Context())
+	check(t, err)
+	check(t, w.holm.Nodes[0].Kill())
+	_, err = w.skerry.Client().As(w.skerry.Operator).UnloadHealth(t.Context(), sealed)
+	check(t, err)
+	console := w.console(t, "skerry-operator")
+	console.seeRegions(`^Holm Never .* ago [01] of 5 Out of reach Reported .* ago: .*Act now region_down, raised .* ago`,
+		"^Voe Never Never Unknown Out of reach Act today region_silent")
+	console.look("regions-reported")
 }
 
 func TestASlowComputerDoesNotBlameTheRegionsThatAnswerIt(t *testing.T) {
