@@ -41,7 +41,7 @@ func (c *Client) RegionReports(ctx context.Context) (RegionReports, error) {
 }
 
 // LoadHealth returns every report that the region has, sealed for a drive, or nothing below level 4.
-// It needs an operator's key, and works with no quorum.
+// It needs the key of one of its officers, and works with no quorum.
 func (c *Client) LoadHealth(ctx context.Context) ([]byte, error) {
 	return c.fetch(ctx, get(healthCargoPath))
 }

@@ -118,7 +118,7 @@ tests:
       - {series: 'islandline_reported_alarm_seconds{headquarters="true", instance="1", about="stack", code="region_silent", urgency="today"}', values: '0+60x90'}
       - {series: 'islandline_reported_alarm_seconds{instance="6", about="noup", code="disk_full", urgency="now"}', values: '0+60x90'}
       - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="stack"}', values: '86401+60x90'}
-      - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="ayre"}', values: 'Infx90'}
+      - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="ayre"}', values: 'Inf+0x90'}
       - {series: 'islandline_report_age_seconds{headquarters="true", instance="1", about="voe"}', values: '600x90'}
       - {series: 'islandline_report_age_seconds{headquarters="true", instance="2", about="voe"}', values: '90000x90'}
       - {series: 'islandline_report_age_seconds{instance="6", about="noup"}', values: '90000x90'}

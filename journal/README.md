@@ -65,6 +65,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A purse is named by its founding keys](purse-anchors.md) | Why a thief of a region's keys cannot spend a true purse |
 | [Freezes across purses](freezes-across-purses.md) | How one freeze follows a visitor whose purse is replaced, and why a deed has no serial |
 | [Stolen keys](stolen-keys.md) | A cure that cured nothing, since it asked the suspect keys where they themselves stopped |
+| [Forty islands at a glance](health.md) | How a region with no link, or no quorum, tells headquarters of its alarms |
 | [Spares](spares.md) | A region replaces a dead node with no trustee, and why it may do so only twice |
 | [One root of trust](root-of-trust.md) | A charter that vouches for itself, and mending a fork of it without undoing anything |
 

@@ -42,5 +42,6 @@ Nothing enters the log. Other regions' reports get 0.2% of the uplink at most. N
 ## What it does not do
 
 - One stolen node's key can lie about its own region's health, and read every region's codes. Three signers would stop the first, and silence a region just when it has most to say.
+- A key that was rotated away, and not voided, is believed until a report of the next epoch has come. The model that wrote the judge pointed that out. Refusing it would silence a region while its rotation is at sea.
 - A node that is cut off from the other four, and not from the satellite, reports `region_down` while its leader reports `node_down`. The newer is shown.
 - Warnings that are not alarms, such as `no_bbr`, are not reported. Nor is an idle spare's certificate.

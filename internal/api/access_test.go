@@ -35,7 +35,8 @@ var openRoutes = []string{
 }
 
 func isAnyOfficers(route string) bool {
-	return slices.Contains([]string{"GET /v1/officers", "GET /v1/cargo/manifest", "POST /v1/cargo/load", "POST /v1/cargo"}, route)
+	return slices.Contains([]string{"GET /v1/officers", "GET /v1/cargo/manifest", "POST /v1/cargo/load", "POST /v1/cargo",
+		"GET /v1/cargo/health", "POST /v1/cargo/health"}, route)
 }
 
 func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
@@ -82,6 +83,9 @@ func TestEveryRouteTurnsAwayNoPassAndTheWrongOne(t *testing.T) {
 		for _, stranger := range []*charter.Secret{other, r.Member(bob), r.officers.Treasurer, r.officers.Registrars[0],
 			r.Network.Trustees[0], r.Network.Regions[2].Operator, charter.NewSecret()} {
 			if (approves || names) && stranger == r.officers.Registrars[0] {
+				continue
+			}
+			if route == "GET /v1/regions" && r.Network.Charter.InOffice(stranger.Key()) {
 				continue
 			}
 			if isAnyOfficers(route) && (stranger == r.officers.Registrars[0] || stranger == r.officers.Treasurer) {

@@ -14,15 +14,15 @@ import (
 func (s *Server) addHealthRoutes() {
 	serve(s, route{pattern: "GET /v1/regions", name: "regionReports", summary: "See every region's alarms, as a trustee or any region's officer", access: member},
 		s.regionReports)
-	serve(s, s.tending("GET /v1/cargo/health", "loadHealth", "Fetch the regions' health reports, sealed for a drive"),
+	serve(s, route{pattern: "GET /v1/cargo/health", name: "loadHealth", summary: "Fetch the regions' health reports, sealed for a drive",
+		access: officer, local: true, limiter: s.operations},
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.courier.LoadHealth(ctx) })
-	unload := s.tending("POST /v1/cargo/health", "unloadHealth", "Hand in the health reports that a drive brought")
-	unload.takes, unload.gives = binaryType, client.HealthDelivery{}
-	s.handle(unload, s.unloadHealth)
+	s.handle(route{pattern: "POST /v1/cargo/health", name: "unloadHealth", summary: "Hand in the health reports that a drive brought",
+		access: officer, local: true, limiter: s.operations, takes: binaryType, gives: client.HealthDelivery{}}, s.unloadHealth)
 }
 
 func (s *Server) regionReports(ctx context.Context, _ *struct{}) (client.RegionReports, error) {
-	if !s.node.Charter().InOffice(bearer(ctx)) {
+	if !s.holdsOffice(bearer(ctx)) {
 		return client.RegionReports{}, refuse(client.CodeForbidden, "this needs the key of a trustee, or of some region's officer")
 	}
 	return s.courier.Health(), nil

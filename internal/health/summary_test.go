@@ -10,10 +10,7 @@ import (
 	"kestrelsound.coop/islandline/internal/health"
 )
 
-const (
-	dawn   charter.Time = 1_800_000_000_000
-	minute charter.Time = 60_000
-)
+const minute charter.Time = 60_000
 
 func fiveWith(codes ...string) []health.Condition {
 	nodes := slices.Repeat([]health.Condition{{Ready: true}}, 5)

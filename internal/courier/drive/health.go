@@ -19,7 +19,7 @@ const healthForm = "health-from-%03d"
 // healthPatience is twice what a node gives a request. No boat waits longer for a region that does not answer.
 const healthPatience = 10 * time.Second
 
-// A Reporter is a region as far as health goes. A client.Client that acts with an operator's key is one.
+// A Reporter is a region as far as health goes. A client.Client that acts with an officer's key is one.
 type Reporter interface {
 	LoadHealth(ctx context.Context) ([]byte, error)
 	UnloadHealth(ctx context.Context, sealed []byte) (client.HealthDelivery, error)

@@ -40,6 +40,7 @@ var floors = [][]string{
 	{"internal/ledger", "internal/limit/budget"},
 	{"internal/migrate"},
 	{"internal/opening", "internal/bundled"},
+	{"internal/health"},
 	{"internal/alarm"},
 	{"internal/connect/webhook", "internal/connect/camt", "internal/connect/ussd"},
 	{"internal/language", "internal/mistake"},
