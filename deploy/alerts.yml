@@ -117,7 +117,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The API certificate of {{ $labels.instance }} lapses within 180 days."
-          next: "Send its card to the secretary, for a new certificate."
+          next: "Ask the secretary for the renewed roll, and run islandline renew on it."
       - alert: PeerSilent
         expr: min by (region, peer) (islandline_last_heard_seconds) > 7 * 86400
         labels: {severity: warning}
@@ -204,7 +204,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.about }} reports {{ $labels.code }}, raised {{ $value | humanizeDuration }} ago."
-          next: "Ask its operator. For certificates, the secretary runs islandline init certificate."
+          next: "Ask its operator. For certificates, the secretary runs islandline renew."
       - alert: IslandSilent
         expr: min by (about) (islandline_report_age_seconds{headquarters="true"}) > 86400
         for: 1h

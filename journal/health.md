@@ -39,6 +39,12 @@ Nothing enters the log. Other regions' reports get 0.2% of the uplink at most. N
 - **The size of the file** would count the alarms, so each report is padded.
 - **With no leader there are no links,** so each node then calls three regions by itself. It goes by its own clock, since the region's time may be that of its last entry.
 
+## Renewing certificates
+
+The secretary is offline and can log in nowhere, so no one command can both make and install them. `renew` does the first for the whole roll, under one passphrase,
+and the second for a whole region. It goes by the roll, which amendments keep current, and not by the inventory. It installs through the API, and not by ssh,
+which some islands lack. A node checks the certificate against the charter, and swaps it as it runs.
+
 ## What it does not do
 
 - One stolen node's key can lie about its own region's health, and read every region's codes. Three signers would stop the first, and silence a region just when it has most to say.

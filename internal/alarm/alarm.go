@@ -87,7 +87,7 @@ var advised = map[string]advice{
 
 	"archive_out_of_reach":    {soon, "Mount the directory that is named. No restart is needed."},
 	"cap_near":                {soon, "Run `islandline audit`, and ask the trustees to renew the cap."},
-	"certificate_expiring":    {soon, "Send its card to the secretary, for a new certificate."},
+	"certificate_expiring":    {soon, "Ask the secretary for the renewed roll, and run `islandline renew` on it."},
 	"disk_filling":            {soon, "Order larger disks for all five. `islandline status --writers` shows who writes most."},
 	"follower_keys_inherited": {soon, "Run `islandline backup allow`, and then `backup verify` on the follower's newest history."},
 	"follower_not_in_charter": {soon, "If that is your follower's key, put its follower.pub in the roll, and have the region amended. If not, run `islandline backup allow`."},

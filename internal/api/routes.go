@@ -41,6 +41,7 @@ func (s *Server) addRoutes() {
 	s.addOperatorRoutes()
 	s.addCargoRoutes()
 	s.addHealthRoutes()
+	s.addRenewalRoute()
 
 	missing := func(w http.ResponseWriter, r *http.Request) {
 		s.writeProblem(w, refuse(client.CodeNotFound, "there is no %s %.100s", r.Method, r.URL.Path).hint("/openapi.json lists what there is"))

@@ -113,6 +113,7 @@ type commands struct {
 	Recopy   recopyCommand        `cmd:"" group:"Operators" help:"Replace the ledger of a node that differs from the others."`
 	Excuse   excuseCommand        `cmd:"" group:"Operators" help:"Restart a region without a fifth node that is dead."`
 	Swap     swapCommand          `cmd:"" group:"Operators" help:"Put a spare in a dead node's place, with no trustee."`
+	Renew    renewCommand         `cmd:"" group:"Operators" help:"Renew the certificates of a whole roll, with no restart."`
 	Dismiss  dismissCommand       `cmd:"" group:"Operators" help:"Stop waiting for a dead node that is being replaced."`
 	Reopen   reopenCommand        `cmd:"" group:"Operators" help:"Let a region go on after a long outage, if it has not been restored elsewhere."`
 	Stepdown stepdownCommand      `cmd:"" group:"Operators" help:"Have the leader hand over to another node."`

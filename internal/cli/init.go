@@ -15,9 +15,9 @@ import (
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/renewal"
 	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/office/survey"
-	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
 // The steps of a founding, in order, and then those that they are made of. docs/install.md tells who takes each.
@@ -189,39 +189,11 @@ func (c initCertificateCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	for _, path := range c.Cards {
-		card, err := home.ReadCard(path)
-		if err != nil {
-			return err
-		}
-		if err := checkFiledUnderItsRegion(path, card); err != nil {
-			return err
-		}
-		certificate, err := authority.Certify(card)
-		if err != nil {
-			return err
-		}
-		file := strings.TrimSuffix(path, filepath.Ext(path)) + ".crt"
-		if err := durable.WriteFile(file, certificate, 0o644); err != nil {
-			return err
-		}
-		s.report(fields{"file": file}, "%s is for node %d of %s.", file, card.Node.ID, card.Region)
+	made, err := renewal.Certify(authority, c.Cards)
+	for _, one := range made {
+		s.report(fields{"file": one.File}, "%s is for node %d of %s.", one.File, one.Card.Node.ID, one.Card.Region)
 	}
-	return nil
-}
-
-// checkFiledUnderItsRegion keeps one region's operator from getting a certificate
-// for another's name. They write the card, but the secretary files it.
-func checkFiledUnderItsRegion(path string, card home.Card) error {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return err
-	}
-	if filed := home.RegionName(filepath.Dir(path)); filed != card.Region {
-		return failure.Newf("%s is filed under %s, but asks to be certified as a node of %q", path, filed, card.Region).
-			Hinting("keep each card in the roll, in the directory of the region that sent it")
-	}
-	return nil
+	return err
 }
 
 type initJoinCommand struct {

@@ -18,7 +18,7 @@ var floors = [][]string{
 	{"internal/lab"},
 	{"internal/lab/drill", "internal/lab/sim", "internal/lab/links", "internal/lab/adversary", "internal/cli"},
 	{"internal/office/members"},
-	{"internal/office/books", "internal/office/collect", "internal/office/officers", "internal/office/recover", "internal/office/remote", "internal/office/returns", "internal/office/signing", "internal/office/statement", "internal/office/survey", "internal/office/tables"},
+	{"internal/office/books", "internal/office/collect", "internal/office/officers", "internal/office/recover", "internal/office/remote", "internal/office/renewal", "internal/office/returns", "internal/office/signing", "internal/office/statement", "internal/office/survey", "internal/office/tables"},
 	{"internal/office/outbox"},
 	{"internal/office/describe", "internal/office/keyring", "internal/office/transfer"},
 	{"internal/office"},
