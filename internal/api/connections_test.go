@@ -115,7 +115,7 @@ func (c heldConn) Write(data []byte) (int, error) {
 
 func TestShutdownClosesIdleTillsAndWaitsForAnAnswerThatIsOwed(t *testing.T) {
 	r := start(t)
-	server := api.New(api.Config{Node: r.Nodes[1], Cores: r.Nodes[1].Cores, Certificate: func() (*tls.Certificate, error) { return r.certificate, nil }})
+	server := api.New(api.Config{Node: r.Nodes[1], Cores: r.Nodes[1].Cores, Courier: r.couriers[1], Certificate: func() (*tls.Certificate, error) { return r.certificate, nil }})
 	host, _, _ := net.SplitHostPort(r.client.Nodes()[0])
 	listener := heldListener{must(net.Listen("tcp", host+":0"))(t), make(chan chan bool, 1)}
 	go server.Serve(listener)
