@@ -75,6 +75,18 @@ func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *
 	}
 }
 
+// The drills' phones begin with what this one has learned.
+func TestAWalletThatHasScannedOnceSinceEnrollingKnowsTheLabels(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.await(`const kept = JSON.parse(localStorage["doors/skerry"]);
+		localStorage["doors/skerry"] = JSON.stringify({ ...kept, waits: Array(5).fill(60000) }); // So that no hedge beats the trial.
+		return true`)
+	ada.open(ada.linkToPay(bram.address))
+	ada.see("Check and pay", "Bram")
+	ada.expect("it knows that they work", `JSON.parse(localStorage["doors/skerry"]).labels === true`)
+}
+
 func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {
 	phone := calm(t).pretendNodes(t)
 	// Twenty fair draws from five are all alike once in 10^13.
