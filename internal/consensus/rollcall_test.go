@@ -38,6 +38,26 @@ func TestARollCallSoonMissesASilentFollowerAndOneThatSendsItsClientsAway(t *test
 	}
 }
 
+func TestARollCallSoonMissesANodeThatIsHeardButHearsNobody(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	deaf, caller, _, _, _ := r.settle()
+	for _, n := range r.nodes[1:] {
+		n.withProcessor(1, 0)
+	}
+	r.payEvery(5)
+	r.run(warmUpMs + 700)
+	cutOneWay(false)(deaf)
+	var serving []NodeID
+	for range 15 {
+		deaf.step((*Core).CallRoll)
+		serving = caller.rollAfter(20)
+	}
+	if len(serving) != 4 || slices.Contains(serving, deaf.id) {
+		t.Errorf("%v serve, and node %d is deaf", serving, deaf.id)
+	}
+}
+
 func TestARollCallMissesNobodyOnABusyHost(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
