@@ -46,7 +46,7 @@ type dial struct {
 }
 
 func newDials(s *Server) *dials {
-	d := &dials{server: s, cores: schedule.Cores(), door: door.New[dial]()}
+	d := &dials{server: s, cores: schedule.Cores(), door: door.New[dial](schedule.Cores())}
 	d.now = func() time.Duration { return time.Duration(s.table.now()) }
 	d.timer = time.AfterFunc(time.Hour, d.attend)
 	d.timer.Stop()
@@ -166,9 +166,18 @@ func (d *dials) hasMore() bool {
 func (d *dials) greet(dial dial) {
 	s, c := d.server, dial.conn
 	job := schedule.Job{Class: schedule.Handshake, Sender: schedule.Sender{Group: c.host}, Waited: d.now() - dial.added}
-	if d.now()-dial.came > impatience && c.hasGivenUp() || s.config.Cores.Do(s.closing, job, c.shakeHands) != nil {
+	if d.now()-dial.came > impatience && c.hasGivenUp() || s.config.Cores.Do(s.closing, job, func() { d.shakeHands(c) }) != nil {
 		c.drop()
 	}
+}
+
+func (d *dials) shakeHands(c *conn) {
+	began := d.now()
+	c.shakeHands()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.now()
+	d.door.Greeted(now-began, now)
 }
 
 func (c *conn) hasGivenUp() bool {

@@ -11,7 +11,8 @@
 // absent, that one is taken to be. A dial at that hostname which has waited until its phone hedges
 // is then overtaken, and only the hedge is needed. So a slow node passes its phones to the others.
 //
-// Dials wait in four lines, and each line has the time that those before it leave.
+// Dials wait in four lines, and each line has the time that those before it leave. All but the
+// first stop while handshakes have nearly half of the cores, since the orders that they bring will need the rest.
 //
 //   - Fresh: needed, and new.
 //   - Late: needed, but left by a stall or a crush. They delay nobody who came after that.
@@ -90,12 +91,16 @@ type Door[C any] struct {
 	absent  Nodes
 	// crushedUntil is put off whenever a fresh dial has to be made late.
 	crushedUntil time.Duration
+	pace         pace
 	turns        uint
 	now          time.Duration
 }
 
-// New returns an empty Door, at which no node is absent.
-func New[C any]() *Door[C] { return new(Door[C]) }
+// New returns an empty Door for a node with so many cores. No node is absent.
+func New[C any](cores int) *Door[C] { return &Door[C]{pace: pace{cores: cores}} }
+
+// Greeted notes how much of a core's time a handshake took.
+func (d *Door[C]) Greeted(took, now time.Duration) { d.pace.spend(took, now) }
 
 // Add queues a connection. came is when its hello reached the kernel.
 func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Duration) *Dial[C] {
@@ -164,11 +169,15 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 	}
 }
 
-// Next removes the connection whose handshake is next, if any waits.
+// Next removes the connection whose handshake is next, if there is time for any that waits.
 func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	d.age(now)
 	d.turns++
-	for _, from := range [...]*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held} {
+	lines := []*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held}
+	if !d.pace.allows(now) {
+		lines = lines[:2]
+	}
+	for _, from := range lines {
 		for from.len() > 0 {
 			dial := from.next()
 			if from != &d.fresh || !d.passOver(dial) {

@@ -25,7 +25,7 @@ type bench struct {
 	hosts int
 }
 
-func newBench() *bench { return &bench{Door: New[string](), now: time.Minute} }
+func newBench() *bench { return &bench{Door: New[string](1), now: time.Minute} }
 
 func (b *bench) add(name string, tried Nodes, age time.Duration) *Dial[string] {
 	b.hosts++
@@ -167,6 +167,19 @@ func TestOnlyACrowdHasNewHedgesTurnedAway(t *testing.T) {
 			t.Error("it turned away a first dial, a hedge that does not say, or one that came after the crush")
 		}
 	}
+}
+
+func TestOnlyFreshDialsAreGreetedWhileHandshakesHaveHadTheirShare(t *testing.T) {
+	b := newBench()
+	b.add("late", 0, 10*second)
+	b.add("spare", 1, 0)
+	b.add("first", 0, 0)
+	for range 1000 {
+		b.Greeted(time.Millisecond, b.now)
+	}
+	wantOrder(t, b.next, "first")
+	b.now += slack
+	wantOrder(t, b.next, "late spare")
 }
 
 func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {

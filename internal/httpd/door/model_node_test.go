@@ -124,7 +124,13 @@ func (n *node) beat() {
 			done = append(done, c.greeted)
 			n.owed += handshakeCost + closeCost
 			n.handshakes++
+			for range *shrink { // Each stands for so many.
+				n.door.Greeted(handshakeCost, n.now)
+			}
 		}
+	}
+	if n.owed == 0 && n.door.Len() > 0 { // They wait for the door's pace.
+		n.after(5*ms, n.wake)
 	}
 	if n.running = n.owed > 0; n.running {
 		n.at(n.finish(n.owed), func() {

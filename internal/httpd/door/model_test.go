@@ -43,7 +43,7 @@ func newRegion() *region {
 	r := &region{rand: rand.New(rand.NewPCG(*seed, 0))}
 	r.resetCost, r.quickResetCost = 35*time.Microsecond, 20*time.Microsecond // With the accept, what a stall's dials took in a drill.
 	for i := range r.nodes {
-		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection]()}
+		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection](cores)}
 	}
 	return r
 }

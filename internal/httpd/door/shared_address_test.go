@@ -5,7 +5,7 @@ import "testing"
 // Twenty hosts each dial again as soon as they are let in, so the line is never empty.
 func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
 	const others, phones, turns = 20, 100, 1000
-	d := New[int]()
+	d := New[int](1)
 	dial := func(host int) { d.Add(host, hostAt(host), 0, 0, 0) }
 	for host := range others {
 		dial(1 + host)

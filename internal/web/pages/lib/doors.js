@@ -95,6 +95,11 @@ export class Doors {
     return door !== front || !tried.has(front) || this.#idle.has(front) || !this.#usesLabels;
   }
 
+  /** Whether a connection to a door is probably open and idle. @param {Door} door */
+  hasIdle(door) {
+    return performance.now() < (this.#idle.get(door)?.until ?? 0);
+  }
+
   /** Whether a door may lead to any of the nodes. @param {Door} door */
   isAnonymous(door) {
     return door === front && !this.#frontNode;

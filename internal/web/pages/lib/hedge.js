@@ -134,8 +134,10 @@ export class Hedge {
   }
 
   #sendCopy() {
-    const { signal } = this.#manner;
-    const door = /** @type {Door} */ (this.#free.shift());
+    const { signal, backoff, isOrder } = this.#manner;
+    // An overloaded region turns new dials away, and this order may have been made, so it keeps to a connection that it has.
+    const open = isOrder && backoff.isStandingBack ? this.#free.findIndex((free) => this.#doors.hasIdle(free)) : -1;
+    const [door] = this.#free.splice(Math.max(open, 0), 1);
     const origin = this.#doors.take(door, this.#tried);
     this.#tried.add(door);
     const hangUp = new AbortController();
