@@ -42,7 +42,7 @@
 //   - Backoff begins near 50 ms and grows to about 3 s, with jitter. If three nodes have been tried,
 //     and a dial fails when one has waited for half a second, the region is taken to be overloaded.
 //     So it is if two labelled hedges fail at once while another copy waits. The pauses are then
-//     about 6 s, and after that 12, and no failure is followed at once by another dial. Programs
+//     about 6 s, and after that 12, and a connection that is open goes before any new dial. Programs
 //     older than level 4 reset dials more readily, and are never taken to be overloaded.
 //
 // A read is tried about six times in four seconds, and gives up after a silence of 8 s. A scan is

@@ -134,9 +134,9 @@ export class Hedge {
   }
 
   #sendCopy() {
-    const { signal, backoff, isOrder } = this.#manner;
-    // An overloaded region turns new dials away, and this order may have been made, so it keeps to a connection that it has.
-    const open = isOrder && backoff.isStandingBack ? this.#free.findIndex((free) => this.#doors.hasIdle(free)) : -1;
+    const { signal, backoff } = this.#manner;
+    // An overloaded region turns new dials away, so a connection is worth using again, unless it has just proved useless.
+    const open = backoff.isStandingBack && !this.#unavailable ? this.#free.findIndex((free) => this.#doors.hasIdle(free)) : -1;
     const [door] = this.#free.splice(Math.max(open, 0), 1);
     const origin = this.#doors.take(door, this.#tried);
     this.#tried.add(door);
