@@ -21,26 +21,26 @@ func (c *Core) Serving() []NodeID {
 	for _, id := range c.members.Voters {
 		p := c.peer(id)
 		// One that sends its clients elsewhere reports no load: see tickLoad.
-		if p != c.self && !c.isSilent(p) && p.Load != (flow.Load{}) {
+		if p != c.self && c.heardWithin(p, presentTicks) && !c.hasMissedRoll(p) && p.Load != (flow.Load{}) {
 			serving = append(serving, id)
 		}
 	}
 	return serving
 }
 
-func (c *Core) isSilent(p *peer) bool {
-	return p != c.self && (!c.heardWithin(p, presentTicks) || p.missedCalls > c.detector.Stretch(mostMissedCalls))
+func (c *Core) hasMissedRoll(p *peer) bool {
+	return p.missedCalls > c.detector.Stretch(mostMissedCalls)
 }
 
-// isDeaf reports whether most voters are silent. They may still hear this node, which can answer nobody.
+// isDeaf reports whether most voters have missed the roll. They may still hear this node, which can answer nobody.
 func (c *Core) isDeaf() bool {
-	silent := 0
+	missing := 0
 	for _, id := range c.members.Voters {
-		if c.isSilent(c.peer(id)) {
-			silent++
+		if c.hasMissedRoll(c.peer(id)) {
+			missing++
 		}
 	}
-	return 2*silent > len(c.members.Voters)
+	return 2*missing > len(c.members.Voters)
 }
 
 // CallRoll has the voters report that have been silent since the last call.
