@@ -128,6 +128,9 @@ func (d *Device) read(ctx context.Context, r *Request, b blanks, into any) error
 			break
 		}
 		pause := retries.after(reading.Err)
+		if untilLast := scanLasts - lastScanAttempt - time.Since(reading.Sent); r.Manner == Patient && untilLast > 0 {
+			pause = min(pause, untilLast)
+		}
 		if r.Manner == Patient && attempts > 1 {
 			retries.grow()
 		}

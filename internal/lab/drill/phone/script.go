@@ -71,6 +71,7 @@ const (
 	retryFor              = 4 * time.Second
 	stallPatience         = 25 * time.Second
 	scanLasts             = 30 * time.Second
+	lastScanAttempt       = 5 * time.Second
 	scanAttempts          = 6
 	passLife              = 10 * time.Minute
 	nodesAsked            = 3 // hedge.js

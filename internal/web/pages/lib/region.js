@@ -17,7 +17,7 @@ const retryFor = 4000;
 // A member who has scanned or tapped waits out a stall of ten seconds, and the backlog after it. Her first copy holds her
 // place in that, so it is kept for both. If a scan is turned away time after time, it makes no more attempts
 // than others do in `retryFor`.
-const patientAsk = { patience: 25000, lasts: 30000, attempts: 6 };
+const patientAsk = { patience: 25000, lasts: 30000, attempts: 6, lastAttempt: 5000 };
 const passLife = 10 * 60 * 1000;
 const urgentRoutes = /^\/v1\/(payees|orders)\b/;
 const feedRoute = /\/live\b/;
@@ -124,7 +124,9 @@ export class Region {
         return await this.attempt(path, { ...options, backoff, within });
       } catch (problem) {
         if (declined(problem) || problem.code === "not_copied") throw problem;
-        const pause = backoff.after(problem);
+        // A long pause must not cost a scan its last attempt.
+        const untilLast = deadline - patientAsk.lastAttempt - performance.now();
+        const pause = Math.min(backoff.after(problem), patient && untilLast > 0 ? untilLast : Infinity);
         if (patient && attempts > 1) backoff.grow(); // So that its few attempts outlast a crush of some seconds.
         if (performance.now() + pause > deadline || (patient && attempts === patientAsk.attempts)) throw this.silence();
         await sleep(pause);
