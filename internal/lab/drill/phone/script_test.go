@@ -14,7 +14,7 @@ func TestThePagesKeepTheScriptsTimes(t *testing.T) {
 	for file, lines := range map[string][]string{
 		"region.js": {
 			fmt.Sprintf("patience = %d;", ms(doorPatience)), fmt.Sprintf("retryFor = %d;", ms(retryFor)),
-			fmt.Sprintf("{ patience: %d, lasts: %d, attempts: %d }", ms(stallPatience), ms(scanLasts), scanAttempts),
+			fmt.Sprintf("{ patience: %d, lasts: %d, attempts: %d, lastAttempt: %d }", ms(stallPatience), ms(scanLasts), scanAttempts, lastScanAttempt.Milliseconds()),
 		},
 		"hedge.js": {fmt.Sprintf("longestStall = %d;", ms(longestStall)), fmt.Sprintf("queuedAfter = %d;", ms(queuedAfter))},
 		"doors.js": {
