@@ -89,7 +89,20 @@ All the nodes' files left the page cache as the drives came, and the scrubs were
 In the first twenty seconds an old node used no more processor than a new one, and no more on reading history. It spent 4% of a core on hashing its state for a seal, and 2% more on sales. Its follower used 0.56 of a core against 0.30.
 The suspects are the first seconds, when rows and ids are cold as well, and the follower's base.
 
-The blackout was not run again, so it has never been timed with a table of sales.
+## A blackout among phones
+
+The blackout on capped disks was not run again, so it has never been timed with a table of sales.
+
+`drill aged --phones --no-follower --scale 0.1` was run three times, with the nodes and their load on four threads of a machine whose load average was 130 to 150. **All three broke the promise about reads,** after the blackout.
+
+| Code | Past | `blackout_s` |
+|---|---|---|
+| 03d00b6c | 7.6 million payments, with screenfuls | 51 |
+| 03d00b6c | 50,000 | 44 |
+| From before this entry's changes | 50,000 | 50 |
+
+In the first, the nodes were ready 4 s after their start, and no other promise broke. The phones that had piled up then kept the region slow for as long as the load lasted.
+So it comes neither from age nor from these changes. Whether it is only the starved machine is not known: `aged --phones` has not been run on a quiet one.
 
 ## What still grows
 
