@@ -149,6 +149,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Where the time goes](where-the-time-goes.md) | The main job's phases, waits and limit, after each big change |
 | [The background yields to members](yielding.md) | One rule for imports, copies and collections, in place of a model of their cost |
 | [A beat's requests, answered together](beat-of-requests.md) | One copy of each route's checks, shared waits, and the defences that a trial had dropped |
+| [The front at full size](front-at-its-limit.md) | The three peaks, a payment's roofline, Go 1.28, and what stands in the way of a millisecond |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
