@@ -44,6 +44,8 @@ const (
 	promptly = 50 * time.Millisecond
 	// crushLasts is longer than a crush takes to fill the fresh line again, after a garbage collection has held the dials up.
 	crushLasts = 200 * time.Millisecond
+	// recentFor covers the wait in the kernel at the end of a crush, and the turns that those dials need.
+	recentFor = 4 * time.Second
 	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
@@ -179,13 +181,22 @@ func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	}
 	for _, from := range lines {
 		for from.len() > 0 {
-			dial := from.next()
+			dial := d.nextOf(from)
 			if from != &d.fresh || !d.passOver(dial) {
 				return d.release(dial)
 			}
 		}
 	}
 	return conn, false
+}
+
+// nextOf gives every other late turn to the newest, while that is recent. Whoever came just
+// as a crush ended would otherwise wait behind all that it left, and perhaps for too long.
+func (d *Door[C]) nextOf(from *line[C]) *Dial[C] {
+	if from == &d.late && d.turns%2 == 1 && d.now-from.newest().came <= recentFor {
+		return from.newest()
+	}
+	return from.next()
 }
 
 // passOver moves a fresh dial to a later line if it is to give way. A labelled hedge never is, since its phone has no other that is needed.

@@ -182,6 +182,15 @@ func TestOnlyFreshDialsAreGreetedWhileHandshakesHaveHadTheirShare(t *testing.T) 
 	wantOrder(t, b.next, "late spare")
 }
 
+func TestADialThatHasOnlyJustGrownLateDoesNotWaitForTheWholeBacklog(t *testing.T) {
+	b := newBench()
+	for _, name := range []string{"a", "b", "c"} {
+		b.add(name, 0, 10*second)
+	}
+	b.add("recent", 0, 2*second)
+	wantOrder(t, b.next, "recent a b c")
+}
+
 func TestDialsAreClosedOnlyOnceTheyAreOfNoUse(t *testing.T) {
 	b := newBench()
 	b.add("ancient", 0, time.Minute)

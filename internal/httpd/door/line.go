@@ -65,6 +65,8 @@ func (l *line[C]) next() *Dial[C] {
 
 func (l *line[C]) oldest() *Dial[C] { return dialAt[C](l.dials.Front()) }
 
+func (l *line[C]) newest() *Dial[C] { return dialAt[C](l.dials.Back()) }
+
 // passOlder moves to another line the dials that came before a moment. Dials join in nearly
 // the order that they came, so it stops at the first that is not so old.
 func (l *line[C]) passOlder(moment time.Duration, to *line[C]) {
