@@ -6,7 +6,7 @@ import "slices"
 // trustees name a node that those put out, and still approve the spare that has its place, it assumes that swap
 // again. Otherwise their word stands.
 func (c *Charter) AssumeCrossed(region RegionID, decided []Swap) *Charter {
-	if len(decided) == 0 || len(c.StandingSwaps(region)) > 0 {
+	if len(decided) == 0 {
 		return c
 	}
 	for _, node := range c.Region(region).Nodes {

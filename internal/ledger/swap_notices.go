@@ -43,6 +43,33 @@ func (l *Ledger) takeSwap(raw []byte) (fresh bool, err error) {
 	return true, nil
 }
 
+// Recall gives books that are being restored the amendments that they lack, through amend, and their own region's
+// signed swaps. Each swap is taken as early as it can be, so that the books know it for one of their own.
+//
+// What an amendment crossed is decided again only after the last. The lost log may also have had swaps that were never
+// signed, and so have decided otherwise than these books would. What it signed then must come first.
+func (l *Ledger) Recall(swaps, amendments [][]byte, amend func(*Ledger, []byte) error) error {
+	l.recalling = true
+	defer func() { l.recalling = false }()
+	recallSwaps := func() {
+		for _, swap := range swaps {
+			_ = l.RecallSwap(swap) // It may be held, or wait for an amendment. The books' own word stands against a rival.
+		}
+	}
+	recallSwaps()
+	for _, amendment := range amendments {
+		if err := amend(l, amendment); err != nil {
+			return err
+		}
+		recallSwaps()
+	}
+	if was := l.home(); was != nil {
+		l.decideCrossed()
+		l.followEpoch(was)
+	}
+	return nil
+}
+
 // RecallSwap is ApplyNotice for books that are being restored, which take their nodes' word for a swap that they forgot.
 func (l *Ledger) RecallSwap(raw []byte) error {
 	if _, err := CheckSwap(l.charter, l.summary.Region, raw); errors.Is(err, ErrSwapForgotten) {

@@ -128,10 +128,15 @@ func (l *Ledger) followSwap(swapped *charter.Charter, region charter.RegionID) {
 
 // swapAgain comes after an amendment, which may have crossed some swaps.
 func (l *Ledger) swapAgain() {
-	if again := l.charter.AssumeCrossed(l.summary.Region, l.ownSwaps); again != l.charter {
-		l.charter = again
-		for _, swap := range again.StandingSwaps(l.summary.Region) {
-			l.noteOwnSwap(swap)
-		}
+	if !l.recalling && len(l.charter.StandingSwaps(l.summary.Region)) == 0 {
+		l.decideCrossed()
+	}
+}
+
+func (l *Ledger) decideCrossed() {
+	stood := len(l.charter.StandingSwaps(l.summary.Region))
+	l.charter = l.charter.AssumeCrossed(l.summary.Region, l.ownSwaps)
+	for _, swap := range l.charter.StandingSwaps(l.summary.Region)[stood:] {
+		l.noteOwnSwap(swap)
 	}
 }

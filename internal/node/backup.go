@@ -259,7 +259,7 @@ func (c Config) beginEra(books *store.Store, source string, share consensus.Clus
 	var refused error
 	err = books.Apply(store.Position{Index: index, Consensus: appliedState}, func(l *ledger.Ledger) {
 		first(l)
-		refused = c.catchUpBooks(l, lacking)
+		refused = l.Recall(c.ownSwaps(), lacking, replica.AmendOffline)
 	})
 	return founding, errors.Join(refused, err)
 }

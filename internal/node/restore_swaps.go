@@ -4,12 +4,10 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/replica"
 )
 
 // Restored books take their own region's swaps from the homes, as they do amendments, since the machines that
-// are left may be spares. Each swap is taken as early as it can be, so that an amendment which crossed it does so again.
+// are left may be spares.
 
 // ownSwaps returns the signed swaps of the node's own region. Those of others come again with their cargo.
 func (c Config) ownSwaps() [][]byte {
@@ -19,31 +17,19 @@ func (c Config) ownSwaps() [][]byte {
 	})
 }
 
-// catchUpBooks gives books the amendments that they lack, and the swaps.
-func (c Config) catchUpBooks(l *ledger.Ledger, lacking [][]byte) error {
-	for i := 0; ; i++ {
-		for _, swap := range c.ownSwaps() {
-			_ = l.RecallSwap(swap) // It may be held, or wait for an amendment. The books' own word stands against a rival.
-		}
-		if i == len(lacking) {
-			return nil
-		}
-		if err := replica.AmendOffline(l, lacking[i]); err != nil {
-			return err
-		}
-	}
-}
-
-// caughtUp returns the charter that catchUpBooks will leave in books that hold one, and have decided some swaps.
+// caughtUp returns the charter that [ledger.Ledger.Recall] will leave in books that hold one, and have decided some swaps.
 func (c Config) caughtUp(held *charter.Charter, decided []charter.Swap, lacking [][]byte) (*charter.Charter, error) {
+	recallSwaps := func() {
+		held = held.WithSwaps(c.ownSwaps())
+		decided = slices.Concat(decided, held.StandingSwaps(c.Region))
+	}
+	recallSwaps()
 	for _, amendment := range lacking {
-		before := held.WithSwaps(c.ownSwaps())
-		amended, err := before.Amend(amendment)
-		if err != nil {
+		var err error
+		if held, err = held.Amend(amendment); err != nil {
 			return nil, err
 		}
-		decided = slices.Concat(decided, before.StandingSwaps(c.Region))
-		held = amended.AssumeCrossed(c.Region, decided)
+		recallSwaps()
 	}
-	return held.WithSwaps(c.ownSwaps()), nil
+	return held.AssumeCrossed(c.Region, decided), nil
 }

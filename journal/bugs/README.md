@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
 | Wrong answers | 336 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 165 | 5 | 0 |
+| Crashes, hangs, and what stays stuck | 166 | 5 | 0 |
 | Security | 103 | 2 | 2 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -582,6 +582,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
