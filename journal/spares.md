@@ -43,3 +43,19 @@ Another model wrote the search, `audit.TestSearchSparesAndSwaps`, from the speci
 | The simulation | [A restore seated a dead node](bugs/a-restore-seated-a-dead-node.md), since it decided a crossed swap again in another order than the lost log had | Taking all that was signed first |
 
 The search at first demanded that a machine which was out never be named again. No rule can keep that when the trustees withdraw the last holder of a place, so its author narrowed it.
+
+## An independent test
+
+A model that wrote none of this followed the manual twice, on three regions founded by hand, each with a follower. The nodes were processes on one machine, with no second devices. Eight members paid from the command line throughout, some 20 times a second.
+With all links cut it swapped two nodes, started the old machines again, and killed two more. The first run had boats, a relay, interrupted swaps and both alarms. The second had a suspended treasurer, a wallet in Chromium, and a crash of the last three nodes.
+All 4,886 and 10,653 payments were confirmed, 3,326 and 6,871 of them exports. After the heal each was once in its payer's statement and once in its payee's, and the audit was exact. Each time, a phone that was revoked at a purse spent there no more, nor at home once that had heard.
+
+| Found | Done |
+|---|---|
+| [`status` called a working region down](bugs/status-took-swapped-nodes-for-the-region.md) | It asks the spares that serve |
+| `amend` named a dead node again from an old roll, though its charter knew of the swap | It refuses |
+| By hand, `init region` gave a check code for a spare that was filed as a node, and `init join` and `init found` took a spare for a successor | Each says what to do |
+| `swap_unsigned` was less urgent in `status` than in the manual | A test compares every alarm |
+| `approval list` said that nothing had been proposed, once the proposer was suspended | It says whose proposals it lists |
+| The manual did not say how to avoid [three old machines](bugs/three-old-machines-sign-where-no-news-has-come.md) | It does |
+| A spare that died in the last eight seconds is still swapped in, and `status` does not show whether idle spares run | Left as it is |

@@ -59,6 +59,7 @@ var advised = map[string]advice{
 	"stream_halted":       {now, "Fetch the signed pieces with `islandline evidence DIR`, and tell the trustees."},
 	"suspension_asked":    {now, "If that key may be stolen, have another registrar or treasurer run `islandline officer suspend`. If not, ask whether the asker's is."},
 	"swap_forked":         {now, "Tell the trustees, who must restart that region's streams. Keep its disks as they are."},
+	"swap_unsigned":       {now, "Start any node that is down. If too few are left, have the trustees name the region's present nodes."},
 	"two_histories":       {now, "Keep every disk as it is. Stop the nodes that wait, run `islandline backup salvage` on each, and tell the trustees."},
 	"certificate_expired": {now, "Have the secretary certify its card, install that with `islandline init join`, and restart it."},
 
@@ -81,7 +82,6 @@ var advised = map[string]advice{
 	"store_damaged":          {today, "Check the disk, and start any node that is down. Do not empty this one."},
 	"store_failed":           {today, "Check the disk, and read `journalctl -u islandline` there."},
 	"store_set_aside":        {today, "Check the disk. Keep what was set aside until the node is whole."},
-	"swap_unsigned":          {today, "Start any node that is down. If too few are left, have the trustees name the region's present nodes."},
 	"time_jumped":            {today, "If the time is wrong, set the nodes' clocks. If it is right, run `islandline confirm-time`."},
 	"unreconciled":           {today, "Go on with `islandline recover`, or with `islandline corrections` after a fork. If a region never answers, the trustees can approve `islandline reconcile --reconciled`."},
 

@@ -55,7 +55,7 @@ func (s *Server) getProposal(ctx context.Context, in *proposalPath) (out client.
 	err = s.readProposals(ctx, func(view *store.View, recent []ledger.Proposal) error {
 		at := slices.IndexFunc(recent, func(p ledger.Proposal) bool { return p.Number == in.Number })
 		if at < 0 {
-			return refuse(client.CodeNotFound, "no proposal of the last seven days has the number %d", in.Number)
+			return refuse(client.CodeNotFound, "no proposal of the last seven days has the number %d, unless its treasurer is suspended or has left office", in.Number)
 		}
 		out = s.proposal(view, recent[at], true)
 		return nil

@@ -88,8 +88,14 @@ func (c amendCommand) Run(s *session) (err error) {
 	if err := signing.CheckJoinerID(s.Charter, amendment.Region); err != nil {
 		return err
 	}
-	if _, err := s.Charter.Preview(amendment); err != nil {
+	amended, err := s.Charter.Preview(amendment)
+	if err != nil {
 		return failure.Newf("that amendment would be refused: %v", err)
+	}
+	if amendment.Region != nil && !c.Stolen { // A thief's swap must not hinder the cure.
+		if err := signing.CheckSwapsStand(s.Charter, amended, amendment.Region.ID); err != nil {
+			return err
+		}
 	}
 	if amendment.Region != nil && !c.Restart {
 		if err := home.CheckAddresses(amendment.Region, s.Charter.Regions); err != nil {

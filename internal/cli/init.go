@@ -231,8 +231,17 @@ func (c initJoinCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
+	role, next := "node", survey.DescribeLineage(lineage)
+	if isSpare(papers.Current, h) {
+		role, next = "spare", "Start it, and leave it running. It learns its lineage when it is swapped in."
+	}
 	return s.report(fields{"network": papers.Current.Network, "fingerprint": fingerprint, "lineage": lineage},
-		"This is node %d of %s, in %q.\n%s\n%s", h.Config.Node, h.Config.Region, papers.Current.Name, survey.DescribeLineage(lineage), signing.DescribeFingerprint(papers.Current))
+		"This is %s %d of %s, in %q.\n%s\n%s", role, h.Config.Node, h.Config.Region, papers.Current.Name, next, signing.DescribeFingerprint(papers.Current))
+}
+
+func isSpare(held *charter.Charter, h *home.Home) bool {
+	region := held.RegionNamed(h.Config.Region)
+	return region != nil && region.Spare(h.Config.Node) != nil
 }
 
 // certificate keeps the one that a node has, which may be newer than its founding's.
@@ -261,6 +270,8 @@ func (c initFoundCommand) Run(s *session) error {
 	const rejoin = `start it with "islandline node": a node with no data catches up from the others. If it has no lineage, first repeat "islandline init join"`
 	if running, err := s.survey.RegionRuns(h); err != nil {
 		return err
+	} else if isSpare(s.Charter, h) {
+		return failure.Newf("this machine is a spare, and only nodes found a region").Hinting(`start it with "islandline node", and leave it running`)
 	} else if running {
 		return failure.Newf("%s is already running, so it cannot be founded", h.Config.Region).Hinting(rejoin)
 	}

@@ -57,6 +57,9 @@ func (c initRegionCommand) Run(s *session) error {
 	if err != nil {
 		return failure.Newf("%v", err).Hinting("the nodes' cards are kept. Mend that, and repeat this command")
 	}
+	if err := checkSparesAreFiled(machines, region); err != nil {
+		return err
+	}
 	if err := checkFollowerIsFiled(inventory, region); err != nil {
 		return err
 	}
@@ -102,4 +105,18 @@ func cardsOf(dir string, machines []founding.Machine) ([]home.Card, error) {
 		}
 	}
 	return cards, nil
+}
+
+// checkSparesAreFiled holds the cards' names to the inventory, since only its name makes a card a spare's.
+func checkSparesAreFiled(machines []founding.Machine, region charter.Region) error {
+	for _, machine := range machines {
+		if filedAsSpare := region.Spare(machine.Node) != nil; filedAsSpare != machine.IsSpare() {
+			role := "node"
+			if filedAsSpare {
+				role = "spare"
+			}
+			return failure.Newf("%s is filed as a %s", machine, role).Hinting("name its card %s, and repeat this command", machine.CardName())
+		}
+	}
+	return nil
 }

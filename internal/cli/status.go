@@ -112,12 +112,8 @@ func (s *session) describeStatus(status survey.RegionStatus) string {
 
 // everNamed counts retired nodes too. A node that names one is itself behind the charter.
 func everNamed(held *charter.Charter, region string, node charter.NodeID) bool {
-	for past := range held.History() {
-		if then := past.RegionNamed(region); then != nil && then.Node(node) != nil {
-			return true
-		}
-	}
-	return false
+	entry := held.RegionNamed(region)
+	return entry != nil && held.LastEntry(entry.ID, node) != nil
 }
 
 func describeNode(node survey.NodeAnswer) string {

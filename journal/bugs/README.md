@@ -8,9 +8,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
-| Wrong answers | 336 | 1 | 2 |
+| Wrong answers | 337 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 166 | 5 | 0 |
-| Security | 103 | 2 | 2 |
+| Security | 103 | 2 | 3 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -233,6 +233,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
 - [A rule read rows that awaited the flush, and replicas differed](a-rule-read-rows-that-awaited-the-flush.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [Partial and cancelled returns were called whole](partial-and-cancelled-returns-were-called-whole.md)
@@ -759,6 +760,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Limits**
 
 - [A thief who keeps changing a limit can hold off a lower one](a-thief-can-hold-off-a-lower-limit.md)
+- [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 - [A dismissal goes back with every disk](a-dismissal-goes-back-with-every-disk.md)
 
 **Fixed**

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/alarm"
 )
 
@@ -109,6 +110,23 @@ func TestEveryAlertAndAlarmHasAnUrgencyAndANextStep(t *testing.T) {
 	for _, rule := range strings.Split(read(t, filepath.Join(root, "deploy/alerts.yml")), "- alert: ")[1:] {
 		if !strings.Contains(rule, "severity: ") || !strings.Contains(rule, "next: ") {
 			t.Errorf("this alert lacks its severity or its next step: %.30s", rule)
+		}
+	}
+}
+
+func TestTheManualGivesEachAlarmTheUrgencyThatStatusDoes(t *testing.T) {
+	manual := read(t, filepath.Join(root, "docs/operate.md"))
+	for heading, urgency := range map[string]client.Urgency{"Act now": client.Now, "Act today": client.Today, "Act this week": client.Soon} {
+		_, table, _ := strings.Cut(manual, "\n### "+heading+"\n")
+		table, _, _ = strings.Cut(table, "\n#")
+		cells := regexp.MustCompile("(?m)^\\| `[^|]+").FindAllString(table, -1)
+		if len(cells) == 0 {
+			t.Errorf("docs/operate.md has no alarms under %q", heading)
+		}
+		for _, code := range regexp.MustCompile(`\w+`).FindAllString(strings.Join(cells, " "), -1) {
+			if said := alarm.Advise(client.Alarm{Code: code}).Urgency; said != urgency {
+				t.Errorf("docs/operate.md has %s under %q, and status calls it %v", code, heading, said)
+			}
 		}
 	}
 }

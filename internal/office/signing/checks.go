@@ -29,6 +29,18 @@ func CheckJoinerID(held *charter.Charter, joiner *charter.Region) error {
 	return nil
 }
 
+// CheckSwapsStand fails if an amendment would name a node again that a standing swap has put out.
+// That node could never serve, and its region would send no cargo until it had signed the swap anew, if it can.
+func CheckSwapsStand(held, amended *charter.Charter, region charter.RegionID) error {
+	for _, swap := range held.StandingSwaps(region) {
+		if amended.Region(region).Node(swap.Dead) != nil {
+			return failure.Newf("%s has swapped node %d out, and this would name it again", held.RegionName(region), swap.Dead).
+				Hinting("delete its card from the roll, and rename spare-%d.card to %[1]d.card, or put a new node's in its place", swap.Spare)
+		}
+	}
+	return nil
+}
+
 // CheckOldMachines refuses a lift that says nothing of them. One that precedes its fence's amendment lifts nothing.
 func CheckOldMachines(held *charter.Charter, region charter.RegionID, lift order.Reconcile) error {
 	restarted := slices.ContainsFunc(slices.Collect(held.Restores(region)), func(restore charter.Amendment) bool { return restore.Fence == lift.Fence })

@@ -56,10 +56,13 @@ func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, e
 			return nil, err
 		}
 		own := slices.IndexFunc(watchers, func(by *keyring.Actor) bool { return by.Region.ID == region.ID })
-		if secret := watchers[max(own, 0)].Key.Secret; secret != nil {
-			connected = connected.As(secret)
+		key := watchers[max(own, 0)].Key
+		if key.Secret != nil {
+			connected = connected.As(key.Secret)
 		}
-		asking.Go(func() { answers[i] = StatusOf(sv.Ctx, sv.Charter, &keyring.Actor{Client: connected, Region: region}) })
+		asking.Go(func() {
+			answers[i] = StatusOf(sv.Ctx, sv.Charter, &keyring.Actor{Client: connected, Key: key, Region: region})
+		})
 	}
 	return answers, nil
 }

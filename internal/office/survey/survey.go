@@ -69,7 +69,25 @@ func AskNodes(ctx context.Context, region *client.Client) []NodeAnswer {
 	return answers
 }
 
+// StatusOf asks the nodes that serve a region, though some may be spares in the charter that is held.
 func StatusOf(ctx context.Context, held *charter.Charter, by *keyring.Actor) RegionStatus {
+	status := statusOfNamed(ctx, held, by)
+	swapped := withSparesInService(held, by.Region.ID, status.Nodes)
+	if swapped == held {
+		return status
+	}
+	serving, err := client.New(client.Config{Charter: swapped, Region: by.Region.ID})
+	if err != nil {
+		return status
+	}
+	defer serving.Close()
+	if by.Key.Secret != nil {
+		serving = serving.As(by.Key.Secret)
+	}
+	return statusOfNamed(ctx, held, &keyring.Actor{Client: serving, Region: swapped.Region(by.Region.ID)})
+}
+
+func statusOfNamed(ctx context.Context, held *charter.Charter, by *keyring.Actor) RegionStatus {
 	status := RegionStatus{Region: by.Region.Name, Nodes: AskNodes(ctx, by.Client)}
 	for i, answer := range status.Nodes {
 		if answer.Error == "" && (answer.Region != by.Region.Name || answer.Node != by.Region.Nodes[i].ID) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 )
@@ -38,6 +39,28 @@ func (sv *Surveyor) awaitVote(ctx context.Context, region charter.RegionID, dead
 		return unfinished(dead, "the spare has yet to catch up")
 	}
 	return nil
+}
+
+// withSparesInService assumes the swaps that a ready node's list of its peers implies. A charter lacks them if it is old, or
+// if an amendment has crossed them and they are unsigned. The result is only for finding the nodes, and verifies nothing.
+func withSparesInService(held *charter.Charter, id charter.RegionID, answers []NodeAnswer) *charter.Charter {
+	ready := slices.IndexFunc(answers, func(node NodeAnswer) bool { return node.Ready })
+	if ready < 0 {
+		return held
+	}
+	serving := answers[ready].Nodes
+	isOut := func(node charter.Node) bool {
+		return !slices.ContainsFunc(serving, func(member client.NodeStatus) bool { return member.ID == node.ID })
+	}
+	for _, member := range serving {
+		region := held.Region(id)
+		if out := slices.IndexFunc(region.Nodes, isOut); out >= 0 && region.Spare(member.ID) != nil {
+			if swapped, err := held.AssumeSwap(held.NextSwap(id, region.Nodes[out].ID, member.ID, 0)); err == nil {
+				held = swapped
+			}
+		}
+	}
+	return held
 }
 
 func unfinished(dead charter.NodeID, why string) error {
