@@ -1231,3 +1231,9 @@ control that is skipped or called forged, an emptied file, and loads by the dest
 
 `api.TestOfTwoApprovalsWithFundsForOneTheSecondGoesOnWaiting` failed once on a busy machine. One attempt got no answer and another got `cannot`, so the client said `unknown`, as it must.
 The test now sends the same bytes again while the answer is unknown, and demands `cannot` of the first definite one. A model wrote this change, and no other has checked it yet.
+
+## The door without its likely line
+
+The door's tests of order follow [its new lines](one-handshake.md). The model's phones now answer resets as the wallet does, and its resets cost what a drill measured, which is heavier.
+The old test of a crush keeps its cheap resets and its 0.8. A new one has the measured cost, and demands a goodput of only 0.7, since it gives 0.76.
+Two cases of the table of failovers changed with the wallet: it stands back after two resets, and a scan makes a last attempt. A model wrote these changes, and no other has checked them yet.

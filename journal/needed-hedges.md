@@ -1,5 +1,7 @@
 # Needed hedges
 
+> **Since this was written:** [first dials give way](one-handshake.md), and the likely line is gone.
+
 With two of five nodes down in the flood, the worst ten seconds had a p99 of 7 to 13 s, against a promise of 300 ms. A stall of ten seconds took 13.5 s to clear, and a crush never did.
 A node could not tell a needed hedge from a needless one. So it refused both, and phones that had dialled a dead node backed off, or it greeted both and drowned.
 [Shedding](backlog.md) had been [tuned](overdue-dials.md) three times.

@@ -22,9 +22,9 @@ That made the likely line needless. It also lets a slow survivor pass its phones
 
 Quicker hedges lower the floor, and raise the cliff's edge no further, so the wallet's steps stayed. A dial that gave way first joined the late line, and then the spare one, and in each it held up dials that somebody needed. It is now held.
 
-By itself this gave 2,715 ms in `flood --down 2 --down-for 20s --days 6`. For three seconds the survivors greeted 4,100 to 4,600 phones a second where they can do 6,000, and we did not find what took that core.
+By itself this gave 2,715 ms in `flood --down 2 --down-for 20s --days 6`. For three seconds the survivors greeted 4,100 to 4,600 phones a second where they can do about 6,000, and we did not find what took that core.
 It did not come again once the store had its block cache back in a flood. Collections cost only 0.1 s of a core each, and handshakes are half of the profile.
-The spike at the nodes' return did not show in any of these runs: p99 stayed under 175 ms.
+The spike at the nodes' return did not show in either whole run, where the scans' p99 stayed under 175 ms, so it was not traced.
 
 ## A crush
 
@@ -72,3 +72,25 @@ The others still heard a deaf node, so for eight seconds its phones' hedges were
 ## The last runs
 
 The question for the same machine: with all of this, do two nodes down, a stall, a crush, a market and an upgrade meet their targets?
+
+| Drill | Must | Runs, oldest first | Core-seconds withheld |
+|---|---|---|---|
+| `flood --down 2 --down-for 20s --days 6`: worst window, ms | 300 | **308**, cut short after eight seconds, profiled and unchecked; **309** | 1; 20 |
+| `steady --freeze 5 --stall 10s --for 32s`: recovery, and last answer, s | 3, 15 | **16.3, never**†; 1.4, 11.6 | 294; 14 |
+| `overload --scale 0.5 --node-cores 1 --rate 4200`: goodput, and recovery in s | 0.8, 3 | **0.20, 21.6**†; 0.87, **19.7**†; 0.81, **20.0**† | 449; 59; 42 |
+| `flood --days 3 --old` 0.3: worst window, ms | 1,000 | **4,591**†, where it had been 5,292 | 23 |
+| `market`: slowest burst, s | 1.5 | **3.36**†, with the load 175 ms late | 304 |
+
+The first flood was before the share. The first stall and the first crush had about half of their machine, and **broke the promise about reads,** with 84 and 1,415 members unanswered.
+Their scans gave up with half of their time left, since the next pause would have outlasted it. A scan now always makes an attempt at 25 s.
+**The second crush broke it too,** for one scan, which came as the crush ended and waited behind all that it had left. Every other late turn now goes to the newest dial, while that is recent. The third kept every promise.
+The peak was given, not searched for, and the load cannot offer three times a full region's.
+
+## What stands in the way
+
+- **Two nodes down.** One phone in 25 meets three silent doors, so p99 cannot be under 230 ms. The three nodes are then at 5.2 to 5.8 cores of six, and a queue of 70 ms is a miss.
+  Hedges 30 ms apart would give 40 ms, by the model. They were not tried on real nodes. With `--steal 0.2` too, the first change alone gave 11.6 s and four unanswered: 4.8 cores cannot do it.
+- **A crush's end.** New members wait under 100 ms from its first second. But those who were turned away go on dialling 20,000 times a second, and a share of 45% is then more than nodes of one core can sustain.
+  So waves of taps come back, and in those seconds p99 is 300 to 950 ms, and at worst 18 s. The share should follow what a payment really costs.
+- **An upgrade.** The next node stops while the last still turns phones away. Hedges with no label that miss their 25 ms then wait about four seconds in the late line, behind thousands that nobody needs.
+- The deaf leader was not run again, nor was a whole flood with two nodes down.

@@ -2,7 +2,7 @@
 
 - Kind: load
 - State: fixed
-- Test: `door.TestWhoeverComesAfterACrushIsAnsweredThoughResetsAreCostly`, `httpd.TestALoopThatIsBehindAllowsOneHandshakeInABeatUntilItHasCaughtUp`
+- Test: `door.TestWhoeverComesAfterACrushIsAnsweredThoughResetsAreCostly`, `door.TestADialThatHasOnlyJustGrownLateDoesNotWaitForTheWholeBacklog`, `httpd.TestALoopThatIsBehindAllowsOneHandshakeInABeatUntilItHasCaughtUp`
 
 ## How it showed
 
@@ -17,6 +17,8 @@ A scan that has lost its first dial has only spare ones left.
 ## How it was fixed
 
 A wallet stands back after two resets. Handshakes give way to a loop that is behind, and a crushed node puts its newest first dials first: see [one handshake](../one-handshake.md#a-crush).
+A dial that has only just grown late has every other late turn, and a scan always makes a last attempt. One run at half the size has kept the promise since.
+Before those two changes, a region on half of its machine still broke it, and that was not run again.
 
 ## What it cost
 
