@@ -102,8 +102,7 @@ func (s *Server) problemOf(err error) *problem {
 		return overBudget(over)
 	}
 	if missing, ok := errors.AsType[volume.OutOfReach](err); ok && missing.Archived {
-		return refuse(client.CodeUnavailable, "volume %d of the region's history is in the archive, which is out of reach", missing.Volume).
-			hint("ask the region's operator to connect the archive; newer history and payments do not need it")
+		return archiveAway(missing.Volume, errors.Is(err, replica.ErrUnknown))
 	} else if ok {
 		return refuse(client.CodeUnavailable, "%v", missing).hint("try another node")
 	}
@@ -132,6 +131,16 @@ func (s *Server) problemOf(err error) *problem {
 	}
 	s.log.Error("a request failed", "error", err)
 	return errFailed
+}
+
+// archiveAway is never busy for a retry, since that would say that nothing was paid.
+func archiveAway(number uint64, isRetry bool) *problem {
+	away := fmt.Sprintf("volume %d of the region's history is in the archive, which is out of reach", number)
+	if isRetry {
+		return newProblem(client.CodeUnknown, "this id was decided long ago, and its receipt cannot be read: "+away).
+			hint("ask the region's operator to connect the archive, and then send exactly the same again; it is never applied twice")
+	}
+	return newProblem(client.CodeUnavailable, away).hint("ask the region's operator to connect the archive; newer history and payments do not need it")
 }
 
 func overBudget(over ingress.OverBudget) *problem {

@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -20,8 +24,17 @@ func (r *Replica) Recall(signed *order.Signed, answer Answer) Answer {
 		return nil
 	})
 	if failed != nil || answer.Err == ledger.ErrNoReceipt {
-		return Answer{Err: ErrUnknown}
+		return Unrecalled(failed)
 	}
 	answer.Replayed = answer.Err == nil
 	return answer
+}
+
+// Unrecalled answers an order whose id is used, when its receipt could not be read. It keeps
+// the cause only if that is an archive out of reach, since no other node will then do better.
+func Unrecalled(cause error) Answer {
+	if absent, ok := errors.AsType[volume.OutOfReach](cause); ok && absent.Archived {
+		return Answer{Err: fmt.Errorf("%w: %w", ErrUnknown, absent)}
+	}
+	return Answer{Err: ErrUnknown}
 }

@@ -105,7 +105,7 @@ func (o *Orders) preverifyInTurn(ctx context.Context, signed *order.Signed, t ti
 	})
 	switch {
 	case errors.Is(failed, volume.ErrOutOfReach): // The id is used, and this node cannot tell for what.
-		return replica.Answer{Err: replica.ErrUnknown}
+		return replica.Unrecalled(failed)
 	case failed != nil:
 		return replica.Answer{Err: replica.ErrBusy}
 	}
