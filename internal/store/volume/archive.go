@@ -63,5 +63,18 @@ func (r *Reader) readArchived(label Label, first uint64, buffer []byte) ([]byte,
 	} else if abandoned := r.Aside(read); abandoned != nil {
 		return nil, abandoned
 	}
-	return buffer[:copy(buffer, soundPages(pages, first))], err
+	if pages = soundPages(pages, first); len(pages) == PageBytes {
+		r.remember(first, pages)
+	}
+	return buffer[:copy(buffer, pages)], err
+}
+
+// mostFetched is some ten times the pages from which one outcome's proof is cut, which its neighbours' need again.
+const mostFetched = 64
+
+func (r *Reader) remember(number uint64, page []byte) {
+	if r.fetched == nil || len(r.fetched) == mostFetched {
+		r.fetched = map[uint64][]byte{}
+	}
+	r.fetched[number] = page
 }

@@ -20,6 +20,8 @@ type Reader struct {
 	shelf  *Shelf
 	volume uint64
 	file   vfs.File
+	// fetched are pages that lately came from the archive, where no page cache spares a second reading.
+	fetched map[uint64][]byte
 }
 
 // Reader returns a new one, which must be closed.
@@ -28,6 +30,9 @@ func (s *Shelf) Reader() *Reader { return &Reader{shelf: s} }
 // Read reads and checks the pages from first on. It returns at least one, and no
 // more than fit in a buffer.
 func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
+	if page, found := r.fetched[first]; found {
+		return buffer[:copy(buffer, page)], nil
+	}
 	s := r.shelf
 	s.mu.Lock()
 	labels := s.finished()
@@ -99,7 +104,7 @@ func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	if r.file != nil && r.volume == volume {
 		return nil
 	}
-	r.Close()
+	r.closeFile()
 	var file vfs.File
 	if !finished {
 		file, err = r.shelf.fs.Open(r.shelf.path(openName(volume)))
@@ -118,8 +123,13 @@ func (r *Reader) turnTo(volume uint64, finished bool) (err error) {
 	return nil
 }
 
-// Close lets go of the file. The reader may be used again.
+// Close lets go of the file and the pages. The reader may be used again.
 func (r *Reader) Close() {
+	r.fetched = nil
+	r.closeFile()
+}
+
+func (r *Reader) closeFile() {
 	if r.file != nil {
 		r.file.Close() // It was only read.
 		r.file = nil
