@@ -104,3 +104,17 @@ What is left:
 
 - With the archive away, a statement that begins after it takes all archived lines for earlier. A line that was dated in a false future, and is its account's last there, would be in that statement only while the archive is in reach.
 - A node on a new disk has no screenfuls of archived lines until the archive is back. Its screens begin with the lines that it has.
+
+## A second outside test
+
+A model that wrote none of this ran two regions of five real nodes, with volumes of 16 KiB and three shared drives in memory, and recorded 16,308 payments.
+It filled a drive, damaged, cut short, swapped and unplugged copies, killed nodes two at a time, emptied one, and restored a region with one copy left.
+
+- No volume left while a drive was full or unprepared, or for a damaged copy. No drive showed a memo or a name. Three volumes with no sound copy came back from a backup.
+- Each node ran on 2 of 281 closed volumes. Every history matched the record on all five nodes, statements were the same after the restore, and the deep audit held.
+- `report region` reads through the archive. While that is away it names the volume and writes nothing, whatever the period, and `--backup` still works.
+- With the archive away, a retry of an archived id pays nothing, but cannot have its receipt. A screen had 10 of its 16 lines, where memos were of 110 bytes.
+- Copies are mended by the MiB, so damage to different pages of the same MiB in every copy takes a backup.
+
+It found three bugs: [a confirmation that never came](bugs/an-archive-kept-a-region-from-confirming.md), [a check that missed gaps](bugs/a-shared-drive-hid-missing-volumes.md) and [a retry's false reason](bugs/an-old-retry-blamed-a-slow-region.md).
+It did not try real drives, slow or hanging shares, the rule of separate devices, power cuts, the follower, webhooks, full-size volumes, or the stay of 400 days.

@@ -2,7 +2,7 @@
 //
 // An archive is three or more directories, on separate devices. Nodes may share them, or have their own:
 //
-//	DIR/islandline-archive/NUMBER-HASH.vol   a closed volume, encrypted as cipher.go says
+//	DIR/islandline-archive/NUMBER-HASH-REGION.vol   a closed volume, encrypted as cipher.go says
 //
 // A node deletes a volume only after it has itself read three copies back against the volume's
 // sealed label. It takes nobody's word for that, so the log, the ledger and the other nodes have no
@@ -24,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store/volume"
 	"kestrelsound.coop/islandline/internal/sys/device"
 	"kestrelsound.coop/islandline/internal/sys/durable"
@@ -58,6 +59,8 @@ func (s Settings) Check() error {
 // A Config is one node's.
 type Config struct {
 	Settings
+	// Region is in each copy's name, since regions that share a drive have volumes of the same numbers.
+	Region   charter.RegionID
 	FS       vfs.FS // the real disks if nil
 	NotesDir string
 	// DataDir is on a device that counts for no copy.
@@ -111,9 +114,11 @@ func Init(disk vfs.FS, dir string) error {
 	return durable.MakeDir(disk, disk.PathJoin(dir, subdir), 0o700)
 }
 
-const nameForm = "%08d-%x.vol"
+const nameForm = "%08d-%x-%d.vol"
 
-func nameOf(label volume.Label) string { return fmt.Sprintf(nameForm, label.Number, label.Root) }
+func (a *Archive) nameOf(label volume.Label) string {
+	return fmt.Sprintf(nameForm, label.Number, label.Root, a.config.Region)
+}
 
 func setOf(names []string) map[string]bool {
 	set := make(map[string]bool, len(names))
@@ -126,16 +131,16 @@ func setOf(names []string) map[string]bool {
 func (a *Archive) is(set map[string]bool, label volume.Label) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return set[nameOf(label)]
+	return set[a.nameOf(label)]
 }
 
 func (a *Archive) mark(set map[string]bool, label volume.Label, member bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if member {
-		set[nameOf(label)] = true
+		set[a.nameOf(label)] = true
 	} else {
-		delete(set, nameOf(label))
+		delete(set, a.nameOf(label))
 	}
 }
 
@@ -165,7 +170,7 @@ func (a *Archive) note(label volume.Label) error {
 	if err := disk.MkdirAll(a.config.NotesDir, 0o700); err != nil {
 		return err
 	}
-	path := disk.PathJoin(a.config.NotesDir, nameOf(label))
+	path := disk.PathJoin(a.config.NotesDir, a.nameOf(label))
 	note, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = errors.Join(note.Close(), durable.Sync(disk, path))
@@ -176,7 +181,7 @@ func (a *Archive) note(label volume.Label) error {
 
 // holders returns the directories in reach that have a file for a volume.
 func (a *Archive) holders(label volume.Label) (holders []*directory) {
-	name := nameOf(label)
+	name := a.nameOf(label)
 	for _, dir := range a.dirs {
 		if dir.seen().names[name] {
 			holders = append(holders, dir)
@@ -219,7 +224,7 @@ func (a *Archive) Failure() error {
 // Read implements [volume.Archive].
 func (a *Archive) Read(secret []byte, label volume.Label, offset, length int64, pass func([]byte) bool) ([]byte, error) {
 	for _, dir := range a.holders(label) {
-		data, err := dir.read(cipherOf(secret, label), offset, length)
+		data, err := dir.read(a.cipherOf(secret, label), offset, length)
 		if err == nil && pass(data) {
 			return data, nil
 		}

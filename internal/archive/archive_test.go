@@ -153,7 +153,7 @@ func (n *node) expectThreeCopies() {
 	n.expect(oldest, nil)
 	for _, dir := range dirs {
 		sound, _, err := archive.Verify(n.Context(), n.disk, dir)
-		if names := must(n.disk.List(dir + "/islandline-archive")); !slices.Equal(sound, oldest) || len(names) != len(oldest) || err != nil {
+		if names := must(n.disk.List(dir + "/islandline-archive")); !slices.Equal(sound[0], oldest) || len(names) != len(oldest) || err != nil {
 			n.Fatalf("%s has %v, of which %v are sound (%v)", dir, names, sound, err)
 		}
 	}
@@ -163,7 +163,7 @@ func (n *node) expectThreeCopies() {
 }
 
 func (n *node) copyOf(number int, dir string) string {
-	return fmt.Sprintf("%s/islandline-archive/%08d-%x.vol", dir, number, n.books.Volumes()[number-1].Root)
+	return fmt.Sprintf("%s/islandline-archive/%08d-%x-0.vol", dir, number, n.books.Volumes()[number-1].Root)
 }
 
 func (n *node) overwrite(path string, offset int64, data []byte) {
@@ -395,7 +395,7 @@ func TestANewDriveIsFilledAtOnceThoughAnotherIsInASafe(t *testing.T) {
 	n.tend()
 	must(0, errors.Join(n.disk.RemoveAll("/a/islandline-archive"), n.disk.RemoveAll("/b/islandline-archive"), archive.Init(n.disk, "/b")))
 	n.tend()
-	if sound, _, _ := archive.Verify(t.Context(), n.disk, "/b"); !slices.Equal(sound, oldest) || n.Failure() != nil {
+	if sound, _, _ := archive.Verify(t.Context(), n.disk, "/b"); !slices.Equal(sound[0], oldest) || n.Failure() != nil {
 		t.Errorf("it has %v, and the archive says %v", sound, n.Failure())
 	}
 }

@@ -41,8 +41,8 @@ type volumeCipher struct {
 	size int64 // of the volume's own file
 }
 
-func cipherOf(secret []byte, label volume.Label) volumeCipher {
-	name, key := nameOf(label), hmac.New(sha256.New, secret)
+func (a *Archive) cipherOf(secret []byte, label volume.Label) volumeCipher {
+	name, key := a.nameOf(label), hmac.New(sha256.New, secret)
 	key.Write([]byte(name))
 	block, _ := aes.NewCipher(key.Sum(nil)) // Neither can fail for such a key.
 	aead, _ := cipher.NewGCM(block)

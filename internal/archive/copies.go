@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -37,13 +38,13 @@ type copying struct {
 // secure reads back every copy in reach, repairs those that are damaged, and adds others until
 // enough separate devices have one. The node's own file may be nil.
 func (a *Archive) secure(ctx context.Context, secret []byte, label volume.Label, own io.ReaderAt) error {
-	c := copying{Archive: a, ctx: ctx, label: label, cipher: cipherOf(secret, label)}
+	c := copying{Archive: a, ctx: ctx, label: label, cipher: a.cipherOf(secret, label)}
 	if own != nil {
 		c.sources = append(c.sources, own)
 	}
 	holders := a.holders(label)
 	for _, dir := range holders {
-		if file, err := dir.fs.Open(dir.path(nameOf(label))); err == nil {
+		if file, err := dir.fs.Open(dir.path(c.cipher.name)); err == nil {
 			defer file.Close()
 			c.sources = append(c.sources, c.cipher.decrypting(file))
 		}
@@ -134,7 +135,7 @@ func checkSpread(dirs []*directory) error {
 }
 
 func (c copying) repair(dir *directory) error {
-	err := c.readBack(dir, nameOf(c.label))
+	err := c.readBack(dir, c.cipher.name)
 	if err == nil || c.ctx.Err() != nil {
 		return err
 	}
@@ -163,7 +164,7 @@ func (c copying) create(dir *directory) error {
 	if err := c.readBack(dir, partial); err != nil {
 		return err
 	}
-	return durable.Rename(dir.fs, dir.path(partial), dir.path(nameOf(c.label)))
+	return durable.Rename(dir.fs, dir.path(partial), dir.path(c.cipher.name))
 }
 
 // piece is a [chunked.Source], so copies that are damaged in different places still make a sound one.
@@ -225,7 +226,8 @@ func (p paced) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 // Verify reads each volume in a directory against its checksum. It needs no node, and no secret.
-func Verify(ctx context.Context, disk vfs.FS, dir string) (sound, damaged []uint64, err error) {
+func Verify(ctx context.Context, disk vfs.FS, dir string) (sound, damaged map[charter.RegionID][]uint64, err error) {
+	sound, damaged = map[charter.RegionID][]uint64{}, map[charter.RegionID][]uint64{}
 	d := newDirectory(disk, dir)
 	names, err := disk.List(d.path(""))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -235,13 +237,14 @@ func Verify(ctx context.Context, disk vfs.FS, dir string) (sound, damaged []uint
 	for _, name := range names {
 		var number uint64
 		var root []byte
-		if _, err := fmt.Sscanf(name, nameForm, &number, &root); err != nil || len(root) != len(volume.Hash{}) || name != fmt.Sprintf(nameForm, number, root) {
+		var region charter.RegionID
+		if _, err := fmt.Sscanf(name, nameForm, &number, &root, &region); err != nil || len(root) != len(volume.Hash{}) || name != fmt.Sprintf(nameForm, number, root, region) {
 			continue
 		}
 		if checkFile(ctx, disk, d.path(name), name, rate.NewLimiter(rate.Inf, 0)) == nil {
-			sound = append(sound, number)
+			sound[region] = append(sound[region], number)
 		} else {
-			damaged = append(damaged, number)
+			damaged[region] = append(damaged[region], number)
 		}
 	}
 	return sound, damaged, errors.Join(err, ctx.Err())

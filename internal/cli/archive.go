@@ -1,8 +1,15 @@
 package cli
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/office/failure"
 )
@@ -44,21 +51,38 @@ func (c verifyArchiveCommand) Run(s *session) error {
 		return failure.Newf("%s: %v", c.Path, err)
 	}
 	if len(damaged) > 0 {
-		return failure.Newf("%s has %s damaged, and %s sound", c.Path, describeVolumes(damaged), describeVolumes(sound)).
+		return failure.Newf("%s has %s damaged, and %s sound", c.Path, describeByRegion(damaged, "'s"), describeByRegion(sound, "'s")).
 			Hinting("replace the drive with an empty one, and a node fills that from the other copies")
 	}
 	if len(sound) == 0 {
 		return failure.Newf("%s has no volume", c.Path)
 	}
-	var gaps []uint64
-	for i := range len(sound) - 1 {
-		for number := sound[i] + 1; number < sound[i+1] && len(gaps) < mostGaps; number++ {
-			gaps = append(gaps, number)
-		}
-	}
-	if len(gaps) > 0 {
-		return failure.Newf("%s has %s with no damage, and lacks %s between them", c.Path, describeVolumes(sound), describeVolumes(gaps)).
+	if gaps := gapsIn(sound); len(gaps) > 0 {
+		return failure.Newf("%s has %s with no damage, but between them %s", c.Path, describeByRegion(sound, "'s"), describeByRegion(gaps, " lacks")).
 			Hinting("connect it to a node, which adds any that have left it and have fewer than three copies")
 	}
-	return s.report(fields{"dir": c.Path, "volumes": sound}, "%s has %s, with no damage.", c.Path, describeVolumes(sound))
+	return s.report(fields{"dir": c.Path, "volumes": sound}, "%s has %s, with no damage.", c.Path, describeByRegion(sound, "'s"))
+}
+
+type volumesByRegion = map[charter.RegionID][]uint64
+
+func gapsIn(held volumesByRegion) volumesByRegion {
+	gaps := volumesByRegion{}
+	for region, numbers := range held {
+		for i := range len(numbers) - 1 {
+			for number := numbers[i] + 1; number < numbers[i+1] && len(gaps[region]) < mostGaps; number++ {
+				gaps[region] = append(gaps[region], number)
+			}
+		}
+	}
+	return gaps
+}
+
+// describeByRegion gives regions by number, since a drive may be checked with no charter at hand.
+func describeByRegion(volumes volumesByRegion, link string) string {
+	var parts []string
+	for _, region := range slices.Sorted(maps.Keys(volumes)) {
+		parts = append(parts, fmt.Sprintf("region %d%s %s", region, link, describeVolumes(volumes[region])))
+	}
+	return cmp.Or(strings.Join(parts, " and "), "none")
 }

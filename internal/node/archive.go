@@ -26,7 +26,7 @@ func (c Config) openArchive() (*archive.Archive, error) {
 		return nil, nil
 	}
 	config := archive.Config{
-		Settings: c.Archive, NotesDir: filepath.Join(c.HomeDir, archiveNotesDir), DataDir: c.DataDir,
+		Settings: c.Archive, Region: c.Region, NotesDir: filepath.Join(c.HomeDir, archiveNotesDir), DataDir: c.DataDir,
 		Owner: fmt.Sprintf("node-%d-%d", c.Region, c.ID), Log: c.Log,
 	}
 	if c.ArchiveAnywhere {

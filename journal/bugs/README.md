@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
-| Wrong answers | 337 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 166 | 5 | 0 |
+| Wrong answers | 339 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 167 | 5 | 0 |
 | Security | 103 | 2 | 3 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -233,6 +233,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [With the archive unplugged, an old retry blamed a slow region](an-old-retry-blamed-a-slow-region.md)
+- [A drive that two regions shared passed its check with volumes missing](a-shared-drive-hid-missing-volumes.md)
 - [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
 - [A rule read rows that awaited the flush, and replicas differed](a-rule-read-rows-that-awaited-the-flush.md)
 - [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
@@ -583,6 +585,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
 - [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
