@@ -141,3 +141,55 @@ Its worst window was 252 ms, and **that was the disk.** In five of its seconds, 
 Of the spans of five seconds with no such stall, the first had a p99 of 120 ms, as the pace came down from the cancels', and the others 65 to 113.
 
 At 7,000 a second, a flood of four days took 45 s, which is 240 s for three weeks. Its worst window was 156 ms, and nobody went unanswered. Imports yielded for two fifths of the time, and some node was collecting for a quarter of it. That run was not checked.
+
+## At 974c922c
+
+A quiet machine of the same kind, which withheld 15 core-seconds, with seed 525336448825. The run kept every promise. Its build had a trial's tracing in it, turned off.
+**Both targets are missed: the worst window was 258 ms, and tills' 143.** It was not run in turn with older code, so it shows no gain over [the published runs](published-figures.md#the-runs-of-fac72900), and its worst window is twice theirs.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 90.7 | 1.16 | 1663 | 42.8 | 7.0 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 3.65 | 3.67 | 2 | 278 | 0 | 4 / 81 / 0 / 15 |
+| second drive | 69.79 | 69.80 | 5 | 2256 | 22916166 | 0 / 71 / 3 / 26 |
+| first drive | 89.35 | 89.36 | 3 | 799 | 6627159 | 0 / 71 / 5 / 24 |
+| spares | 89.97 | 89.97 | 4 | 23 | 155597 | 15 / 62 / 0 / 23 |
+| outcomes | 90.74 | 90.74 | 5 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 56 | 15 | 28 | 12 | 18 | 8 | 5 | 4 | 3 |
+| 2 | 52 | 15 | 33 | 11 | 18 | 8 | 2 | 1 | 2 |
+| 3 | 54 | 15 | 31 | 12 | 18 | 8 | 4 | 3 | 2 |
+| 4 | 52 | 14 | 34 | 11 | 18 | 8 | 3 | 1 | 2 |
+| 5, leader | 56 | 16 | 28 | 12 | 19 | 8 | 5 | 3 | 3 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 44.0 | 184.2 |
+| Of that: dial, handshake and scan | 13.4 | 100.4 |
+| Tap to receipt | 30.7 | 83.8 |
+| At the node: from the order to its answer | 26.1 | 72.1 |
+| Of that: proposed until committed | 13.5 | 42.7 |
+| Committed until applied | 1.7 | 10.8 |
+| Applied until seconded | 0.9 | 10.7 |
+| One write of the log | 1.5 | 9.7 |
+| Applying one bulk entry | 4.7 | 12.7 |
+| A goroutine's wait for a thread | 0.0 | 9.3 |
+
+A typical second had a p99 of 85 ms. Four had 184 to 367, about 65 s in, and **we did not trace them.** Scans were slow as well as taps, so they are unlike the disk's stalls above.
+
+A flood of 90 days followed on that machine, whose processors then waited 355 core-seconds for the host. We stopped it at 430 s, set-up included, with between 40 and 60% of the first drive in. It gave no figures.
+
+## What stands in the way
+
+| Obstacle | The measurement | What might move it |
+|---|---|---|
+| An import beside phones costs six times its floor | 1,545 and 1,663 ns, against 824 with no memos, tills or phones. To take 55 s at that cost, the mean node would be 87% busy | Many small savings: in the profile, posting, verifying and compacting are each under a quarter of it |
+| Members wait once nodes are about 72% busy | [More imports bought a worse p99](even-pace.md#the-pace), or nothing. Go has no priorities, and a goroutine's wait for a thread is still 9 ms at p99 | Cheaper phones, which take 0.8 of a core. Threads of low priority for the background were not tried |
+| Any node's collection stops imports | Each collects for 2 to 4% of the time, so they are about half of the yielding. Without that rule, imports rose by a tenth and the p99 from 90 to 113 ms | Less garbage, of which most is `crypto/tls`'s, or collections at the same time |
+| One bad second decides the worst window | The last two runs each had four or five | A trace of them, on nodes with disks of their own |
+| Pooled, the window of two entries | The applier is idle half of the time. [Four](even-pace.md#a-wider-window) gave 30% more | A payment would wait behind more bulk |
