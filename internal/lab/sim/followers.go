@@ -31,6 +31,8 @@ type follower struct {
 	// claimed is the furthest that it has told any node it holds.
 	claimed      uint64
 	contradicted []consensus.Cursor
+	// sheltered ends its weather for good. A long pause can outlast a calm, and so reach the next storm.
+	sheltered bool
 }
 
 // everyStepSeeds is one in how many seeds crash the follower at every step in turn.
@@ -52,7 +54,7 @@ func (w *world) planFollower(seed uint64) {
 }
 
 func (f *follower) weather() {
-	if f.region.calm {
+	if f.region.calm || f.sheltered {
 		return
 	}
 	pause := f.luck.Int64N(second / 4)
@@ -279,6 +281,8 @@ func (f *follower) checkCopy(history int) {
 // it returns is for when the region has gone on in another: the follower must notice, and keep both.
 func (r *region) followFork() (check func()) {
 	f := r.follower
+	f.sheltered = true
+	f.crash(false) // A second storm may have started it again, on the disk that it had, and lit a fuse.
 	if f.region != r {
 		f.region, f.disk, f.claimed = r, &disk{log: vfs.NewCrashableMem()}, 0
 	}
