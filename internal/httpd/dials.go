@@ -67,7 +67,10 @@ func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial
 func (d *dials) isGivingWay() bool { return d.loopsBehind.Load() > 0 }
 
 // isSwamped reports whether dials are worth a look before anything is spent on them.
-func (d *dials) isSwamped() bool { return d.isGivingWay() || int64(d.now()) < d.crushedUntil.Load() }
+// It takes no lock, so it must not use now, which tests replace under that.
+func (d *dials) isSwamped() bool {
+	return d.isGivingWay() || int64(d.server.table.now()) < d.crushedUntil.Load()
+}
 
 // turnsAway leaves the closing to its caller.
 func (d *dials) turnsAway(tried door.Nodes, waited time.Duration) bool {
