@@ -152,6 +152,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The front at full size](front-at-its-limit.md) | The three peaks, a payment's roofline, Go 1.28, and what stands in the way of a millisecond |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
+| [The limits in detail](limits.md) | Rare conditions that the manual leaves out, and old figures that missed a promise |
 | [A fair PostgreSQL](postgres.md) | Making the rival as fast as we could |
 
 ## The people who use it

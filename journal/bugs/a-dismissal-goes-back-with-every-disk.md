@@ -23,4 +23,4 @@ The nodes are then in a state that they were truly in, where they had to feed th
 
 ## Known issue
 
-Run `backup allow` after a rollback, or after a restore from a backup that is older than the dismissal.
+A dismissed follower can return, with a backup key that was dropped, if the ledger goes back to before the dismissal, and below level 4 the homes too. One that the trustees dismissed is shut out again when their amendment arrives. Otherwise run `backup allow`.

@@ -22,3 +22,8 @@ Nothing was built. Two nodes could each make every answer, and compare them. Tha
 One node's memory is the last that an answer passes through, and can spoil it after any comparison. Only a client that asked two nodes could see that.
 
 Nor can agreement show a fault that the agreeing nodes share, such as a bug in the build that most of them run.
+
+## Known issue
+
+Every answer waits until another node has written the same. But bad memory can spoil what one node reads afterwards, and a bug can be shared by all. Use memory with error correction.
+During an upgrade, a node of an older release still answers without waiting, until it is stopped.

@@ -20,3 +20,7 @@ Only its deadline says when such an order ends. A draft names an era, but is spa
 ## Why no fix is possible
 
 Two right clocks and a slow one, after a day, read just as one right clock and two fast ones do after a second. So a region must take some overdue orders, or refuse some timely ones. None is paid twice.
+
+## Known issue
+
+The date is late until three clocks agree. Name the [era](../../docs/api.md) in each order that has a deadline.

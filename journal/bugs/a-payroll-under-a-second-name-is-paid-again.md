@@ -19,3 +19,7 @@ Case and punctuation are ignored in a name. For six days the same rows under ano
 ## Why no fix is possible
 
 Unchanged weekly wages are the same file under a new name, a week later.
+
+## Known issue
+
+It cannot be told from next week's. Keep a run's name when you resume or correct it.

@@ -44,4 +44,6 @@ whole stream with no gap, the same in every byte as in a history with no rollbac
 
 ## Known issue
 
-In those cases another region can credit the same money twice, until the missing cargo arrives. The stream then halts with an alarm, and the trustees must correct it.
+If a region's machines are rolled back together with their clocks, another region can credit the same money twice.
+That cannot happen while the region [waits for its follower](../../docs/operate.md), as it does by default, unless that is put back, emptied or replaced too, or loses both the end of its log and its note of that end, or the snapshot is from a time when it waited for none.
+When the missing cargo arrives, the stream halts with an alarm, and the trustees must correct it.

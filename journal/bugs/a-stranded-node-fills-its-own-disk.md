@@ -18,4 +18,5 @@ Nothing more. A ledger that cannot be compared may be the only record of payment
 
 ## Known issue
 
-Such a node waits until an operator makes room, or in the first case until another node returns. Nothing is lost.
+That is so if it has missed over 256 elections, or while two other nodes are down. On a disk too full for a copy, it waits "for room on its disk" until you [make some](../../docs/operate.md).
+Nothing is lost.

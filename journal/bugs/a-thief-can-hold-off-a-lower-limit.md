@@ -20,3 +20,7 @@ To let every lower limit through was weighed, and not built: an old one would ag
 ## Why no fix is possible
 
 The ledger cannot tell a thief's key from the member's other device. An order that yields to her newer one yields to his.
+
+## Known issue
+
+He can hold off the end of an allowance too, but gains no raise. Revoke his key, or have the account frozen.

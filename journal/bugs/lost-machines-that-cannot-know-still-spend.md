@@ -28,4 +28,6 @@ No program can check that word. The restored region hears the same silence wheth
 
 ## Known issue
 
-If the trustees reopen a region with a false `--destroyed`, or with `--unaccounted`, three old machines can take payments until they hear of the restore. The same money can then be spent twice.
+A restored region stays read-only until the trustees [account for its old machines](../../docs/recover.md). No program can check their word.
+If it is false, or they reopen with `--unaccounted`, three old machines can spend the same money again. That takes three that still run, or start without the true date, or within a day.
+They stop when an amendment or a phone tells them of the restore. Until then they see only what a cut-off region sees, and that must go on paying.

@@ -39,4 +39,8 @@ force it would stop a whole island's local payments until its registrars had met
 
 ## Known issue
 
-In those cases a revoked key works again after the restore, unless a purse's region or the wallet brings the revocation back first. Members and registrars must give such orders again before the fence is lifted.
+A restore forgets the revocations, freezes and recoveries that its backup lacks. A region that [waits for its follower](../../docs/operate.md) confirms none that the follower lacks.
+Every region does by default. So a confirmed one is lost only if the region had the alarm `no_follower`, or is restored from an older backup than the follower's copy.
+Wallets and registrars keep each such order until it is copied, and send it again when they are next used.
+A thief can spend between the lifting of the fence and that moment.
+A purse's region may bring the revocation back first. Members and registrars must give such orders again before the fence is lifted.

@@ -50,4 +50,7 @@ So the three act alike in both, and if they pay in the first they lose the payme
 
 ## Known issue
 
-In those cases the payments made since the snapshot can be lost, unless the hypervisor tells the node. Never resume a snapshot of a node.
+Suppose that a node is rolled back to a snapshot together with its second device, and the hypervisor does not tell it.
+If it then reaches only two nodes that were cut off or have restarted since the snapshot, the payments made meanwhile can be lost.
+The backup follower prevents that for all that it has copied, if it reaches one of the three before they elect a leader.
+Otherwise they cannot tell this from a power cut, from which they must recover unaided. Never resume a snapshot of a node.

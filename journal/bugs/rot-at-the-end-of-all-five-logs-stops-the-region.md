@@ -27,4 +27,6 @@ after the first entry beyond it, and no log knew that one to be committed. The c
 
 ## Known issue
 
-If the power fails and all five nodes then find several of the very last writes to their logs damaged, the region can stay stopped. So it can with three, if the other two were cut off during the replacement of a node, or if the damage takes a log file's header too. Keep all five disks. [`islandline recover`](../../docs/recover.md#losing-a-whole-region) reopens it from the follower's copy.
+A region can stay stopped if, after a power cut, all five nodes find several of the last writes to their logs corrupt.
+Three corrupt logs can be enough if the other two nodes were cut off during a change of leader or the replacement of a node, or if the files' headers went too.
+Keep all five disks. [`islandline recover`](../../docs/recover.md) reopens the region from the backup follower's copy.

@@ -22,4 +22,5 @@ Only a read shows rot, and a byte may rot just after it was read. Faster reading
 
 ## Known issue
 
-A fire in that time finds the volume damaged. Keep the nightly backup too, from which `backup refill` can send it.
+If it changes no file's date, the follower finds it only when it next reads that file, which takes days for years of volumes. Keep the nightly backup too.
+A fire in that time finds the volume damaged, and `backup refill` can send it from the nightly backup.

@@ -71,8 +71,8 @@ func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 		}
 	}
 	listed := map[string]map[string]bool{
-		"open":  bugsListed(t, "Known issues", `\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`),
-		"limit": bugsListed(t, "Known limits", `(?m)^- \*\*\[.*\(\.\./journal/bugs/([a-z0-9-]+)\.md\)\.\*\*$`),
+		"open":  bugsListed(t, "docs/limits.md", "Known issues"),
+		"limit": bugsListed(t, "docs/limits.md", "Known limits"),
 	}
 	for name, state := range unfixed {
 		if !marked[name] {
@@ -91,12 +91,24 @@ func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 	}
 }
 
-// bugsListed returns the bugs that one section of docs/limits.md names by such a link.
-func bugsListed(t *testing.T, heading, link string) map[string]bool {
-	_, section, _ := strings.Cut(read(t, "../../../docs/limits.md"), "\n## "+heading+"\n")
+func TestTheReadmeNamesNoBugThatIsFixed(t *testing.T) {
+	unfixed := unfixedBugs(t)
+	for name := range bugsListed(t, "README.md", "Known issues") {
+		if unfixed[name] == "" {
+			t.Errorf("README.md lists %s, which is neither open nor a limit", name)
+		}
+	}
+}
+
+// bugsListed returns the bugs that one section of a page links to.
+func bugsListed(t *testing.T, page, heading string) map[string]bool {
+	_, section, found := strings.Cut(read(t, "../../../"+page), "\n## "+heading+"\n")
+	if !found {
+		t.Fatalf("%s has no section %q", page, heading)
+	}
 	section, _, _ = strings.Cut(section, "\n## ")
 	names := map[string]bool{}
-	for _, match := range regexp.MustCompile(link).FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile(`journal/bugs/([a-z0-9-]+)\.md\)`).FindAllStringSubmatch(section, -1) {
 		names[match[1]] = true
 	}
 	return names
