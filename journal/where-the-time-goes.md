@@ -193,3 +193,7 @@ A flood of 90 days followed on that machine, whose processors then waited 355 co
 | Any node's collection stops imports | Each collects for 2 to 4% of the time, so they are about half of the yielding. Without that rule, imports rose by a tenth and the p99 from 90 to 113 ms | Less garbage, of which most is `crypto/tls`'s, or collections at the same time |
 | One bad second decides the worst window | The last two runs each had four or five | A trace of them, on nodes with disks of their own |
 | Pooled, the window of two entries | The applier is idle half of the time. [Four](even-pace.md#a-wider-window) gave 30% more | A payment would wait behind more bulk |
+
+## The spike after a minute
+
+**The question for a whole machine:** three full floods in seven had a few slow seconds, 62 to 77 s in. What do the nodes, the load and the kernel do in those seconds?
