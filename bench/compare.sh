@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Gives Islandline and PostgreSQL the same work in turn, on the same cores, for RUNS
-# rounds, and ends with the ratios. docs/performance.md says where the work differs.
+# rounds, and ends with the ratios. bench/postgres/README.md says where the work differs.
 source "$(dirname "$0")/results.sh"
 
 briefly=(--for "${HOLD:-10s}" --lines 100000)

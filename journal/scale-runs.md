@@ -310,7 +310,7 @@ for its proxies, so `ulimit -Hn` should be 20,000 or more.
 
 ## Repeating it
 
-[The manual](../docs/performance.md#on-many-machines) has the commands.
+[The manual](../internal/lab/drill/README.md#on-many-machines) has the commands.
 
 ## What was not run
 
