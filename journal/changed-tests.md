@@ -1214,7 +1214,7 @@ The test that a pass on offer is taken along only once went with that mechanism.
 
 The judge of promise 33 did not know that from level 4 a purse which has gone home forwards what reaches it, so `hostile` failed on sound books (seed 3876389341).
 It now takes a homecoming that follows an emptying one by a single credit, if that is no load and nothing is kept. It does not demand the forwarding.
-One model wrote the change, and a second read it against `ledger/recalls.go`.
+One model wrote the change, and a second read it against `ledger/purses_recalls.go`.
 
 ## Cancels at scale
 

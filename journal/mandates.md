@@ -1,7 +1,7 @@
 # Mandates
 
 A model that tried the product as a new user found that the cooperative could collect nothing: no rent, dues or fees. Only a payer could move money.
-A mandate is the one rule that was added. Collecting is a client of it. [`ledger/mandates.go`](../internal/ledger/mandates.go) has every answer.
+A mandate is the one rule that was added. Collecting is a client of it. [`ledger/core_mandates.go`](../internal/ledger/core_mandates.go) has every answer.
 
 ## Choices
 

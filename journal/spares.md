@@ -8,7 +8,7 @@ A model that tried the product as a new user found one way round: a copy of the 
 ## What was chosen
 
 The charter lists up to four spares. The region's log decides a *swap*, three nodes sign it, and it travels beside the amendments. It begins an epoch, so all that a rotation does to old keys happens here too, and consensus changes its members as it always has.
-[`charter`](../charter/doc.go) has the format, and [`swaps.go`](../internal/ledger/swaps.go) the rules. A model weighed the options on paper. Only the one that won was built, so there are no figures.
+[`charter`](../charter/doc.go) has the format, and [`exchange_swaps.go`](../internal/ledger/exchange_swaps.go) the rules. A model weighed the options on paper. Only the one that won was built, so there are no figures.
 
 | Question | Rejected | Chosen |
 |---|---|---|

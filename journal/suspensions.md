@@ -1,7 +1,7 @@
 # Suspensions
 
 A model that tried the product as a new user took a treasurer's laptop in a split. Only the trustees could dismiss the key, so at the default limit it could spend 210,000 KSD in three weeks.
-Now two officers suspend a third. [`ledger/suspensions.go`](../internal/ledger/suspensions.go) has every answer. The options were weighed on paper, and only the chosen ones were built.
+Now two officers suspend a third. [`ledger/offices_suspensions.go`](../internal/ledger/offices_suspensions.go) has every answer. The options were weighed on paper, and only the chosen ones were built.
 
 | Question | Chosen | What lost, and why |
 |---|---|---|

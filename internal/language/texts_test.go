@@ -148,8 +148,8 @@ func ofSources(t *testing.T) *Sections {
 		Wallet: ofScripts(t, "internal/web/pages/*.js internal/web/pages/lib/*.js internal/web/pages/wallet/*.js internal/web/pages/till/*.js"),
 		USSD:   ofGateway(t),
 		Node: ofNode(t, `charter/address.go order/order.go order/corrections.go
-			internal/ledger/refusal.go internal/ledger/orders.go internal/ledger/fence.go internal/ledger/adjustments.go internal/ledger/debts.go
-			internal/ledger/forgotten.go internal/ledger/stops.go internal/ledger/succession.go
+			internal/ledger/core_refusal.go internal/ledger/core_orders.go internal/ledger/losses_fence.go internal/ledger/losses_adjustments.go internal/ledger/losses_debts.go
+			internal/ledger/losses_forgotten.go internal/ledger/losses_stops.go internal/ledger/purses_succession.go
 			internal/api/problem.go internal/api/access.go internal/api/accounts.go internal/api/exports.go internal/api/generation.go
 			internal/api/history.go internal/api/orders.go internal/api/payees.go internal/api/read.go internal/api/receipts.go
 			internal/api/feedroutes.go`,

@@ -33,6 +33,19 @@
 // A refusal is a value, and is remembered. An error means that nothing changed.
 // A broken invariant panics with [Broken], which stops the node.
 //
+// # The five parts
+//
+// A file's prefix names its part. What a part keeps in memory is one struct, in its _state.go.
+//
+//	core_      accounts, keys, orders and their ids, payments, limits, mandates, levels, and the books' rows
+//	exchange_  streams, exports, imports, outcomes, statements, notices, caps and forks
+//	purses_    a member's money in another region: loads, its keys, recalls and allowances
+//	offices_   the treasury, the registrars' records, invitations, suspensions and operators' settings
+//	losses_    what follows a restore: fences, generations, confirmations, corrections and debts
+//
+// They are one package, and their rules are all methods of [Ledger], because one entry may pass
+// through all five: an import credits a purse, which repays a debt to the treasury.
+//
 // # The protocol between regions
 //
 // The rest of this comment specifies what a region must do for money to cross exactly once. Package

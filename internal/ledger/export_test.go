@@ -30,7 +30,7 @@ func LimitAdmitted(t *testing.T, members uint64) (was uint64) {
 }
 
 // CreditOneByOne has a ledger take no short cut with ordinary payments.
-func CreditOneByOne(l *Ledger) { l.oneByOne = true }
+func CreditOneByOne(l *Ledger) { l.exchange.oneByOne = true }
 
 // Indebt has an account owe something, as after a correction.
 func Indebt(l *Ledger, account charter.AccountID, amount charter.Amount) { l.addDebt(account, amount) }
