@@ -22,7 +22,7 @@
 //   - `name`, and then `currency`, which is `{code, decimals}`.
 //   - `trustees`: `{keys, quorum}`. That many distinct trustees sign the note. It is more than half
 //     of them, and at most 16.
-//   - `level`: the level (see docs/operate.md) of what crosses regions. It is left out at level 1,
+//   - `level`: the level (see docs/migration.md) of what crosses regions. It is left out at level 1,
 //     as is every field that level 1 lacks.
 //   - `inflow_cap`: the cap on every pair that has none of its own, in minor units.
 //   - `treasury_limit`: what one officer alone may spend from a treasury in 24 hours, in minor
@@ -134,6 +134,9 @@
 // draws from `start(g)` up to `start(g+1)`:
 //
 //	start(g) = ⌊10⁹ + (2³² − 10⁹) × g / (g + 4)⌋
+//
+// So after a rollback, a forgotten address goes to a stranger only by chance: one in 659,000 if a
+// thousand accounts have been opened since, and more after the region's first generation.
 //
 // If 64 draws find no room, the number is 10,000,000 × `g` plus the number of accounts in the
 // books. Generations from 100 on open no accounts.

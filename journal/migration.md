@@ -35,3 +35,8 @@ and found that out only after the trustees had signed.
 ## A wrong guess
 
 We first gave the new generation its own name in history, as a restart has. Every saved cursor was then refused as stale, though no line had changed. The name now changes only with the first real restart.
+
+## What a migration costs
+
+A region of 20,000 accounts and 2.4 million lines and orders had a store and log of 303 MiB, and a history file of 313 MiB.
+On four busy cores, by `time`, each node took 14 to 18 s and 600 MiB of memory to export, and 20 s and 250 MiB to import.

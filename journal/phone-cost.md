@@ -64,7 +64,7 @@ It gives one check only to a member who pays at the same node within those minut
 
 ## Proxies
 
-HAProxy can [end TLS on further machines](../docs/operate.md#growing-a-region). A node takes its connections on a port of their own, from listed addresses, and each must name its client by the PROXY protocol.
+HAProxy can [end TLS on further machines](../docs/reference.md#growing-a-region). A node takes its connections on a port of their own, from listed addresses, and each must name its client by the PROXY protocol.
 It is one connection to the node for each of a client's, so every limit by host and by connection holds as it is. A newcomer still waits for a handshake's turn.
 
 By the profile that should spare the nodes a third. **We have not shown it.** Five proxies of one thread each (HAProxy 2.6, OpenSSL 3.6) shared eleven busy cores with the nodes and the drill, at 500 or 1,200 phones a second:

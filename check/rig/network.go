@@ -144,7 +144,7 @@ func New(program, dir string, plan Plan, r *record.Record) *Network {
 // InflowCap is more than any scenario sends.
 const InflowCap = "10000000000000"
 
-// Found follows "Without an inventory" in docs/install.md, and starts every node.
+// Found follows "Founding by hand" in docs/reference.md, and starts every node.
 func (n *Network) Found() {
 	n.Board = newBoard(n)
 	n.build = n.plan.Build

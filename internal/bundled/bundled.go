@@ -3,6 +3,17 @@
 // A command hands its whole work over with [Exec]. A backup that 0.3 could not restore by itself, since
 // the network has gone beyond level 3, is brought as far as the floor with [Lift].
 //
+// These are left to 0.3:
+//
+//   - `node`, `backup salvage` and `backup restore --with-log`, if the ledger has not applied the switch to
+//     level 3. If its region has since activated level 4, such a node must start with no data instead.
+//   - `upgrade`, `init found`, `confirm`, `corrections`, `reconcile`, and `recover` in the office, if the
+//     charter lacks that switch.
+//   - `backup restore`, and `recover` at a machine, if the backup and the charter both lack it. If only the
+//     backup does, it is lifted, and then restores only a whole region.
+//   - A follower's log as far as the switch, if its base lacks that.
+//   - `migrate`, always.
+//
 // The script "build" makes the program from that release's commit and the files in _added.
 package bundled
 

@@ -87,7 +87,7 @@ func TestTheUnitTakesItsMonitorAddressFromTheFileThatTheManualNames(t *testing.T
 func TestTheUnitCanWriteEachDiskThatTheManualMounts(t *testing.T) {
 	writable := matches(t, `(?m)^ReadWritePaths=-(.*)`, "deploy/islandline.service")
 	mounts := matches(t, `(/mnt/islandline-\w+)`, "docs/*.md")
-	mounts = append(mounts, matches(t, "(?m)^\\| `data_dir` .*`(/[^`]+)`", "docs/install.md")...)
+	mounts = append(mounts, matches(t, "(?m)^\\| `data_dir` .*`(/[^`]+)`", "docs/reference.md")...)
 	for _, mount := range mounts {
 		if !slices.Contains(writable, mount) {
 			t.Errorf("the unit cannot write %s", mount)
