@@ -56,6 +56,25 @@ func TestEachLinkLeadsToAFile(t *testing.T) {
 	}
 }
 
+// A hint sends its reader to a section of the manual by name, as in: see "Clocks" in docs/operate.md.
+func TestEachHintNamesAHeadingOfTheManual(t *testing.T) {
+	hint, checked := regexp.MustCompile(`"([^"\\]+)\\?" in (docs/\w+\.md)`), 0
+	eachFile(t, func(path string) {
+		if filepath.Ext(path) != ".go" {
+			return
+		}
+		for _, match := range hint.FindAllStringSubmatch(read(t, path), -1) {
+			checked++
+			if heading, page := match[1], match[2]; !strings.Contains(read(t, "../../../"+page), "# "+heading+"\n") {
+				t.Errorf("%s names %q, which is no heading of %s", path, heading, page)
+			}
+		}
+	})
+	if checked == 0 {
+		t.Error("no hint names a heading")
+	}
+}
+
 func TestTheGuaranteesNameTestsThatExist(t *testing.T) {
 	notInNames := regexp.MustCompile(`\W`)
 	for _, match := range link.FindAllStringSubmatch(read(t, "../../../docs/concepts.md"), -1) {
