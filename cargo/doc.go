@@ -58,4 +58,15 @@
 //	marks   2 | length | count | count times (gap since the last run's end | run's length)
 //
 // testdata/vectors.json holds frames, the keys that verify and open them, and the slices within.
+//
+// # What a parcel reveals
+//
+// Its label shows the two regions, the kind of stream and the range of indexes, and so
+// when each export left. It can also show whether any of them had been cancelled by then,
+// but not which.
+//
+// Its size shows whether a lone export has a memo or keys, about how long they are, and
+// roughly how large its numbers are. A slice is compressed before it is encrypted. So a
+// payer who watches sizes may learn whether her memo resembles another in the same
+// parcel.
 package cargo

@@ -414,4 +414,17 @@
 //	previous BASE64
 //	state BASE64
 //	epoch EPOCH
+//
+// # What these bytes reveal
+//
+//   - A certificate shows how many exports its stream held. A refusal shows, by index, the verdict
+//     on each export that was decided with it. Each carries only its own record's salt.
+//   - A slice of several records carries its stream's secret, and so every salt of that stream and
+//     generation. The operators at both ends have it, and so does the thief of a cargo key or a
+//     disk. After a cure, new secrets depend on nothing that was stolen.
+//   - A statement shows each peer's cap, and its tallies. Two statements reveal the amount, the
+//     index and the verdict of a lone payment between them, or of the only one that their reader
+//     does not know.
+//   - The tallies' digests are not salted. A search finds the separate amounts of two payments at
+//     once, and of three or four small ones with effort.
 package certificate

@@ -3,6 +3,9 @@
 // [Read] audits a copy of one region's books and adds them up, so no report is made of unchecked books.
 // [Report.Write] saves the result as CSV files and a page of plots, with the region's [Totals], which name no member.
 // [Sum] makes the network's report from those.
+//
+// Its time grows with the whole history. In BenchmarkAYear, 300,000 accounts and a million payments took 27 s
+// and 1 GiB on four busy cores.
 package report
 
 import (

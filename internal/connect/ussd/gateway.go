@@ -5,6 +5,18 @@
 //
 // Each callback brings all that the caller has typed in the session, so a screen is worked out afresh from that.
 // Any callback may be lost, repeated or late. session.go and payment.go say why none of that pays twice.
+//
+// A screen fits one USSD message: 80 characters of any script, or 160 of GSM's alphabet, in which names lose
+// the letters that it lacks. Longer screens have pages, which 00 turns.
+//
+// An order is saved before it is sent, and its id comes from its session. Each phone's last 1,000 sessions
+// are kept on disk. A confirmation pays nothing once the caller has been told "Not paid", has dialled again,
+// or has lost her daily limit. For an hour the menu begins with how her last payment ended, and repeating
+// that payment takes another button. If a restore forgot it, the menu says to ask the office. A till's code
+// whose money came back from another region cannot be paid again.
+//
+// A serving gateway confines the keys of phones that were linked before level 3, and logs a warning while any
+// is left.
 package ussd
 
 import (

@@ -14,6 +14,68 @@
 //  3. The old keys try again, and must change nothing.
 //  4. Every true export must have settled once, the audits must pass, and every
 //     feature must work for every member.
+//
+// # What a thief can still do
+//
+// docs/security.md gives the main powers of each thief. These are the rarer ones, and their bounds. The
+// stories do not play them all.
+//
+// A member, or the thief of her phone:
+//
+//   - One account and all its purses cannot fill 256 GB in a week. Together, the purses can send abroad no
+//     more than one account can.
+//   - Emptying the reserve of a region's travellers takes over a thousand purses, or six for days while space
+//     is short.
+//   - If thief and owner revoke each other's last keys, one at the home account and one at a purse, the
+//     account is frozen until two registrars recover it.
+//   - A revoked key learns no balance that it had not seen.
+//   - Paying a sale twice draws nothing from the treasury. An adjustment lends only what the trustees sign
+//     for.
+//
+// Officers and drafters:
+//
+//   - A registrar cannot use up another officer's id. A treasurer can use up the limit that he shares with
+//     his colleagues, but cannot make another treasury ask for a top-up, which would reveal its balance.
+//   - An operator can read another region's confirmation of its trade with hers. She and a treasurer can read
+//     its alarm codes. The charter refuses a key that is both an operator's and another officer's.
+//   - A drafter cannot have a draft shown against another charter, or pass off an amendment that keeps a
+//     checkpoint key as the cure.
+//
+// One or two checkpoint keys:
+//
+//   - The thief signs labels for worthless parcels, and so takes an equal share of the region's quota at a
+//     relay. He cannot keep another key's parcels off it, or stop a region from loading its own cargo with
+//     junk on a drive.
+//   - With the leader's key he keeps real parcels off a relay for 30 to 60 minutes, until another node seals
+//     them.
+//   - At most two machines are swapped out at once, so they and all the spares make no quorum.
+//
+// Three checkpoint keys:
+//
+//   - By inventing a purse, the thief can read those that it replaces, and cancel their pending payments. A
+//     member's key serves him only while the purse does not know that it is revoked.
+//   - While the region is being restored, he can bring back a cap that outlasts the cure
+//     (journal/bugs/a-thief-can-revive-a-cap-during-a-restore.md).
+//   - He can sign a false swap. It unseats no node in its own region, stops that region's cargo wherever it
+//     is believed, and ends with the cure.
+//   - Where a plain rotation of the keys has arrived, he can forge only indexes that were written before it
+//     and are not yet received. He cannot halt a stream whose older records have all arrived.
+//   - After the cure, he has no access to any purse, and no halt or number that he left hinders the new keys.
+//
+// A captured region:
+//
+//   - A network of level 1 with no cap allowed it a share that far exceeds all real money.
+//   - With an accomplice in another region, it can block large payments from there to a third, and small ones
+//     too if his budget's alarm is ignored for weeks. That ends when the trustees take the money back or
+//     begin a new generation there. It cannot do so without an accomplice.
+//   - It can open 100,000 empty purses in each region until it is restarted, and halt its own streams.
+//   - It writes some 160 GB a week to each region by cargo, and as much by its purses. It cannot use up the
+//     space that is reserved for payments in under five days, or keep other regions' imports from their share
+//     of the log.
+//   - With a phone that one of its visitors once had, it can revoke her keys of that time. After another
+//     region's restore, it can have keys revoked or accounts frozen there. That reaches only members who have
+//     purses with it, unless the trustees accept its unproved word.
+//   - It cannot make a member pay more for a purse's debt or a claim than came back to her from it.
 package adversary
 
 import (

@@ -3,6 +3,10 @@
 // The outbox is a directory of signed orders whose answer nobody has been told. Each
 // is saved before it is sent, is locked by the command that is sending it, and stays
 // until that command has printed what became of it.
+//
+// A resend takes the oldest order first, but of those about one limit, allowance or freeze, the newest. Such
+// an order that was saved below level 4 is called off, unless it is a revocation or a freeze. An order
+// expires at the end of the next hour unless its command says otherwise, and a revocation never does.
 package outbox
 
 import (
