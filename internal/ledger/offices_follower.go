@@ -1,6 +1,10 @@
 package ledger
 
-import "kestrelsound.coop/islandline/charter"
+import (
+	"slices"
+
+	"kestrelsound.coop/islandline/charter"
+)
 
 const followerTable Table = 104 // 0, the FollowerNote; 1, the Follower
 
@@ -38,9 +42,18 @@ func (v View) Follower() (follower Follower) {
 // ReplaceFollower is a compare-and-swap, so that a proposal which comes late undoes nothing.
 func (l *Ledger) ReplaceFollower(was, next Follower) (replaced bool) {
 	if replaced = l.Level() >= charter.GateFollowerCard && l.view.Follower() == was; replaced {
-		l.put(followerTable, key(1), &next)
+		l.putFollower(next)
 	}
 	return replaced
+}
+
+// putFollower drops a stand-in that a suspended operator named, since it may be a thief's. The row
+// changes, so that the end of the suspension does not bring the stand-in back.
+func (l *Ledger) putFollower(f Follower) {
+	if f.Key != f.Card && slices.Contains(l.Suspended(), f.Operator) {
+		f.Key, f.Awaited = f.Card, false
+	}
+	l.put(followerTable, key(1), &f)
 }
 
 // A FollowerNote is all that the books of level 3 know of the follower, whose grant is then in the nodes' homes.

@@ -27,7 +27,8 @@ import (
 //
 // While it stands, the key counts for nothing on the treasury's orders, though a retry still gets its first answer. Its proposals,
 // hand-overs, invitations and letters are void. Suspending a treasurer revokes all the keys that read the treasury, and suspending
-// another revokes her own. Suspending the last operator who serves resumes the links. No member's account is touched.
+// another revokes her own. A follower that she named in the charter's stead is dropped for good. Suspending the last operator who
+// serves resumes the links. No member's account is touched.
 //
 // A fence lets a suspension through, and not a reinstatement.
 
@@ -149,6 +150,9 @@ func (l *Ledger) beginSuspension(all Suspensions, begun Suspension) {
 	l.revokeReaders(func(reader charter.Key) bool {
 		return reader == officer || slices.Contains(l.home().Treasurers, officer)
 	})
+	if follower := l.view.Follower(); follower.Operator == officer {
+		l.putFollower(follower)
+	}
 	if slices.Contains(l.home().Operators, officer) && len(l.inOffice().Operators) == 0 {
 		l.SetPaused(l.offices.pauses.Changes, false, nil) // Nobody is left who could.
 	}

@@ -2,6 +2,8 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -42,4 +44,39 @@ func TestASuspendedTreasurersOtherKeysReadTheTreasuryNoMore(t *testing.T) {
 		t.Error("he still reads the treasury")
 	}
 	s.passesTheDeepAudit()
+}
+
+func TestASuspendedOperatorsFollowerStaysDroppedHoweverTheSuspensionEnds(t *testing.T) {
+	for name, end := range map[string]func(*story, charter.Key){
+		"she is reinstated": func(s *story, operator charter.Key) {
+			s.accepted(s.skerry.Order(charter.Treasury, order.Reinstate{Officer: operator, Number: 1}, s.Trustees...))
+		},
+		"she is replaced": func(s *story, _ charter.Key) {
+			entry := *s.Charter.Region(1)
+			entry.Operators = []charter.Key{s.Secret("her successor").Key()}
+			s.takes(s.skerry, s.Amend(entry), nil)
+		},
+	} {
+		for _, late := range []bool{false, true} { // Her grant may be in the log behind the suspension.
+			t.Run(fmt.Sprint(name, ", late: ", late), func(t *testing.T) {
+				s := tell(t)
+				operator := s.Regions[1].Operator.Key()
+				named := ledger.Follower{Number: 1, Key: s.Secret("the thief's follower").Key(), Operator: operator, Awaited: true}
+				steps := []func(){
+					func() { s.skerry.ReplaceFollower(ledger.Follower{}, named); s.skerry.Flush() },
+					func() { s.accepted(s.skerry.AsRegistrars(order.Suspend{Officer: operator})) },
+				}
+				if late {
+					slices.Reverse(steps)
+				}
+				steps[0]()
+				steps[1]()
+				end(s, operator)
+				if got, want := s.skerry.View.Follower(), (ledger.Follower{Number: 1, Operator: operator}); got != want || len(s.skerry.Suspended()) > 0 {
+					t.Errorf("the follower is %+v, and %v are suspended", got, s.skerry.Suspended())
+				}
+				s.passesTheDeepAudit()
+			})
+		}
+	}
 }

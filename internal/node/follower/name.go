@@ -43,11 +43,20 @@ func (t *Tracker) readFollower() (stored, inForce ledger.Follower, err error) {
 	case card != inForce.Card:
 		inForce.Card, inForce.Key, inForce.Amendments = card, card, held.Number
 		inForce.Awaited = card != none && (inForce.Awaited || stored == ledger.Follower{})
-	case card != inForce.Key && slices.Contains(t.replica.Suspended(), inForce.Operator),
+	case card != inForce.Key && stored == ledger.Follower{} && t.wasSuspended(inForce.Operator),
 		card != none && card != inForce.Key && !slices.Contains(region.Operators, inForce.Operator):
 		inForce.Key, inForce.Awaited = card, false // Her key may have been stolen, and the stand-in be the thief's.
 	}
 	return stored, inForce, err
+}
+
+// wasSuspended is for a grant of level 3 that the ledger has yet to record, and which is thus older than any suspension.
+func (t *Tracker) wasSuspended(operator charter.Key) (was bool) {
+	_ = t.replica.ViewStale(func(view ledger.View) error {
+		was = view.TimesSuspended(operator) > 0
+		return nil
+	})
+	return was
 }
 
 // inForce returns the follower that is in force, with its feed, or nil if nobody can be fed.
