@@ -154,6 +154,7 @@ func (c *Client) ConfirmTime(ctx context.Context, now charter.Time) error {
 
 // Reopen lets a region go on that was off for longer than its charter's MaxOutage, and does
 // nothing to any other. If it has been restored on other machines, both can then spend the same money.
+// It needs an operator, or any officer if every operator is suspended.
 func (c *Client) Reopen(ctx context.Context) error {
 	_, err := c.fetch(ctx, postJSON("/v1/reopen", struct{}{}))
 	return err

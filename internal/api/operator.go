@@ -42,7 +42,8 @@ func (s *Server) addOperatorRoutes() {
 	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
 	serve(s, s.operating("POST /v1/swaps", "swap", "Put a spare in a dead node's place"), s.swap)
 	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
-	serve(s, s.operating("POST /v1/reopen", "reopen", "Say that a region which was long off has not been restored elsewhere"), s.reopen)
+	serve(s, route{pattern: "POST /v1/reopen", name: "reopen", summary: "Say that a region which was long off has not been restored elsewhere",
+		access: officer, limiter: s.operations}, s.reopen)
 	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
 	s.addLevelRoutes()
@@ -164,8 +165,15 @@ func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confir
 	return done{}, nil
 }
 
+// reopen is an operator's. If all of them are suspended it is any officer's, or no member could pay until the
+// trustees came. A held region takes no suspension, so two stolen keys cannot wake lost machines that way.
 func (s *Server) reopen(ctx context.Context, _ *struct{}) (done, error) {
-	s.log.Warn("an operator said that the region has not been restored on other machines", "key", bearer(ctx))
+	if region := s.region(); len(region.Operators) > 0 {
+		if err := s.judgeOffice(operator, region, bearer(ctx)); err != nil {
+			return done{}, err
+		}
+	}
+	s.log.Warn("an officer said that the region has not been restored on other machines", "key", bearer(ctx))
 	return done{}, s.node.Reopen(ctx)
 }
 

@@ -25,7 +25,7 @@ type loadCommand struct {
 }
 
 func (c loadCommand) Run(s *session) error {
-	officer, err := s.keys.CargoOfficer()
+	officer, err := s.keys.OperatorOrOfficer()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/survey"
 )
 
@@ -13,7 +12,7 @@ type reopenCommand struct {
 }
 
 func (c reopenCommand) Run(s *session) error {
-	by, err := s.keys.Officer(keyring.Operator)
+	by, err := s.keys.OperatorOrOfficer()
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ func (unloadCommand) Help() string {
 }
 
 func (c unloadCommand) Run(s *session) error {
-	officer, err := s.keys.CargoOfficer()
+	officer, err := s.keys.OperatorOrOfficer()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,7 @@ import "fmt"
 
 // A Hold keeps a region read-only after a long outage. It may have been given up for lost
 // meanwhile, and restored on other machines that have spent the same money. In a split no
-// message would tell it so. Only its operator can know, and so no peer or amendment ends a hold.
+// message would tell it so. Only its officers can know, and so no peer or amendment ends a hold.
 type Hold struct {
 	// Outage is how many milliseconds the region was off. It is zero if there is no hold.
 	Outage int64

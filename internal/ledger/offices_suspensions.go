@@ -30,7 +30,7 @@ import (
 // another revokes her own. A follower that she named in the charter's stead is dropped for good. Suspending the last operator who
 // serves resumes the links. No member's account is touched.
 //
-// A fence lets a suspension through, and not a reinstatement.
+// A fence lets a suspension through, and not a reinstatement. A hold lets neither through.
 
 // suspensionTable has [Suspensions] under 0, and under a key how often it has been suspended.
 const suspensionTable Table = 150

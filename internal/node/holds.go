@@ -7,7 +7,7 @@ import (
 	"kestrelsound.coop/islandline/internal/replica"
 )
 
-// Reopen takes an operator's word that the region has not been restored on other
+// Reopen takes an officer's word that the region has not been restored on other
 // machines during a long outage. It does nothing to a region that is not held.
 func (n *Node) Reopen(ctx context.Context) error {
 	if err := n.CatchUp(ctx); err != nil {

@@ -80,8 +80,8 @@ func (k *Keyring) Officer(role Role) (*Actor, error) {
 	}
 }
 
-// CargoOfficer returns an officer to load or unload with: an operator, or if no operator's key is held, any other.
-func (k *Keyring) CargoOfficer() (*Actor, error) {
+// OperatorOrOfficer returns an operator, or any other officer if no operator's key is held.
+func (k *Keyring) OperatorOrOfficer() (*Actor, error) {
 	if operators, err := k.Officers(Operator); err != nil || len(operators) > 0 {
 		return k.Officer(Operator)
 	}
