@@ -106,6 +106,6 @@ Models acting as testers found these, most of them on real nodes. This is the li
 | Upgrades | Below level 3 a network runs the bundled 0.3, with that release's bugs. If a migrated node has its old charter put back and loses `data/log`, `migrate import` moves its store aside, though it deletes nothing. Between the activation of level 4 and its switch, `restore --with-log` takes a backup from below the floor, and that node must then start empty |
 | Backups | `backup make` fails if the node that serves it then finds one of its volumes corrupt, though the others are sound. Run it again |
 | Payrolls | With `--amount-column`, whole figures side by side between commas, such as `150,850`, are refused as ambiguous: save them with decimals or semicolons |
-| Suspensions | While a region's only operator is suspended, nobody can swap a node, make a backup, or reopen it after a day's blackout, until the trustees decide. Appoint two. A suspended treasurer's standing allowances go on |
+| Suspensions | While a region's only operator is suspended, nobody can swap a node or make a backup until the trustees decide. Appoint two. A suspended treasurer's standing allowances go on |
 | Shops | Firefly III needs `--currency` |
 | Pages | The wallet shows neither a replaced purse's history nor what it has on its way. A return gives no warning if only a part was repaid by hand to another account of the payer's, or if a replaced purse repaid it |

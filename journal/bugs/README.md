@@ -9,8 +9,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
 | Wrong answers | 339 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 167 | 5 | 0 |
-| Security | 103 | 2 | 3 |
+| Crashes, hangs, and what stays stuck | 168 | 5 | 0 |
+| Security | 104 | 2 | 3 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -585,6 +585,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
 - [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
 - [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
@@ -781,6 +782,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
+- [A suspended operator's follower came back](a-suspended-operators-follower-came-back.md)
 - [A treasurer passed his daily limit by a standing allowance](a-treasurer-passed-his-limit-by-an-allowance.md)
 - [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
