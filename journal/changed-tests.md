@@ -973,7 +973,7 @@ The same reader found the courier's test of turns looser, since it no longer awa
 | The adversary's and the store's tests of every kind of order | Each gains stories with a run. The old ones are as they were |
 | `twins.txtar` | Its payroll is saved because its output fails, since none is signed now while the nodes are down |
 | `TestOnlyTheFirstRunOfAPayrollsPartCanPayIt`, `TestTheDeepAuditFindsAPayrollThatWasPaidDirectlyAndByApproval` | Their rule on ids is gone. `audit/runs_test.go` tests the rule on sums |
-| Two tests in `api/proposals_test.go` | The same races, with a run's order |
+| Two tests in `api/officer_proposals_test.go` | The same races, with a run's order |
 | `TestAPayrollThatIsCutShortIsResumedAndPaysEachRowOnce` | The same file is three orders and not 103, so it is cut after two and not twenty |
 | `TestATypedPaymentOfTheSameSumIsPaidOnlyIfTheTreasurerSaysSo` | The same payment again takes an answer, and not a period |
 | `TestAnUnknownHeaderOverTwoColumnsOfNumbersIsRefused` | `562,50;1041` with no header is now refused |

@@ -6,7 +6,7 @@ Five programs guessed from memos whether a line was a sale, a refund, a request 
 |---|---|
 | Store the meaning in each posting | A change of format, which old lines would lack. Built [at level 4](#from-level-4-a-line-keeps-it) |
 | Work it out from the posting alone | Cannot tell a load from a payment to a treasury, or what a refund gives back. Not built |
-| Read the books as the line is served | Chosen, in `internal/api/meaning.go` |
+| Read the books as the line is served | Chosen, in `internal/api/member_meaning.go` |
 
 A payment received needs no read on a feed, unless it is the member's own money. An export, a correction and a refund received each need one or a few.
 At first the cost was not measured, and it was high: [sales waited behind a flood](bugs/sales-waited-behind-a-flood-if-the-trader-had-a-purse.md), and [refunds held up everybody](bugs/one-members-refunds-held-up-everybody.md).

@@ -32,7 +32,7 @@ func TestNoMemoryIsTakenForABodyThatIsOnlyPromised(t *testing.T) {
 func TestBatchesThatHaveComeCountWhileTheyWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = 4
-		s := serverWithOneCore()
+		s := &memberAPI{Server: serverWithOneCore()}
 		s.arriving = fair.New[fair.Host](room*client.MaxBatchBytes, room*client.MaxBatchBytes)
 		s.cores.Acquire(t.Context(), schedule.Job{})
 		batch := make([]byte, client.MaxBatchBytes)

@@ -20,10 +20,10 @@ func (Offer) Headers(string) [][]byte { return nil }
 func (s *Server) Beat(offers ...Offer) (taken int) {
 	for _, o := range offers {
 		method, target, _ := strings.Cut(o.Line, " ")
-		if s.members.take(method, []byte(target), o, o.Body, o.From) {
+		if s.members.batcher.take(method, []byte(target), o, o.Body, o.From) {
 			taken++
 		}
 	}
-	s.members.Flush()
+	s.members.batcher.Flush()
 	return taken
 }

@@ -2,9 +2,12 @@ package api
 
 import (
 	"math"
+	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -57,9 +60,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	own.counter("hedges_refused_total", "Dials that were reset before their handshakes, since this node had no time for them.", usage.DialsRefused)
 	own.counter("own_handshakes_total", "TLS handshakes that were made without Go's TLS, under the setting own_handshake.", usage.OwnHandshakes)
 	own.gauge("requests_open", "Requests whose answers have yet to be made or read.", float64(usage.Requests))
-	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.screens.accounts.Held()+c.programs.accounts.Held()))
+	own.gauge("feeds_open", "Feeds that tills, wallets and programs are following.", float64(c.members.screens.accounts.Held()+c.members.programs.accounts.Held()))
 	own.counter("evictions_total", "Idle connections, slow requests, unread answers and feeds dropped to make room.",
-		usage.Evictions+c.arriving.Evictions()+c.screens.evictions()+c.programs.evictions())
+		usage.Evictions+c.arriving.Evictions()+c.members.screens.evictions()+c.members.programs.evictions())
 	if certificate, err := c.config.Certificate(); err == nil && certificate.Leaf != nil {
 		own.gauge("api_certificate_expiry_seconds", "When the API's certificate lapses.", float64(certificate.Leaf.NotAfter.Unix()))
 	}
@@ -136,4 +139,15 @@ func flag(set bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+// Monitoring serves /metrics and /debug/pprof/ with no pass. It is for a
+// listener that only the node's own machine can reach.
+func (s *Server) Monitoring() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.meter.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	return mux
 }

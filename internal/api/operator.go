@@ -4,50 +4,60 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/pprof"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
+// operatorAPI answers those who run the region's nodes, and their backup follower.
+type operatorAPI struct {
+	*Server
+	peersConfirmations *schedule.Turns
+}
+
+func newOperatorAPI(s *Server) *operatorAPI {
+	return &operatorAPI{Server: s, peersConfirmations: schedule.NewTurns(1)}
+}
+
 // operating returns a route that needs an operator's pass. It has a limiter of its
 // own, so that members cannot crowd an operator out.
-func (s *Server) operating(pattern, name, summary string) route {
+func (s *operatorAPI) operating(pattern, name, summary string) route {
 	return route{pattern: pattern, name: name, summary: summary, access: operator, limiter: s.operations}
 }
 
 // tending describes an operator's route that concerns only the node that is asked,
 // and so must work when the region has no quorum.
-func (s *Server) tending(pattern, name, summary string) route {
+func (s *operatorAPI) tending(pattern, name, summary string) route {
 	tends := s.operating(pattern, name, summary)
 	tends.local = true
 	return tends
 }
 
-func (s *Server) addOperatorRoutes() {
-	serve(s, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
+func (s *operatorAPI) addOperatorRoutes() {
+	serve(s.Server, s.operating("POST /v1/statements", "statement", "Make the region's signed statement, as of now"),
 		func(ctx context.Context, _ *struct{}) ([]byte, error) { return s.node.FullStatement(ctx) })
-	serve(s, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
-	serve(s, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
-	serve(s, route{pattern: "GET /v1/peers/{peer}/confirmation", name: "confirmForPeer", summary: "Fetch that with the key of the other region's operator", access: member}, s.confirmForPeer)
-	serve(s, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
-	serve(s, s.tending("POST /v1/node/excuse", "excuse", "Restart the region without a fifth node that is dead"), s.excuse)
-	serve(s, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
-	serve(s, s.tending("POST /v1/node/recopy", "recopy", "Replace this node's ledger, which differs, by another's"), s.recopy)
-	serve(s, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
-	serve(s, s.operating("POST /v1/swaps", "swap", "Put a spare in a dead node's place"), s.swap)
-	serve(s, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
-	serve(s, route{pattern: "POST /v1/reopen", name: "reopen", summary: "Say that a region which was long off has not been restored elsewhere",
+	serve(s.Server, s.operating("GET /v1/halts", "halts", "Fetch the evidence against each halted stream"), s.listHalts)
+	serve(s.Server, s.operating("GET /v1/confirmations/{peer}", "confirm", "Fetch a signed page of the closed trade with another region"), s.confirm)
+	serve(s.Server, route{pattern: "GET /v1/peers/{peer}/confirmation", name: "confirmForPeer", summary: "Fetch that with the key of the other region's operator", access: member}, s.confirmForPeer)
+	serve(s.Server, s.tending("POST /v1/node/vouch", "vouch", "Vouch that this node's disk is the one it last wrote"), s.vouch)
+	serve(s.Server, s.tending("POST /v1/node/excuse", "excuse", "Restart the region without a fifth node that is dead"), s.excuse)
+	serve(s.Server, s.tending("POST /v1/node/dismiss", "dismiss", "Stop waiting for a dead node that is being replaced"), s.dismiss)
+	serve(s.Server, s.tending("POST /v1/node/recopy", "recopy", "Replace this node's ledger, which differs, by another's"), s.recopy)
+	serve(s.Server, s.tending("POST /v1/node/handover", "handOver", "Pass leadership on, if this node has it"), s.handOver)
+	serve(s.Server, s.operating("POST /v1/swaps", "swap", "Put a spare in a dead node's place"), s.swap)
+	serve(s.Server, s.operating("POST /v1/time", "confirmTime", "Tell the leader that the nodes' clocks are right"), s.confirmTime)
+	serve(s.Server, route{pattern: "POST /v1/reopen", name: "reopen", summary: "Say that a region which was long off has not been restored elsewhere",
 		access: officer, limiter: s.operations}, s.reopen)
-	serve(s, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
+	serve(s.Server, s.tending("POST /v1/node/clock", "skewClock", "Set a rehearsing node's clock wrong"), s.skewClock)
 
 	s.addLevelRoutes()
 	s.addBackupRoutes()
+	s.addLinkRoute()
+	s.addRenewalRoute()
 
 	monitoring := s.Monitoring()
 	monitor := func(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
@@ -60,18 +70,7 @@ func (s *Server) addOperatorRoutes() {
 	s.mux.Handle("GET /debug/pprof/", s.guard(route{access: operator, limiter: s.operations, streams: true, local: true}, monitor))
 }
 
-// Monitoring serves /metrics and /debug/pprof/ with no pass. It is for a
-// listener that only the node's own machine can reach.
-func (s *Server) Monitoring() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.meter.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return mux
-}
-
-func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, err error) {
+func (s *operatorAPI) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, err error) {
 	out.Halts = []client.Halt{}
 	err = s.read(ctx, func(view *store.View) error {
 		for _, halt := range view.Halts() {
@@ -88,10 +87,8 @@ func (s *Server) listHalts(ctx context.Context, _ *struct{}) (out client.Halts, 
 	return out, err
 }
 
-type done struct{}
-
 // checkAddressee refuses a word that is meant for another node, and says what was therefore not done.
-func (s *Server) checkAddressee(id charter.NodeID, undone string) error {
+func (s *operatorAPI) checkAddressee(id charter.NodeID, undone string) error {
 	if id == s.node.ID() {
 		return nil
 	}
@@ -99,7 +96,7 @@ func (s *Server) checkAddressee(id charter.NodeID, undone string) error {
 		hint(undone + "; check the nodes' addresses, and any router between")
 }
 
-func (s *Server) recopy(ctx context.Context, in *struct{ Body client.Recopying }) (done, error) {
+func (s *operatorAPI) recopy(ctx context.Context, in *struct{ Body client.Recopying }) (done, error) {
 	if err := s.checkAddressee(in.Body.Node, "nothing was changed"); err != nil {
 		return done{}, err
 	}
@@ -111,7 +108,7 @@ func (s *Server) recopy(ctx context.Context, in *struct{ Body client.Recopying }
 	return done{}, nil
 }
 
-func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) (done, error) {
+func (s *operatorAPI) vouch(ctx context.Context, in *struct{ Body client.Vouching }) (done, error) {
 	if err := s.checkAddressee(in.Body.Node, "nothing was vouched for"); err != nil {
 		return done{}, err
 	}
@@ -125,7 +122,7 @@ func (s *Server) vouch(ctx context.Context, in *struct{ Body client.Vouching }) 
 	return done{}, nil
 }
 
-func (s *Server) excuse(ctx context.Context, in *struct{ Body client.Excusal }) (done, error) {
+func (s *operatorAPI) excuse(ctx context.Context, in *struct{ Body client.Excusal }) (done, error) {
 	if err := s.node.Excuse(in.Body.Node); err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
@@ -133,7 +130,7 @@ func (s *Server) excuse(ctx context.Context, in *struct{ Body client.Excusal }) 
 	return done{}, nil
 }
 
-func (s *Server) dismiss(ctx context.Context, in *struct{ Body client.Dismissal }) (done, error) {
+func (s *operatorAPI) dismiss(ctx context.Context, in *struct{ Body client.Dismissal }) (done, error) {
 	if err := s.node.Dismiss(in.Body.Node); err != nil {
 		return done{}, refuse(client.CodeCannot, "%v", err)
 	}
@@ -141,7 +138,7 @@ func (s *Server) dismiss(ctx context.Context, in *struct{ Body client.Dismissal 
 	return done{}, nil
 }
 
-func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
+func (s *operatorAPI) handOver(ctx context.Context, _ *struct{}) (done, error) {
 	s.log.Info("an operator asked for a handover of leadership", "key", bearer(ctx))
 	err := s.node.HandOver(ctx)
 	switch {
@@ -153,7 +150,7 @@ func (s *Server) handOver(ctx context.Context, _ *struct{}) (done, error) {
 	return done{}, nil
 }
 
-func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confirmation }) (done, error) {
+func (s *operatorAPI) confirmTime(ctx context.Context, in *struct{ Body client.Confirmation }) (done, error) {
 	err := s.node.ConfirmTime(ctx, in.Body.Time)
 	switch {
 	case errors.Is(err, replica.ErrUnknown):
@@ -167,7 +164,7 @@ func (s *Server) confirmTime(ctx context.Context, in *struct{ Body client.Confir
 
 // reopen is an operator's. If all of them are suspended it is any officer's, or no member could pay until the
 // trustees came. A held region takes no suspension, so two stolen keys cannot wake lost machines that way.
-func (s *Server) reopen(ctx context.Context, _ *struct{}) (done, error) {
+func (s *operatorAPI) reopen(ctx context.Context, _ *struct{}) (done, error) {
 	if region := s.region(); len(region.Operators) > 0 {
 		if err := s.judgeOffice(operator, region, bearer(ctx)); err != nil {
 			return done{}, err
@@ -177,7 +174,7 @@ func (s *Server) reopen(ctx context.Context, _ *struct{}) (done, error) {
 	return done{}, s.node.Reopen(ctx)
 }
 
-func (s *Server) skewClock(_ context.Context, in *struct{ Body client.Clock }) (done, error) {
+func (s *operatorAPI) skewClock(_ context.Context, in *struct{ Body client.Clock }) (done, error) {
 	if !s.config.Rehearsal {
 		return done{}, refuse(client.CodeCannot, "only a node started for a rehearsal lets its clock be set wrong")
 	}

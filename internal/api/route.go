@@ -230,3 +230,5 @@ func (s *Server) content(example any, structured string) map[string]*huma.MediaT
 	schema := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeOf(example), true, "")
 	return map[string]*huma.MediaType{structured: {Schema: schema}}
 }
+
+type done struct{}

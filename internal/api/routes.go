@@ -25,23 +25,11 @@ func (s *Server) addRoutes() {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	s.api = humago.New(s.mux, config)
 
-	s.addOrderRoutes()
-	s.addAccountRoutes()
-	s.addSubjectRoutes()
-	s.addDeskRoutes()
-	s.addHistoryRoutes()
-	s.addExportRoutes()
-	s.addProposalRoutes()
-	s.addPayrollRoutes()
-	s.addMandateRoutes()
-	s.addRollRoute()
-	s.addOfficerRoute()
+	s.members.addMemberRoutes()
+	newOfficerAPI(s).addOfficerRoutes()
+	newOperatorAPI(s).addOperatorRoutes()
 	s.addNoticeRoutes()
 	s.addStatusRoutes()
-	s.addOperatorRoutes()
-	s.addCargoRoutes()
-	s.addHealthRoutes()
-	s.addRenewalRoute()
 
 	missing := func(w http.ResponseWriter, r *http.Request) {
 		s.writeProblem(w, refuse(client.CodeNotFound, "there is no %s %.100s", r.Method, r.URL.Path).hint("/openapi.json lists what there is"))

@@ -10,10 +10,12 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/alarm"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/health"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/version"
 )
 
 func (s *Server) addStatusRoutes() {
@@ -224,4 +226,38 @@ func (s *Server) knownExports(view ledger.View, peer ledger.Peer) uint64 {
 		end = max(end, pair.ExportsMade)
 	}
 	return end - start
+}
+
+// addLinks adds what only the courier knows to a status.
+func (s *Server) addLinks(status *client.Status) {
+	links := s.courier.Status()
+	status.LinksPaused, status.RelayedBytes = links.Paused, links.HeldBytes
+	if links.NoBBR != nil && len(links.Peers) > 0 {
+		detail := links.NoBBR.Error() + ", so a link that loses one packet in a hundred carries a fifth of what it could"
+		status.Warnings = append(status.Warnings, client.Alarm{Code: "no_bbr", Detail: detail})
+	}
+	for _, link := range links.Peers {
+		for i := range status.Peers {
+			if peer := &status.Peers[i]; peer.ID == link.Region {
+				peer.Linked, peer.Paused, peer.LastHeard = link.Connected, link.Paused, max(peer.LastHeard, link.LastHeard)
+				peer.Idle = link.Idle
+				peer.SentBytes, peer.ReceivedBytes = link.SentBytes, link.ReceivedBytes
+			}
+		}
+	}
+}
+
+func (s *Server) addLevels(status *client.Status) {
+	status.Version, status.MaxLevel = version.Build(), charter.NewestLevel
+	status.Level, status.NetworkLevel = s.node.Level(), s.node.Charter().NetworkLevel()
+}
+
+// condition is this node's part of its region's report.
+func (s *Server) condition() health.Condition {
+	own := s.node.Status()
+	condition := health.Condition{Ready: own.Consensus.Ready}
+	for _, raised := range s.alarmsOf(own) {
+		condition.Alarms = append(condition.Alarms, raised.Code)
+	}
+	return condition
 }

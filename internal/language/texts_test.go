@@ -150,9 +150,9 @@ func ofSources(t *testing.T) *Sections {
 		Node: ofNode(t, `charter/address.go order/order.go order/corrections.go
 			internal/ledger/core_refusal.go internal/ledger/core_orders.go internal/ledger/losses_fence.go internal/ledger/losses_adjustments.go internal/ledger/losses_debts.go
 			internal/ledger/losses_forgotten.go internal/ledger/losses_stops.go internal/ledger/purses_succession.go
-			internal/api/problem.go internal/api/access.go internal/api/accounts.go internal/api/exports.go internal/api/generation.go
-			internal/api/history.go internal/api/orders.go internal/api/payees.go internal/api/read.go internal/api/receipts.go
-			internal/api/feedroutes.go`,
+			internal/api/problem.go internal/api/access.go internal/api/member_accounts.go internal/api/member_exports.go internal/api/generation.go
+			internal/api/member_history.go internal/api/member_orders.go internal/api/member_payees.go internal/api/read.go internal/api/member_receipts.go
+			internal/api/member_feed_routes.go`,
 			"the baker", "the fisher", "the weaver", "the crofter", "the smith", "the potter", "none", "{1}, then {2} from {3}", "export {1} {2}",
 			"this key has used up its share of the account's budget, or a region's purses have used up theirs"),
 	}
