@@ -105,7 +105,12 @@ func (v *Visit) AnyMachine() *rig.Machine { return Pick(v.Rand, v.Region.Machine
 
 // Once makes one attempt at one machine, by any route that can carry the order.
 func (v *Visit) Once(s *Sent, m *rig.Machine, patience time.Duration) record.Attempt {
-	request := rig.Request{Path: "/v1/orders", Body: s.entry.Signed, As: s.reader(m), HTTP1: v.IntN(2) == 0}
+	return v.Dial(s, m, "", patience)
+}
+
+// Dial is Once on a new connection, which asks for the machine by some name.
+func (v *Visit) Dial(s *Sent, m *rig.Machine, name string, patience time.Duration) record.Attempt {
+	request := rig.Request{Path: "/v1/orders", Body: s.entry.Signed, As: s.reader(m), HTTP1: v.IntN(2) == 0, Name: name}
 	if pay, ok := s.Body.(order.Pay); ok && v.IntN(3) > 0 {
 		c := v.network.Charter()
 		request.Path, request.JSON = "/v1/payments", true

@@ -23,7 +23,7 @@ func (b *books) linesOf(s *sent) []*line {
 // posts reports whether a receipt says that its order wrote to a history.
 func posts(s *sent, receipt *client.Receipt) bool {
 	switch s.Body.(type) {
-	case order.Pay, order.PayMany, order.Refund, order.LoadPurse, order.Issue, order.AddKey, order.RevokeKey:
+	case order.Pay, order.PayMany, order.Refund, order.LoadPurse, order.Issue, order.AddKey, order.RevokeKey, order.Collect:
 		return true
 	}
 	return receipt.Export != nil && s.Body.Kind() == order.KindSendHome
@@ -191,12 +191,16 @@ func (j *judge) refusals(b *books) {
 				asked.Start = min(asked.Start, j.firstChance(b, twin))
 			}
 		}
+		hidden := s.NoPass
+		if collect, ok := s.Body.(order.Collect); ok { // Its reason is its first row's, and its receipt has the payee's balance.
+			payer, hidden = b.accounts[charter.Address{Region: s.Region, Account: collect.Rows[0].From}], true
+		}
 		justified, also := true, of()
 		switch a.Code {
 		case client.CodeInsufficientFunds:
 			j.tried(promise.NoOverdraft)
 			justified = a.Receipt != nil && payer.mayHaveHeld(asked, func(balance charter.Amount) bool {
-				return balance < cost(s) && (s.NoPass || balance == a.Receipt.Balance)
+				return balance < cost(s) && (hidden || balance == a.Receipt.Balance)
 			})
 			also = of(promise.OneOrder)
 		case client.CodeExpired:
@@ -245,6 +249,8 @@ func cost(s *sent) (total charter.Amount) {
 		return body.Amount
 	case order.SendHome:
 		return 1
+	case order.Collect:
+		return body.Rows[0].Amount
 	case order.PayMany:
 		for _, share := range body.Shares {
 			total += share.Amount

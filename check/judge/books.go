@@ -64,6 +64,7 @@ func (a *account) balanceAt(seq int) charter.Amount {
 
 func (j *judge) open(id record.LedgerID) *books {
 	b := &books{Ledger: j.Ledgers[id], id: id, accounts: map[charter.Address]*account{}, made: map[orderKey][]*line{}}
+	collects := j.collectsIn(b)
 	for _, recorded := range b.Accounts {
 		a := &account{Account: recorded, isPurse: recorded.Summary.Home != ""}
 		a.home, _ = j.charter.ParseAddress(recorded.Summary.Home)
@@ -73,6 +74,9 @@ func (j *judge) open(id record.LedgerID) *books {
 			l.other, _ = j.charter.ParseAddress(l.Counterparty)
 			a.lines = append(a.lines, l)
 			key, ordered := l.orderKey()
+			if own := (orderKey{a.Address, l.Order}); l.Kind == client.KindReceived && collects[own] {
+				key = own
+			}
 			ordered = ordered && j.reconciliations[l.Order] == nil // See reconciled.
 			if ordered && len(b.made[key]) > 0 {
 				l.event = b.made[key][0].event
@@ -95,7 +99,7 @@ func (l *line) orderKey() (orderKey, bool) {
 		return orderKey{}, false
 	}
 	switch l.Kind {
-	case client.KindReceived, client.KindRefundReceived:
+	case client.KindReceived, client.KindRefundReceived, client.KindCollected:
 		return orderKey{l.other, l.Order}, true
 	case client.KindPaid, client.KindExported, client.KindRefundSent, client.KindIssued, "key_added", "key_revoked":
 		return orderKey{l.account.Address, l.Order}, true
@@ -201,7 +205,7 @@ type posting struct {
 
 // times returns how many times over the lines are those that an order calls for.
 func times(s *sent, lines []*line) int {
-	wanted := postings(s, lines[0])
+	wanted := postings(s, lines)
 	if len(wanted) == 0 || len(lines)%len(wanted) != 0 {
 		return 0
 	}
@@ -223,9 +227,9 @@ func times(s *sent, lines []*line) int {
 }
 
 // postings returns the lines that an order calls for. What the order leaves to the
-// ledger is taken from one of its lines, and judged elsewhere.
-func postings(s *sent, sample *line) []posting {
-	from, nobody := s.from(), charter.Address{}
+// ledger is taken from its lines, and judged elsewhere.
+func postings(s *sent, lines []*line) []posting {
+	from, nobody, sample := s.from(), charter.Address{}, lines[0]
 	local := func(id charter.AccountID) charter.Address { return charter.Address{Region: s.Region, Account: id} }
 	transfer := func(out, in string, to charter.Address, amount charter.Amount, memo string) []posting {
 		return []posting{{from, out, -amount, to, memo}, {to, in, amount, from, memo}}
@@ -242,6 +246,8 @@ func postings(s *sent, sample *line) []posting {
 			all = append(all, transfer(client.KindPaid, client.KindReceived, local(share.To), share.Amount, share.Memo)...)
 		}
 		return all
+	case order.Collect:
+		return collected(from, body, lines)
 	case order.Refund:
 		if a := sample.account; a.Address == from && body.Posting > 0 && body.Posting < sample.Seq {
 			if payment := a.lines[body.Posting-1]; payment.Kind == client.KindImported {

@@ -26,7 +26,7 @@ func (j *judge) indexErrands() {
 func (j *judge) errandOf(l *line) *record.Errand {
 	var key transfer
 	switch l.Kind {
-	case client.KindPaid, client.KindExported, client.KindRefundSent:
+	case client.KindPaid, client.KindExported, client.KindRefundSent, client.KindCollected:
 		key = transfer{l.account.Address, record.Share{To: l.other, Amount: -l.Amount}}
 	case client.KindReceived, client.KindImported, client.KindRefundReceived:
 		key = transfer{l.other, record.Share{To: l.account.Address, Amount: l.Amount}}

@@ -80,7 +80,7 @@ func (j *judge) progress() {
 
 // allowsAStall is false of the promises which say that members go on paying through their fault.
 func allowsAStall(number int) bool {
-	return !slices.Contains(of(promise.OddNode, promise.Upgrades, promise.Switch, promise.Sites), number)
+	return !slices.Contains(of(promise.OddNode, promise.Upgrades, promise.Switch, promise.Sites, promise.Spares, promise.Archive, promise.Renewal, promise.SilentNodes), number)
 }
 
 // muteNodes looks for a node that kept saying that it was ready, and gave no balance, while its region had a majority.

@@ -75,6 +75,7 @@ func Judge(r *record.Record) (*Findings, error) {
 			j.relayed(b)
 			j.dailyLimits(b)
 			j.treasuryLimit(b)
+			j.mandates(b)
 		}
 	}
 	j.finality()
@@ -111,7 +112,7 @@ func (j *judge) parse() (err error) {
 	if len(j.Charter) == 0 {
 		return fmt.Errorf("no network was founded")
 	}
-	if j.charter, err = charter.Open(j.Charter[0], j.Charter[1:]...); err != nil {
+	if j.charter, err = j.OpenCharter(); err != nil {
 		return err
 	}
 	for _, o := range j.Orders {

@@ -20,7 +20,7 @@ func (j *judge) dailyLimits(b *books) {
 			switch l.Kind {
 			case "limit_set":
 				limit = j.limitAfter(l, limit)
-			case client.KindPaid, client.KindExported, client.KindRefundSent:
+			case client.KindPaid, client.KindExported, client.KindRefundSent, client.KindCollected:
 				if limit != 0 {
 					spent -= l.Amount
 					j.demand(promise.DailyLimits, spent <= limit, "by line %d, %d has left %s, whose limit is %d", l.Seq, spent, j.name(a.Address), limit)

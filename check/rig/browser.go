@@ -26,12 +26,17 @@ type Browser struct {
 }
 
 // NewBrowser starts one that finds a region's names at one of its machines, and any other region's at its first. It must be closed.
-func (m *Machine) NewBrowser() *Browser {
+// Those machines that are given have their own names.
+func (m *Machine) NewBrowser(named ...*Machine) *Browser {
 	n := m.Region.Network
 	hostname := n.Charter().Region(m.Region.ID).Hostname
 	host, port, _ := net.SplitHostPort(m.API())
 	b := &Browser{Origin: fmt.Sprintf("https://%s:%s", hostname, port)}
-	rules := []string{fmt.Sprintf("MAP *%s %s", hostname, host)}
+	var rules []string
+	for _, other := range named {
+		rules = append(rules, fmt.Sprintf("MAP *%s %s", other.Hostname(), publicHost(other.Region.place, other.Node)))
+	}
+	rules = append(rules, fmt.Sprintf("MAP *%s %s", hostname, host))
 	for _, r := range n.Regions() {
 		if r != m.Region {
 			rules = append(rules, fmt.Sprintf("MAP *%s %s", n.Charter().Region(r.ID).Hostname, publicHost(r.place, 1)))

@@ -30,6 +30,8 @@ type Request struct {
 	HTTP1 bool
 	// Generation, unless it is zero, is the one that the sender knows the region to have begun.
 	Generation uint32
+	// Name, unless it is empty, is asked for on a connection that serves this request alone, as a phone's does.
+	Name string
 }
 
 // A Reply is what came of a Request.
@@ -96,8 +98,30 @@ func (m *Machine) Open(ctx context.Context, request Request) (*http.Response, er
 	if request.As != nil {
 		r.Header.Set("Authorization", "Bearer "+m.Region.Pass(request.As))
 	}
+	if request.Name != "" {
+		r.Close = true
+		return m.newClient(request.Name, true).Do(r)
+	}
 	return m.client(request.HTTP1).Do(r)
 }
+
+// Certificate returns the one that the node shows to a new connection, or nil.
+func (m *Machine) Certificate() []byte {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	response, err := m.Open(ctx, Request{Path: "/healthz", Name: m.Region.Hostname()})
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	return response.TLS.PeerCertificates[0].Raw
+}
+
+// Hostname returns the name by which members reach any of the region's nodes.
+func (r *Region) Hostname() string { return r.Network.Charter().Region(r.ID).Hostname }
+
+// Hostname returns the node's own name.
+func (m *Machine) Hostname() string { return fmt.Sprintf("node%d.%s", m.Node, m.Region.Hostname()) }
 
 // HangUp closes the idle connections to the node, so that the next request needs a handshake.
 func (m *Machine) HangUp() {
@@ -113,21 +137,24 @@ func (m *Machine) client(http1 bool) *http.Client {
 		slot = &m.clients[1]
 	}
 	if *slot == nil {
-		c := m.Region.Network.Charter()
-		authority := x509.NewCertPool()
-		authority.AppendCertsFromPEM([]byte(c.Authority))
-		protocols := new(http.Protocols)
-		protocols.SetHTTP1(http1)
-		protocols.SetHTTP2(!http1)
-		*slot = &http.Client{Transport: &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: c.Region(m.Region.ID).Hostname},
-			TLSHandshakeTimeout: 10 * time.Second,
-			Protocols:           protocols,
-			MaxIdleConnsPerHost: 256,
-			MaxConnsPerHost:     256,
-		}}
+		*slot = m.newClient(m.Region.Hostname(), http1)
 	}
 	return *slot
+}
+
+func (m *Machine) newClient(name string, http1 bool) *http.Client {
+	authority := x509.NewCertPool()
+	authority.AppendCertsFromPEM([]byte(m.Region.Network.Charter().Authority))
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(http1)
+	protocols.SetHTTP2(!http1)
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: name},
+		TLSHandshakeTimeout: 10 * time.Second,
+		Protocols:           protocols,
+		MaxIdleConnsPerHost: 256,
+		MaxConnsPerHost:     256,
+	}}
 }
 
 var passes sync.Map // by passKey
@@ -135,14 +162,15 @@ var passes sync.Map // by passKey
 type passKey struct {
 	secret *charter.Secret
 	region charter.RegionID
+	skew   time.Duration
 }
 
 // Pass returns a key's pass for the region.
 func (r *Region) Pass(secret *charter.Secret) string {
-	key := passKey{secret, r.ID}
+	key := passKey{secret, r.ID, r.Network.Skew}
 	pass, ok := passes.Load(key)
 	if !ok {
-		pass = client.SignPass(secret, r.Network.Charter().Network, r.ID, charter.TimeOf(time.Now().Add(6*time.Hour))).String()
+		pass = client.SignPass(secret, r.Network.Charter().Network, r.ID, charter.TimeOf(time.Now().Add(key.skew+6*time.Hour))).String()
 		passes.Store(key, pass)
 	}
 	return pass.(string)

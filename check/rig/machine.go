@@ -27,8 +27,9 @@ type Machine struct {
 	// Build is what its next start runs.
 	Build Build
 
-	number int            // among all the network's machines
-	disks  []volatileDisk // in the order of mounting
+	number     int            // among all the network's machines
+	disks      []volatileDisk // in the order of mounting
+	cardPrefix string
 
 	mu      sync.Mutex
 	host    string
@@ -90,7 +91,9 @@ func Configure(path string, settings map[string]any) {
 }
 
 // Card returns the path of the machine's card in the roll.
-func (m *Machine) Card() string { return fmt.Sprintf("%s/%d.card", m.Region.Roll(), m.Node) }
+func (m *Machine) Card() string {
+	return fmt.Sprintf("%s/%s%d.card", m.Region.Roll(), m.cardPrefix, m.Node)
+}
 
 // FileCard copies the machine's newest card to the roll.
 func (m *Machine) FileCard() { Copy(m.Path("node.card"), m.Card()) }

@@ -69,6 +69,8 @@ type Network struct {
 	Dir      string
 	Board    *Board
 	Trustees []*charter.Secret
+	// Skew is how far ahead a scenario has set all the nodes' clocks. It may change only while no request is made.
+	Skew time.Duration
 
 	program    string
 	build      Build // the office's
@@ -189,7 +191,7 @@ func (n *Network) enrol(name string, place int) *Region {
 	Must(os.MkdirAll(r.Roll(), 0o700))
 	r.Registrar = n.newKey(name+"-registrar", r.Roll())
 	if n.plan.TwoRegistrars {
-		n.newKey(name+"-registrar-2", r.Roll())
+		r.SecondRegistrar = n.newKey(name+"-registrar-2", r.Roll())
 	}
 	r.Treasurer = n.newKey(name+"-treasurer", r.Roll())
 	r.Operator = n.newKey(name+"-operator", r.Roll())
@@ -354,14 +356,14 @@ func (n *Network) ReadCharter() {
 	Must(err)
 	documents := [][]byte{nil}
 	for line := range bytes.Lines(text) {
-		if charter.IsAmendment(line) {
+		if charter.Changes(line) {
 			documents = append(documents, nil)
 		}
 		documents[len(documents)-1] = append(documents[len(documents)-1], line...)
 	}
-	current, err := charter.Open(documents[0], documents[1:]...)
-	Must(err)
 	n.Record.Charter = documents
+	current, err := n.Record.OpenCharter()
+	Must(err)
 	n.charter.Store(current)
 }
 

@@ -26,6 +26,8 @@ type Region struct {
 	Ledger  record.LedgerID
 
 	Registrar, Treasurer, Operator *charter.Secret
+	// SecondRegistrar is nil unless the plan has two.
+	SecondRegistrar *charter.Secret
 
 	place    int // in the plan, from 1
 	mu       sync.Mutex
@@ -81,6 +83,15 @@ func (r *Region) Hire(node charter.NodeID) *Machine {
 		m.Configure(map[string]any{"mark_dir": "mark"})
 	}
 	m.FileCard()
+	return m
+}
+
+// HireSpare is Hire, for a machine that waits for a node to die.
+func (r *Region) HireSpare(node charter.NodeID) *Machine {
+	m := r.Hire(node)
+	card := m.Card()
+	m.cardPrefix = "spare-"
+	Must(os.Rename(card, m.Card()))
 	return m
 }
 

@@ -117,13 +117,16 @@ func (t *trial) mustFinish(last record.Command, rows []*record.Errand) {
 
 // drawWages makes the rows of a file, which is sometimes too long to be paid all or none.
 func (t *trial) drawWages(firm crowd.Member) (rows []string, errands []*record.Errand) {
-	local, abroad := crowd.Pick(t.Rand, []int{5, 40, 40, order.MaxList + 50}), crowd.Pick(t.Rand, []int{0, 3, 30})
+	return t.drawRows(promise.PayrollFiles, firm, crowd.Pick(t.Rand, []int{5, 40, 40, order.MaxList + 50}), crowd.Pick(t.Rand, []int{0, 3, 30}))
+}
+
+func (t *trial) drawRows(promised int, firm crowd.Member, local, abroad int) (rows []string, errands []*record.Errand) {
 	for i := range local + abroad {
 		island := t.Regions()[min(i/local, 1)]
 		payee, amount := crowd.Pick(t.Rand, t.crowd.Towns[island.ID].Rich[40:]), charter.Amount(1+t.IntN(900))
 		memo := t.drawJob()
 		rows = append(rows, fmt.Sprintf("%s,%s,%s", t.written(payee), decimal(amount), memo))
-		errands = append(errands, t.newErrand(promise.PayrollFiles, firm, payee, amount, memo))
+		errands = append(errands, t.newErrand(promised, firm, payee, amount, memo))
 	}
 	return rows, errands
 }

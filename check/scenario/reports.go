@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -12,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/record"
 	"kestrelsound.coop/islandline/check/rig"
+	"kestrelsound.coop/islandline/order"
 )
 
 // An accountant has the office's keys, and lives in a time zone whose midnight falls within the run.
@@ -77,4 +80,25 @@ func (t *trial) takeReport(b *accountant, p period, copied *record.Command, sour
 	}
 	record.Add(t.Record, &t.Record.Reports, report)
 	return command
+}
+
+// addUpReports demands that the regions' totals account for just the supply, and that headquarters notices if one is missing.
+func (t *trial) addUpReports() {
+	var totals []string
+	eve := time.Now().Add(2 * time.Second).Truncate(time.Second)
+	offset := int(eve.Round(24 * time.Hour).Sub(eve).Seconds())
+	office, day := t.Office().InZone(offset), eve.In(time.FixedZone("", offset)).AddDate(0, 0, -1).Format(time.DateOnly)
+	t.wait(3, 3)
+	for _, r := range t.Regions() {
+		v := t.crowd.Visit(r)
+		v.Insist(v.Sign(v.Town.Rich[0], order.Pay{To: v.Town.Closed.Address, Amount: 1})) // It moves nothing, but takes the books past the period's end.
+		totals = append(totals, t.NewFile("reports"))
+		succeed(office, "report", "region", "--region", r.Name, "-o", totals[len(totals)-1], "--to", day)
+	}
+	whole := office.Start(append([]string{"report", "network", "-o", t.NewFile("network")}, totals...)...).Wait()
+	supply := decimal(crowd.Supply * charter.Amount(len(totals)))
+	exact := regexp.MustCompile(`Issued +` + supply + ` KSD\nBalances +` + supply + ` KSD\n`).MatchString(strings.ReplaceAll(whole.Stdout, ",", ""))
+	t.Record.Expect(promise.Reports, whole.Exit == record.ExitDone && exact, "the network's report, of a supply of %s: %v", supply, whole)
+	part := office.Start("report", "network", "-o", t.NewFile("network"), totals[0]).Wait()
+	t.Record.Expect(promise.Reports, part.Exit == record.ExitFailed, "the network's report, with a region missing: %v", part)
 }

@@ -36,6 +36,7 @@ func rolls(t *trial) {
 	t.finish()
 	books.isCalm = true
 	t.takeReports(books)
+	t.addUpReports()
 }
 
 // rivalRolls has two registrars open files that differ by a row, at the same moment. A restore then forgets an approval and an opening.

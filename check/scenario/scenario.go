@@ -36,6 +36,8 @@ var (
 	shortLog = map[string]any{"log_kib": 512}
 	// smallFiles also has volumes of history closed, and new ones begun, within a scenario.
 	smallFiles = map[string]any{"log_kib": 512, "volume_kib": 512}
+	// tinyVolumes closes one every few seconds.
+	tinyVolumes = map[string]any{"log_kib": 512, "volume_kib": 128}
 	// smallFloor leaves a small disk room for a whole budget before it counts as low.
 	smallFloor = map[string]any{"log_kib": 512, "disk_floor_mib": 8}
 	// fullSize gives a node the caches that it has in service.
@@ -79,6 +81,15 @@ var All = []Scenario{
 	{Name: "shops", plan: rig.Plan{Regions: two}, play: shops},
 	{Name: "rolls", plan: rig.Plan{Regions: two, TwoRegistrars: true, Settings: smallFiles}, play: rolls},
 	{Name: "stalls", plan: rig.Plan{Regions: two, InflowCap: decimal(inflowCap), TreasuryLimit: decimal(crowd.Supply)}, play: stalls},
+	{Name: "mandates", plan: rig.Plan{Regions: two}, play: mandates},
+	{Name: "late-orders", plan: rig.Plan{Regions: two}, play: lateOrders},
+	{Name: "suspensions", plan: rig.Plan{Regions: two, TwoRegistrars: true}, play: suspensions},
+	{Name: "spares", plan: rig.Plan{Regions: three, Marks: one, Settings: shortLog}, play: spares},
+	{Name: "health", plan: rig.Plan{Regions: three}, play: health},
+	{Name: "archive", plan: rig.Plan{Regions: two, Marks: one, Settings: tinyVolumes}, play: archive},
+	{Name: "renewal", plan: rig.Plan{Regions: two}, play: renewal},
+	{Name: "long-payrolls", plan: rig.Plan{Regions: two}, play: longPayrolls},
+	{Name: "silent-nodes", plan: rig.Plan{Regions: one}, play: silentNodes},
 	{Name: "archipelago", Heavy: true, plan: rig.Plan{Regions: twelve}, play: archipelago},
 	{Name: "joining", plan: rig.Plan{Regions: two, Joiner: "voe", MaxOutage: shortTerm}, play: joining},
 	{Name: "charter-fork", plan: rig.Plan{Regions: two}, play: charterFork},
@@ -123,6 +134,10 @@ var All = []Scenario{
 	{Name: "migration", plan: rig.Plan{Regions: one}, only: []int{promise.Migration}, play: migration},
 	{Name: "letters", plan: rig.Plan{Regions: three}, only: []int{promise.Letters}, play: letters},
 	{Name: "wallet", plan: rig.Plan{Regions: one}, only: []int{promise.PINs, promise.AbandonedOrders}, play: wallet},
+	{Name: "midnight", plan: rig.Plan{Regions: one}, only: []int{promise.Mandates}, play: midnight},
+	{Name: "purse-reports", plan: rig.Plan{Regions: three}, only: []int{promise.PurseReports}, play: purseReports},
+	{Name: "languages", plan: rig.Plan{Regions: one}, only: []int{promise.Languages}, play: languages},
+	{Name: "silent-wallet", plan: rig.Plan{Regions: one}, only: []int{promise.SilentNodes}, play: silentWallet},
 	{Name: "travel", plan: rig.Plan{Regions: two}, only: []int{promise.TruePages}, play: travel},
 	{Name: "till", plan: rig.Plan{Regions: one}, only: []int{promise.Closings, promise.LiveTills}, play: till},
 	{Name: "eras", plan: rig.Plan{Regions: one}, only: []int{promise.Eras}, play: eras},

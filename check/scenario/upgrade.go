@@ -44,6 +44,9 @@ func upgrade(t *trial) {
 	result = t.Run(draft...)
 	t.Record.Expect(promise.Switch, result.Exit != 0, "the switch, before %s has activated: %v", late.Name, result)
 	t.amidst(early, "it trades with a region of the previous release", promise.Switch, t.killSome, t.payAcross, func(*rig.Region) { t.payAcross(late) })
+	if old == rig.Previous {
+		t.sailBetweenReleases(early, late)
+	}
 	for _, m := range t.shuffled(late) {
 		t.install(m, rig.Current, promise.Upgrades)
 	}
@@ -76,6 +79,9 @@ func upgrade(t *trial) {
 		}
 		t.amidst(r, "its log has entries of both levels", promise.Upgrades, t.killAll, t.emptySome)
 	})
+	if old == rig.Previous {
+		t.hearsOfADeadNode(early, late)
+	}
 	t.finish(promise.Upgrades, promise.Switch)
 }
 
