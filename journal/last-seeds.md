@@ -43,3 +43,10 @@ The simulation's operator had been allowed to dismiss a dead leaver when replace
 
 **Why the checks missed it.** The test of the earlier mend had the dead leaver silent for longer, as the rule assumed, and `dismiss` excused the wrong choice
 whenever the disks were lost during the joint step.
+
+## Two that asked for a suspension too early
+
+Seeds 13732432996399530953 and 17604139124464567573 failed just before b2c5acd0 and passed after it, which changed their stories. We replayed both at the older commit. **The simulation was at fault, and not the product.**
+
+Each begins at level 3. Its storm gave region 1 a suspension, which needs level 4, and ended before that region had activated. The simulation demands an answer to every order before it finishes the upgrade, so it waited for one that could not come.
+A real node rejects such an order before it is proposed. With nothing changed but the upgrade finished first, the storms are as they were, and both seeds pass.

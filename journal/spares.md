@@ -41,6 +41,7 @@ Another model wrote the search, `audit.TestSearchSparesAndSwaps`, from the speci
 | The search | Retired keys planted a swap on top of one that was never signed, which nobody else could verify | A signed swap needs a signed one before it |
 | The simulation | A node with an emptied disk heard of a crossing amendment, and took the dead node's key again | Its home's list of departed nodes outranks the charter, for a node that was swapped out |
 | The simulation | [A restore seated a dead node](bugs/a-restore-seated-a-dead-node.md), since it decided a crossed swap again in another order than the lost log had | Taking all that was signed first |
+| The simulation | [A spare that led kept a crossed swap unsigned](bugs/a-spare-that-led-kept-a-crossed-swap-unsigned.md), since a node that was behind refused it | It hands the lead over |
 
 The search at first demanded that a machine which was out never be named again. No rule can keep that when the trustees withdraw the last holder of a place, so its author narrowed it.
 

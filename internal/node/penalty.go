@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica"
 )
@@ -20,6 +22,9 @@ const (
 	unsigned
 	// keyless is one that lacks the checkpoint key that the charter names.
 	keyless
+	// unproved is a spare whose swap an amendment has crossed, until that is signed again. A node that is behind
+	// refuses it, and so could never catch up and give its signature.
+	unproved
 )
 
 // unsignedFor is also how long the penalty lasts. If no node can do better, that costs
@@ -35,11 +40,23 @@ type duties struct {
 }
 
 // PenaltyOf returns the part of a node's penalty that follows from the ledger and its keys.
-func PenaltyOf(r *replica.Replica) consensus.Penalty {
-	if r.CanSeal() {
-		return 0
+func PenaltyOf(r *replica.Replica) (penalty consensus.Penalty) {
+	if !r.CanSeal() {
+		penalty |= keyless
 	}
-	return keyless
+	if isUnprovedSpare(r) {
+		penalty |= unproved
+	}
+	return penalty
+}
+
+// isUnprovedSpare reports whether a node was swapped in, and no amendment or signed swap that news carries says so.
+func isUnprovedSpare(r *replica.Replica) bool {
+	held := r.Charter()
+	seats := func(swap charter.Swap) bool { return swap.Spare == r.ID() }
+	proves := func(swap charter.Swap) bool { return seats(swap) && held.SwapDocument(swap) != nil }
+	return slices.ContainsFunc(r.OwnSwaps(), seats) && held.Named().LastEntry(r.Region(), r.ID()) == nil &&
+		!slices.ContainsFunc(held.StandingSwaps(r.Region()), proves)
 }
 
 func (n *Node) penalty() consensus.Penalty {

@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
 | Wrong answers | 339 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 168 | 5 | 0 |
+| Crashes, hangs, and what stays stuck | 169 | 5 | 0 |
 | Security | 104 | 2 | 3 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -586,6 +586,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
+- [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
 - [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
 - [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
