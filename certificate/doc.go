@@ -309,7 +309,7 @@
 //
 // A confirmation (see package recovery) is signed as a statement is, with the word `confirmation` in
 // its text. It is not cargo, and travels on a drive as a letter between offices
-// (internal/cli/letters.go). A file is any number of pages, each preceded by its length. All
+// (internal/office/recover/letters.go). A file is any number of pages, each preceded by its length. All
 // numbers but `mark` are varints.
 //
 //	page     = 'C' 0x07 network region epoch peer generation outward:flag first end

@@ -20,12 +20,12 @@ func describeProposal(s *session, region *charter.Region, proposal client.Propos
 	var total charter.Amount
 	p.Line("Proposal %d, %q, by the treasurer %s, at %s:", proposal.Number, proposal.Title, proposal.By, describe.When(proposal.Made))
 	for _, payment := range payments {
-		if total += payment.amount; !brief {
-			payment.show(&p)
+		if total += payment.Amount; !brief {
+			payment.Show(&p)
 		}
 	}
 	if brief {
-		digest(s, &p, payments, fmt.Sprintf(`"islandline approval show %d" has all`, proposal.Number))
+		s.describe.Payments(&p, payments, fmt.Sprintf(`"islandline approval show %d" has all`, proposal.Number))
 	}
 	for _, proposed := range proposal.Orders {
 		if proposed.Refusal != "" {
@@ -40,7 +40,7 @@ func describeProposal(s *session, region *charter.Region, proposal client.Propos
 }
 
 // proposedPayments takes payees and amounts from the bytes that are to be signed. Only names and states are the node's word.
-func proposedPayments(s *session, region *charter.Region, proposal client.Proposal) (payments []shownPayment, err error) {
+func proposedPayments(s *session, region *charter.Region, proposal client.Proposal) (payments []describe.Payment, err error) {
 	for _, proposed := range proposal.Orders {
 		draft, err := order.Parse(proposed.Order)
 		if err != nil {
@@ -59,7 +59,7 @@ func proposedPayments(s *session, region *charter.Region, proposal client.Propos
 			p.Line("  %s\t%s\t%15s\t%s\t%s %s", to, describe.OneLine(names[to]), s.Charter.Currency.Number(amount), note, proposed.State, remarks[to])
 		}
 		for _, payment := range order.PaymentsOf(draft.Body, region.ID) {
-			payments = append(payments, shownPayment{payment.To, payment.Amount, func(p *describe.Page) {
+			payments = append(payments, describe.Payment{To: payment.To, Amount: payment.Amount, Show: func(p *describe.Page) {
 				row(p, s.Charter.FormatAddress(payment.To), payment.Amount, fmt.Sprintf("%q", payment.Memo))
 				if pay, is := draft.Body.(order.Pay); is && pay.DeliverBy != 0 {
 					p.Line("It comes back unless it arrives by %s.", describe.When(pay.DeliverBy))
@@ -68,13 +68,13 @@ func proposedPayments(s *session, region *charter.Region, proposal client.Propos
 		}
 		switch body := draft.Body.(type) {
 		case order.Refund:
-			payments = append(payments, shownPayment{amount: body.Amount, show: func(p *describe.Page) {
+			payments = append(payments, describe.Payment{Amount: body.Amount, Show: func(p *describe.Page) {
 				for to := range names {
 					row(p, to, body.Amount, fmt.Sprintf("a refund of line %d, %q", body.Posting, body.Memo))
 				}
 			}})
 		case order.Standing:
-			payments = append(payments, shownPayment{charter.Address{Region: body.Region}, body.Cap, func(p *describe.Page) {
+			payments = append(payments, describe.Payment{To: charter.Address{Region: body.Region}, Amount: body.Cap, Show: func(p *describe.Page) {
 				row(p, s.RegionName(body.Region)+"'s treasury", body.Cap, fmt.Sprintf("at most, in top-ups to %s whenever it is below %s", s.Money(body.High), s.Money(body.Low)))
 			}})
 		}

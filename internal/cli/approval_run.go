@@ -32,7 +32,7 @@ func (c approveCommand) approveRun(s *session) error {
 		return err
 	}
 	var p describe.Page
-	var payments []shownPayment
+	var payments []describe.Payment
 	var total charter.Amount
 	for _, part := range parts {
 		if err := checkNotOwn(officer, part.drafts); err != nil {
@@ -49,7 +49,7 @@ func (c approveCommand) approveRun(s *session) error {
 		return err
 	}
 	p.Line("The run %q waits in %s, from number %d to %d:", c.Name, describe.Count(len(parts), "proposal"), parts[0].Number, parts[len(parts)-1].Number)
-	digest(s, &p, payments, `"islandline approval show NUMBER" has all of one proposal's`)
+	s.describe.Payments(&p, payments, `"islandline approval show NUMBER" has all of one proposal's`)
 	p.Line("That is %s, of %s in all.", describe.Count(len(payments), "payment"), s.Money(total))
 	if !c.Yes && !s.confirm(fmt.Sprintf("%sApprove %s from the treasury of %s, as %s?", &p, s.Money(total), officer.Region.Name, officer.Key.Name)) {
 		return failure.Newf("not approved. Nothing was paid.")

@@ -11,6 +11,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/archive"
+	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
@@ -82,7 +83,7 @@ func gapsIn(held volumesByRegion) volumesByRegion {
 func describeByRegion(volumes volumesByRegion, link string) string {
 	var parts []string
 	for _, region := range slices.Sorted(maps.Keys(volumes)) {
-		parts = append(parts, fmt.Sprintf("region %d%s %s", region, link, describeVolumes(volumes[region])))
+		parts = append(parts, fmt.Sprintf("region %d%s %s", region, link, describe.Volumes(volumes[region])))
 	}
 	return cmp.Or(strings.Join(parts, " and "), "none")
 }

@@ -85,9 +85,9 @@ func (c auditCommand) Run(s *session) error {
 	s.report(result, "%s", p.String())
 	switch {
 	case len(findings) > 0, result.isHeldUp(), c.Settled && !result.Settled:
-		return errFinding
+		return failure.Finding
 	case !result.Exact, slices.ContainsFunc(result.Deep, unvouched):
-		return exitStatus(failure.Unknown)
+		return failure.Status(failure.Unknown)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 	if err := s.ReadCharter(); err != nil {
 		return err
 	}
-	snapshot, err := key.replay(s, path, true, untilDamage)
+	snapshot, err := key.opener(s).Replay(path, true, untilDamage)
 	if err != nil {
 		return err
 	}
@@ -41,11 +41,11 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 	if err != nil {
 		return err
 	}
-	if err := key.checkRest(s, path, backup.Dir.CheckOlder); err != nil && len(report.Findings) == 0 {
+	if err := key.opener(s).CheckRest(path, backup.Dir.CheckOlder); err != nil && len(report.Findings) == 0 {
 		return failure.Newf("%s\nThat is undamaged, but the backup before it cannot be restored: %v", info.describe(path, s.RegionName(info.Region)), err).
 			Hinting("the newest can still be restored; make another backup, which replaces the older, and verify again")
 	}
-	if err := key.checkRest(s, path, backup.Dir.CheckNotes); err != nil && len(report.Findings) == 0 {
+	if err := key.opener(s).CheckRest(path, backup.Dir.CheckNotes); err != nil && len(report.Findings) == 0 {
 		return failure.Newf("%s\nThat is undamaged, but a note beside it is not: %v", info.describe(path, s.RegionName(info.Region)), err).
 			Hinting("it can still be restored; check the drive, delete that note, and give the next backup its key with --backup-key. A follower needs no key")
 	}
@@ -64,7 +64,7 @@ func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) 
 	if err := s.report(result, "%s", p.String()); err != nil || len(report.Findings) == 0 {
 		return err
 	}
-	return errFinding
+	return failure.Finding
 }
 
 // unvouched reports whether a history may be one that a node cut short or made up. A

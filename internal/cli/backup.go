@@ -48,7 +48,7 @@ func (c makeBackupCommand) Run(s *session) error {
 	if err := c.Own.check(s, c.Into, "no backup was made"); err != nil {
 		return err
 	}
-	dir, err := c.Key.forWriting(s, c.Into)
+	dir, err := c.Key.opener(s).ForWriting(c.Into)
 	if err != nil {
 		return err
 	} else if dir.Recipients == nil {
@@ -139,18 +139,18 @@ func (c restoreBackupCommand) Run(s *session) error {
 		return err
 	}
 	if c.WholeRegion {
-		if err := s.checkSiblings(c.From, nil); err != nil {
+		if err := c.Key.opener(s).CheckSiblings(c.From, nil); err != nil {
 			return err
 		}
 	}
-	snapshot, err := c.Key.openBase(s, c.From, !c.HistoryLater)
+	snapshot, err := c.Key.opener(s).OpenBase(c.From, !c.HistoryLater)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	base := bufio.NewReaderSize(snapshot, 1<<20)
 	if c.WholeRegion {
-		return c.restoreRegion(s, h, config, base, snapshot.log(s, c.UntilDamage))
+		return c.restoreRegion(s, h, config, base, snapshot.Log(c.Key.opener(s), c.UntilDamage))
 	}
 	// A node of a living region takes only a follower's base. Its peers, or its own log, have the rest.
 	if c.WithLog {

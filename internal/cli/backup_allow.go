@@ -2,7 +2,6 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/charter"
-
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
@@ -67,7 +66,7 @@ func (c allowFollowerCommand) grant(s *session, region *charter.Region) (grant c
 	default:
 		grant.Follower = region.Follower
 	}
-	to, err := c.Key.forWriting(s, "")
+	to, err := c.Key.opener(s).ForWriting("")
 	if err == nil && to.Recipients == nil {
 		err = s.noRecipients()
 	}

@@ -14,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/backups"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/remote"
@@ -46,7 +47,7 @@ func (c followBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	dir := backupDir(c.Into)
+	dir := backups.Dir(c.Into)
 	if dir.Mounted, err = c.watchDrive(s); err != nil {
 		return err
 	}

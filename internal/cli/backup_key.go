@@ -1,16 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/backup"
-	"kestrelsound.coop/islandline/internal/home"
+	"kestrelsound.coop/islandline/internal/office/backups"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sys/durable"
@@ -27,7 +23,7 @@ func (c newBackupKeyCommand) Run(s *session) error {
 	if err := c.Own.check(s, c.File, "no key was made"); err != nil {
 		return err
 	}
-	others, err := readRecipients(s.Path(backup.RecipientsFile))
+	others, err := backups.ReadRecipients(s.Path(backup.RecipientsFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -64,66 +60,12 @@ type backupKeyFlag struct {
 	BackupKey string `placeholder:"FILE" help:"The key of the backups. By default it is backup.key, beside the charter."`
 }
 
-func (f backupKeyFlag) path(s *session) string { return cmp.Or(f.BackupKey, s.Path(backup.KeyFile)) }
-
-// read returns the key with which to open something.
-func (f backupKeyFlag) read(s *session, encrypted string) (backup.Key, error) {
-	text, err := home.ReadText(f.path(s))
-	if errors.Is(err, fs.ErrNotExist) {
-		return backup.Key{}, failure.Usagef("%s is encrypted, and there is no key at %s", encrypted, f.path(s)).
-			Hinting("name the key that it was made under with --backup-key")
-	} else if err != nil {
-		return backup.Key{}, err
+// opener is the same for a whole command, which has only one such flag.
+func (f backupKeyFlag) opener(s *session) *backups.Opener {
+	if s.backups == nil {
+		s.backups = &backups.Opener{Office: s.Office, KeyFile: f.BackupKey}
 	}
-	key, err := backup.ParseKey(text)
-	if err != nil {
-		return backup.Key{}, failure.Usagef("%s: %v", f.path(s), err)
-	}
-	return key, nil
-}
-
-func backupDir(path string) backup.Dir {
-	return backup.Dir{FS: vfs.Default, Path: filepath.Clean(path)}
-}
-
-// forWriting returns a directory with its recipients: the key that was named, or else those of the office. It has none if there are none.
-// An office of the first release has only the key itself, and is given its public half here.
-func (f backupKeyFlag) forWriting(s *session, path string) (dir backup.Dir, err error) {
-	dir = backupDir(path)
-	if f.BackupKey != "" && !durable.Exists(f.BackupKey) {
-		return dir, failure.Usagef("there is no key at %s", f.BackupKey)
-	}
-	if durable.Exists(f.path(s)) {
-		if dir.Key, err = f.read(s, path); err != nil {
-			return dir, err
-		}
-	}
-	dir.Recipients = dir.Key.Recipients()
-	if f.BackupKey != "" {
-		return dir, nil
-	}
-	listed, err := readRecipients(s.Path(backup.RecipientsFile))
-	switch {
-	case !errors.Is(err, fs.ErrNotExist):
-		dir.Recipients = listed
-		return dir, err
-	case dir.Recipients != nil:
-		// If the office cannot be written, the key goes on serving.
-		_ = durable.CreateFile(s.Path(backup.RecipientsFile), []byte(dir.Recipients.String()), 0o600)
-	}
-	return dir, nil
-}
-
-func readRecipients(path string) (backup.Recipients, error) {
-	text, err := home.ReadText(path)
-	if err != nil {
-		return nil, err
-	}
-	recipients, err := backup.ParseRecipients(string(text))
-	if err != nil {
-		return nil, failure.Usagef("%s: %v", path, err)
-	}
-	return recipients, nil
+	return s.backups
 }
 
 func (s *session) noRecipients() error {

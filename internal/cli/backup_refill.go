@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
@@ -15,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/recover"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -30,7 +29,7 @@ func (c refillBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	from, err := c.Key.newest(s, c.From)
+	from, err := c.Key.opener(s).Newest(c.From)
 	if err != nil {
 		return err
 	}
@@ -42,9 +41,11 @@ func (c refillBackupCommand) Run(s *session) error {
 	if sent += later; err != nil {
 		return err
 	}
-	isAway := func(status client.Status, number uint64) bool { return amongVolumes(status.UnreachableVolumes, number) }
+	isAway := func(status client.Status, number uint64) bool {
+		return survey.AmongVolumes(status.UnreachableVolumes, number)
+	}
 	if away := s.refiller.OnEveryNode(by, isAway); len(away) > 0 {
-		return failure.Newf("the nodes took %s, and were not sent %s, since they await their archive", describe.Count(sent, "volume"), describeVolumes(away)).
+		return failure.Newf("the nodes took %s, and were not sent %s, since they await their archive", describe.Count(sent, "volume"), describe.Volumes(away)).
 			Hinting(`connect it, or if it is lost, prepare new drives, and run this again once "islandline status" says that they lack those`)
 	}
 	return s.report(fields{"sent": sent, "nodes": nodes},
@@ -66,7 +67,7 @@ func (c refillBackupCommand) refillFromLog(s *session, by *keyring.Actor, base *
 		if err != nil {
 			return 0, err
 		}
-		replayed, err := c.Key.open(s, c.From, false)
+		replayed, err := c.Key.opener(s).Open(c.From, false)
 		if err != nil {
 			return 0, err
 		}
@@ -86,23 +87,6 @@ func (c refillBackupCommand) refillFromLog(s *session, by *keyring.Actor, base *
 			return sent, err
 		}
 	}
-	return sent, failure.Newf("every node still lacks %s, from after this backup", describeVolumes(wanted)).
+	return sent, failure.Newf("every node still lacks %s, from after this backup", describe.Volumes(wanted)).
 		Hinting("run it again with a newer backup, or the follower's copy")
-}
-
-// describeVolumes counts some ascending numbers, and names them by their runs.
-func describeVolumes(numbers []uint64) string {
-	var runs []string
-	for first, last := 0, 0; first < len(numbers); first = last + 1 {
-		for last = first; last+1 < len(numbers) && numbers[last+1] <= numbers[last]+1; {
-			last++
-		}
-		if runs = append(runs, fmt.Sprint(numbers[first])); numbers[last] > numbers[first] {
-			runs[len(runs)-1] += fmt.Sprint(" to ", numbers[last])
-		}
-	}
-	if len(runs) == 0 {
-		return "no volume"
-	}
-	return fmt.Sprintf("%s (%s)", describe.Count(len(numbers), "volume"), strings.Join(runs, ", "))
 }

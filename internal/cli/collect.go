@@ -41,7 +41,7 @@ func (c collectCommand) Run(s *session, payee *keyring.Actor) error {
 		return err
 	}
 	if slices.ContainsFunc(run.Rows, func(row collection.Row) bool { return !row.IsSettled() }) {
-		return exitStatus(failure.Failed)
+		return failure.Status(failure.Failed)
 	}
 	return nil
 }

@@ -26,25 +26,8 @@ func confirmationsOf(t *testing.T, network *ledgertest.Network) *recovery.Confir
 func showRound(t *testing.T, network *ledgertest.Network, region *ledgertest.Region, flags rulingFlags) (string, error) {
 	var shown strings.Builder
 	s := newSession(&office.Office{Ctx: t.Context(), Papers: &home.Papers{}, Charter: network.Charter}, &shown)
-	err := correctionsCommand{Rulings: flags}.draftRound(s, network.Charter.Region(region.ID), confirmationsOf(t, network), region.Books)
+	err := correctionsCommand{Rulings: flags}.round(s).Draft(network.Charter.Region(region.ID), confirmationsOf(t, network), region.Books)
 	return shown.String(), err
-}
-
-func TestRulingsAreReadFromFilesAndMustNotContradictEachOther(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "names")
-	if err := os.WriteFile(path, []byte("one\r\ntwo\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	given, err := rulingFlags{Approve: []string{"@" + path}}.read()
-	if err != nil || given.decide(recovery.Question{Name: "two", Kind: recovery.PurseDebt}) != recovery.Approve {
-		t.Fatalf("the names in a file are not approved: %v", err)
-	}
-	if err := given.checkUsed(); err == nil || !strings.Contains(err.Error(), `"one"`) {
-		t.Errorf("a name that nothing has is told %v", err)
-	}
-	if _, err := (rulingFlags{Approve: []string{"@" + path}, Waive: []string{"one"}}).read(); err == nil {
-		t.Error("one name is both approved and waived")
-	}
 }
 
 func TestAPursesDebtIsChargedAtHomeOnlyWhenThatIsAskedFor(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/order"
 )
@@ -18,6 +19,11 @@ type roundPage struct {
 	region  *charter.Region
 	drafts  []string
 	effects []recovery.Effect
+}
+
+func (s *session) showRound(round recover.Drafted) error {
+	shown := roundPage{session: s, Draft: round.Draft, region: round.Region, drafts: round.Paths, effects: round.Effects}
+	return s.report(shown.fields(), "%s", shown.text())
 }
 
 func (r roundPage) fields() fields {

@@ -75,7 +75,7 @@ func (c doctorCommand) Run(s *session) error {
 		return err
 	}
 	if slices.ContainsFunc(e.found, func(f doctor.Finding) bool { return f.Verdict == doctor.Fault }) {
-		return errFinding
+		return failure.Finding
 	}
 	return nil
 }

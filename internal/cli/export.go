@@ -57,7 +57,7 @@ func (c exportCommand) Run(s *session) error {
 	if err := s.report(export, "%s", &p); err != nil || !c.Wait || export.State != client.ExportRefunded {
 		return err
 	}
-	return exitStatus(failure.Refused)
+	return failure.Status(failure.Refused)
 }
 
 func payeeOf(export client.Export) string {

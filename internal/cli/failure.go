@@ -8,20 +8,12 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 )
 
-// An exitStatus ends a command whose report has already said what is wrong.
-type exitStatus int
-
-func (e exitStatus) Error() string { return fmt.Sprint("exit status ", int(e)) }
-
-// errFinding ends a check that has found something wrong.
-const errFinding = exitStatus(failure.Failed)
-
 // fail prints an error, if there is one, and returns the exit status.
 func (s *session) fail(err error) int {
 	if err == nil {
 		return 0
 	}
-	if status, reported := errors.AsType[exitStatus](err); reported {
+	if status, reported := errors.AsType[failure.Status](err); reported {
 		return int(status)
 	}
 	f := failure.Of(err)

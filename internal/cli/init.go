@@ -40,25 +40,7 @@ type homeFlag struct {
 	Home string `env:"ISLANDLINE_HOME" required:"" placeholder:"DIR" help:"The node's home directory."`
 }
 
-func (f homeFlag) open() (*home.Home, error) {
-	if err := f.checkOwner(); err != nil {
-		return nil, err
-	}
-	h, err := home.Open(f.Home)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, failure.Usagef("%s is not a node's home: %v", f.Home, err).Hinting(`"islandline init node" makes one`)
-	}
-	return h, err
-}
-
-// checkOwner keeps root from leaving files that the node's own user cannot read.
-func (f homeFlag) checkOwner() error {
-	if owner := ownerOf(f.Home); os.Geteuid() == 0 && owner != 0 {
-		return failure.Usagef("%s belongs to user %d, who could not read what root wrote there", f.Home, owner).
-			Hinting(`run this as that user, such as with "runuser -u islandline -- islandline …"`)
-	}
-	return nil
-}
+func (f homeFlag) open() (*home.Home, error) { return office.OpenHome(f.Home) }
 
 type initNodeCommand struct {
 	Of      string         `arg:"" name:"region"`
@@ -80,7 +62,7 @@ func (c initNodeCommand) Run(s *session) error {
 	if c.ID == 0 || c.ID > charter.MaxNodeID {
 		return failure.Usagef("a node's number is from 1 to %d", uint64(charter.MaxNodeID))
 	}
-	if err := c.Where.checkOwner(); err != nil {
+	if err := office.CheckOwner(c.Where.Home); err != nil {
 		return err
 	}
 	config := home.Config{Region: c.Of, Node: c.ID, Public: public}

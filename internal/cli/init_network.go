@@ -108,7 +108,7 @@ func (c initNetworkCommand) addIssue(s *session, file *founding.File, region cha
 	} else if amount == 0 {
 		return nil
 	}
-	issue, err := s.draftOrder(region, order.Issue{Number: 1, Amount: amount})
+	issue, err := s.outbox.Draft(region, order.Issue{Number: 1, Amount: amount})
 	if err != nil {
 		return err
 	}

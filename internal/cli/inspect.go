@@ -2,7 +2,6 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/internal/courier/drive"
-
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 )
@@ -60,5 +59,5 @@ func (c inspectCommand) Run(s *session) error {
 	p.Line("The rest can be unloaded as usual, and the next load supplies what was lost.")
 	p.Line("Until then, payments whose cancel may have been among it stay on the drive.")
 	s.report(result, "%s", p.String())
-	return errFinding
+	return failure.Finding
 }

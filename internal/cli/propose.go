@@ -2,7 +2,6 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
@@ -15,8 +14,6 @@ type spendFlags struct {
 	Propose bool         `help:"For a treasury: pay nothing yet, and leave it for a second officer to approve."`
 	Order   outbox.Flags `embed:""`
 }
-
-const proposeHint = `add --propose, and another treasurer or a registrar approves it in the console, or with "islandline approval"`
 
 func (f spendFlags) check(s *session, by *keyring.Actor) error {
 	switch {
@@ -49,17 +46,9 @@ func (s *session) spend(by *keyring.Actor, flags spendFlags, body order.Body, do
 		return s.reportProposed(1, order.Commits(body))
 	}
 	if err := s.sendAndReport(by, flags.Order, body, done, args...); err != nil {
-		return suggestProposing(err)
+		return outbox.SuggestProposing(err)
 	}
 	return nil
-}
-
-func suggestProposing(err error) *failure.Error {
-	f := failure.Of(err)
-	if f.Code == client.CodeNeedsApproval {
-		f.Hinting(proposeHint)
-	}
-	return f
 }
 
 func (s *session) reportProposed(made int, total charter.Amount) error {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"kestrelsound.coop/islandline/client"
-
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
@@ -31,7 +30,7 @@ func (c receiptCommand) Run(s *session, member *keyring.Actor) error {
 		return err
 	case receipt.Refusal != "":
 		s.report(receipt, "Refused at %s: %s.", describe.When(receipt.Time), receipt.Refusal)
-		return exitStatus(failure.Refused)
+		return failure.Status(failure.Refused)
 	case receipt.Export != nil:
 		return s.report(receipt, "Applied at %s, as export %s.", describe.When(receipt.Time), receipt.Export)
 	}

@@ -1,13 +1,13 @@
 package cli
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/office/recover"
 )
 
 // recoverRegionCommand keeps no state of its own. Each run looks at the folder and the nodes,
@@ -48,43 +48,46 @@ func (recoverRegionCommand) Help() string {
 		`It exits 6 while it needs something, and 0 once that machine's part is done. In the office that is when its region has its history, its corrections and what other regions can collect for it.`
 }
 
-// A need is what a recovery waits for. Its stage is a word for scripts.
-type need struct {
-	stage, next string
-	// lacksFlag is set if only a run with another flag can meet it, so that this one has nothing to wait for.
-	lacksFlag bool
-}
-
-func (n need) Error() string { return n.next }
-
-func needf(stage, format string, args ...any) error {
-	return need{stage: stage, next: fmt.Sprintf(format, args...)}
-}
-
-// recoveryPoll is how often --wait looks again.
-const recoveryPoll = 250 * time.Millisecond
-
 func (c recoverRegionCommand) Run(s *session) error {
-	var err error
+	work, request := s.recoveryWork(c.Key), c.request()
 	switch {
 	case c.Rehearse:
-		return c.rehearse(s)
+		return c.rehearse(s, recover.Machine{Work: work, Request: request})
 	case c.Folder == "":
 		return failure.Usagef("name a folder for the recovery's papers, after the backup").Hinting("to try a backup while the region lives, add --rehearse")
 	case !office.Exists(c.Backup):
 		return failure.Usagef("there is no backup at %s", c.Backup)
 	case c.Home != "":
-		err = c.onMachine(s)
-	default:
-		err = c.inOffice(s)
+		return recover.Machine{Work: work, Request: request}.Run()
 	}
-	if needed, waits := errors.AsType[need](err); waits {
-		s.reportNeed(needed)
-		return exitStatus(failure.NotNow)
+	if err := s.checkFloor(); err != nil {
+		return err
 	}
-	return err
+	return recover.NewRecoverer(work, request).Run()
 }
 
-func (s *session) reportNeed(needed need) {
-	_ = s.report(fields{"stage": needed.stage, "next": needed.next}, "NEXT: %s", needed.next) // Lost output fails the command.
+func (c recoverRegionCommand) request() recover.Request {
+	return recover.Request{
+		Backup: c.Backup, Folder: c.Folder,
+		Home: c.Home, Without: c.Without, Replaces: c.Replaces, SetAside: c.SetAside, FollowerLost: c.FollowerLost, UntilDamage: c.UntilDamage,
+		Old: recover.OldMachines(c.Old), Reopen: c.Reopen, Wait: c.Wait, Cap: c.Cap, Rulings: recover.Rulings(c.Rulings), LostVolumes: c.LostVolumes,
+	}
+}
+
+func (s *session) recoveryWork(key backupKeyFlag) *recover.Work {
+	return recover.NewWork(s.outbox, s.keys, key.opener(s), recover.Printer{Report: s.report, ShowRound: s.showRound})
+}
+
+// rehearse restores one node, and then audits all of the backup.
+func (c recoverRegionCommand) rehearse(s *session, machine recover.Machine) error {
+	done, err := machine.Rehearse()
+	if err != nil {
+		return err
+	}
+	if err := s.auditBackup(c.Backup, c.Key, c.UntilDamage); err != nil {
+		return err
+	}
+	return s.report(fields{"stage": "rehearsed", "region": done.Region.Name, "backup": done.From, "restore_seconds": done.Took.Seconds()},
+		"A node of %s was restored from it in %v on this machine. A recovery would forget all that came after %s. The living region was not touched.",
+		done.Region.Name, done.Took.Round(100*time.Millisecond), describe.When(charter.Time(done.From.Time)))
 }

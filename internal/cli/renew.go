@@ -6,6 +6,7 @@ import (
 
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/renewal"
 )
@@ -33,7 +34,7 @@ func (c renewCommand) Run(s *session) error {
 			p.Line("node %d\tlasts until %s", outcome.Node, time.UnixMilli(int64(outcome.Lapses)).UTC().Format(time.DateOnly))
 		} else {
 			p.Line("node %d\tNOT RENEWED: %s", outcome.Node, describe.Harmless(outcome.Error))
-			err = errFinding
+			err = failure.Finding
 		}
 	}
 	for _, spare := range operator.Region.Spares {

@@ -99,7 +99,7 @@ func (c reportRegionCommand) Run(s *session) error {
 	if err := s.report(result, "%s", p.String()); err != nil || len(made.Audit.Findings) == 0 {
 		return err
 	}
-	return errFinding
+	return failure.Finding
 }
 
 func (c reportRegionCommand) request(s *session) (request report.Request, err error) {
@@ -144,7 +144,7 @@ func (c reportRegionCommand) write(s *session, request report.Request, dir strin
 // openBooks holds a running region's books to the statement that it signs first, as a deep audit does.
 func (c reportRegionCommand) openBooks(s *session, request *report.Request, scratch string) (io.ReadCloser, error) {
 	if c.Backup != "" {
-		return c.open(s, c.Backup, true)
+		return c.opener(s).Open(c.Backup, true)
 	}
 	operator, err := s.keys.Officer(keyring.Operator)
 	if err != nil {

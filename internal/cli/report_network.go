@@ -51,7 +51,7 @@ func (c reportNetworkCommand) Run(s *session) error {
 	if err := s.report(sum, "%s", p.String()); err != nil || len(sum.Faults) == 0 {
 		return err
 	}
-	return errFinding
+	return failure.Finding
 }
 
 func readTotals(path string) (report.Totals, error) {

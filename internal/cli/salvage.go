@@ -97,7 +97,7 @@ func (c salvageBackupCommand) Run(s *session) error {
 
 // recipients falls back on those of the region's follower, since a node's machine is no office.
 func (c salvageBackupCommand) recipients(s *session, config node.Config) (backup.Recipients, error) {
-	to, err := c.Key.forWriting(s, c.File)
+	to, err := c.Key.opener(s).ForWriting(c.File)
 	if err != nil || to.Recipients != nil {
 		return to.Recipients, err
 	}

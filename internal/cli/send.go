@@ -18,7 +18,7 @@ import (
 func (s *session) withEarlierDoubt(command *kong.Context, err error) error {
 	flags := command.Flags()
 	at := slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "id" })
-	if _, reported := errors.AsType[exitStatus](err); err == nil || reported || at < 0 {
+	if _, reported := errors.AsType[failure.Status](err); err == nil || reported || at < 0 {
 		return err
 	}
 	f, box := failure.Of(err), s.outbox.Read()

@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/backups"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/outbox"
@@ -39,8 +40,8 @@ type session struct {
 
 	// untold is set if a failure could not be printed.
 	untold bool
-	// toldOfSiblings is set by mentionSiblings.
-	toldOfSiblings bool
+	// backups is set by backupKeyFlag.opener.
+	backups *backups.Opener
 }
 
 func newSession(o *office.Office, stdout io.Writer) *session {

@@ -52,7 +52,7 @@ func (c statusCommand) Run(s *session) error {
 		}
 		s.report(status, "%s", words)
 		if !c.passes(status) {
-			err = errFinding
+			err = failure.Finding
 		}
 	}
 	return err

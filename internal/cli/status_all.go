@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/survey"
 )
@@ -34,7 +35,7 @@ func (s *session) showAll() error {
 		health.Heard = max(health.Heard, lastHeard(region.ID, answers))
 		health.Heed(reports)
 		if all = append(all, health); !health.Healthy() {
-			err = errFinding
+			err = failure.Finding
 		}
 	}
 	s.survey.KeepHealth(all)

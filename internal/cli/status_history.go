@@ -32,8 +32,8 @@ func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer)
 			first++
 			continue
 		}
-		copies, last := copiesOf(first, nodes), first
-		for last < volumes && copiesOf(last+1, nodes) == copies && !isArchived(last+1, nodes) {
+		copies, last := survey.CopiesOf(first, nodes), first
+		for last < volumes && survey.CopiesOf(last+1, nodes) == copies && !isArchived(last+1, nodes) {
 			last++
 		}
 		words := fmt.Sprintf("%d of volumes %d to %d", copies, first, last)
@@ -50,23 +50,10 @@ func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer)
 		p.Line("  Sound copies of history: %s.", strings.Join(runs, ", "))
 	}
 	if len(archived) > 0 {
-		p.Line("  In the archive: %s.", describeVolumes(archived))
+		p.Line("  In the archive: %s.", describe.Volumes(archived))
 	}
 }
 
 func isArchived(volume uint64, nodes []survey.NodeAnswer) bool {
-	return slices.ContainsFunc(nodes, func(node survey.NodeAnswer) bool { return amongVolumes(node.ArchivedVolumes, volume) })
-}
-
-func amongVolumes(runs []client.Volumes, volume uint64) bool {
-	return slices.ContainsFunc(runs, func(run client.Volumes) bool { return run.First <= volume && volume <= run.Last })
-}
-
-func copiesOf(volume uint64, nodes []survey.NodeAnswer) (copies int) {
-	for _, node := range nodes {
-		if volume <= node.Volumes && !amongVolumes(node.LackedVolumes, volume) {
-			copies++
-		}
-	}
-	return copies
+	return slices.ContainsFunc(nodes, func(node survey.NodeAnswer) bool { return survey.AmongVolumes(node.ArchivedVolumes, volume) })
 }

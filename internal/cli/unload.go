@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"kestrelsound.coop/islandline/cargo"
-
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 )
@@ -54,7 +53,7 @@ func (c unloadCommand) Run(s *session) error {
 	}
 	s.report(result, "%sUnloaded %s at %s: %s", preface, describe.Size(delivery.Bytes), officer.Region.Name, describeDelivery(delivery))
 	if delivery.Skipped() > 0 {
-		return errFinding
+		return failure.Finding
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/signing"
 )
 
@@ -57,7 +58,7 @@ func (s *session) compare(first, second []byte) error {
 		region := s.RegionName(a.Region)
 		s.report(fields{"fork": true, "source": region},
 			"FORK: %s has signed two statements, %d and %d, that cannot be of one history.", region, a.Number, b.Number)
-		return errFinding
+		return failure.Finding
 	}
 	stream, size, err := certificate.Fork{Held: first, Offered: second}.Verify(s.Charter)
 	if err != nil {
@@ -66,7 +67,7 @@ func (s *session) compare(first, second []byte) error {
 	source, destination := s.RegionName(stream.Source), s.RegionName(stream.Destination)
 	s.report(fields{"fork": true, "source": source, "destination": destination, "size": size},
 		"FORK: %s has signed two different histories of its first %s to %s.", source, describe.Count(size, "record"), destination)
-	return errFinding
+	return failure.Finding
 }
 
 func statementIn(document []byte) *certificate.Statement {

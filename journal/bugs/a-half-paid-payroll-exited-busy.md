@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `cli.TestAPayrollThatIsPartlyDoneNeverSaysThatNothingHappened`
+- Test: `payrun.TestAPayrollThatIsPartlyDoneNeverSaysThatNothingHappened`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - Kind: lost data
 - State: fixed
-- Test: `cli.TestASavedRowAbroadStopsALongerPayroll`
+- Test: `payrun.TestASavedRowAbroadStopsALongerPayroll`
 
 ## How it showed
 

@@ -2,6 +2,7 @@ package describe
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -39,4 +40,21 @@ func Size(bytes uint64) string {
 		return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
 	}
 	return fmt.Sprintf("%.1f GiB", float64(bytes)/(1<<30))
+}
+
+// Volumes counts some ascending numbers, and names them by their runs.
+func Volumes(numbers []uint64) string {
+	var runs []string
+	for first, last := 0, 0; first < len(numbers); first = last + 1 {
+		for last = first; last+1 < len(numbers) && numbers[last+1] <= numbers[last]+1; {
+			last++
+		}
+		if runs = append(runs, fmt.Sprint(numbers[first])); numbers[last] > numbers[first] {
+			runs[len(runs)-1] += fmt.Sprint(" to ", numbers[last])
+		}
+	}
+	if len(runs) == 0 {
+		return "no volume"
+	}
+	return fmt.Sprintf("%s (%s)", Count(len(numbers), "volume"), strings.Join(runs, ", "))
 }

@@ -101,3 +101,11 @@ func Sentence(text string) string { return strings.TrimSuffix(text, ".") + "." }
 
 // AfterSomeSuccess gives a command that is partly done the only status that does not say that nothing happened.
 func (f *Error) AfterSomeSuccess() { f.Answer, f.Exit = client.Unknown, Unknown }
+
+// A Status ends a command whose report has already said what is wrong.
+type Status int
+
+func (e Status) Error() string { return fmt.Sprint("exit status ", int(e)) }
+
+// Finding ends a check that has found something wrong.
+const Finding = Status(Failed)

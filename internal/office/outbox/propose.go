@@ -209,3 +209,15 @@ func (b *Outbox) SubmitAll(by *keyring.Actor, orders []*order.Signed) (results [
 	}
 	return results
 }
+
+// ProposeHint goes with a refusal for want of a second officer.
+const ProposeHint = `add --propose, and another treasurer or a registrar approves it in the console, or with "islandline approval"`
+
+// SuggestProposing adds that hint where it fits.
+func SuggestProposing(err error) *failure.Error {
+	f := failure.Of(err)
+	if f.Code == client.CodeNeedsApproval {
+		f.Hinting(ProposeHint)
+	}
+	return f
+}

@@ -1,5 +1,3 @@
-// Package recover is an office's part in bringing a region back: the [Folder] that goes between its machines and
-// trustees, the [Letters] that carry confirmations, and the [Refiller] of its history. Package recovery works out the corrections.
 package recover
 
 import (
@@ -49,7 +47,7 @@ type MachineNote struct {
 	Node     charter.NodeID `json:"node"`
 	Replaces charter.NodeID `json:"replaces,omitempty"`
 
-	// Backup is where the backup ended, as backupKeyFlag.end gives it.
+	// Backup is where the backup ended, as [backups.Opener.End] gives it.
 	Backup   consensus.Cursor   `json:"backup,omitzero"`
 	From     consensus.Place    `json:"from,omitzero"`
 	Founding consensus.Founding `json:"founding,omitzero"`

@@ -5,12 +5,14 @@ package signing
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/founding"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
+	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -151,4 +153,13 @@ func (r *Reader) ReadDraftOrder(document []byte) (draft, error) {
 
 func TakesSeveralSigners(kind order.Kind) bool {
 	return kind >= order.KindIssue || kind == order.KindRecover || kind == order.KindSetBudget
+}
+
+// CreateDraft never replaces a file.
+func CreateDraft(path string, document []byte) error {
+	err := durable.CreateFile(path, document, 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return failure.Usagef("%s exists, and may hold signatures", path).Hinting("name another file")
+	}
+	return err
 }

@@ -1,4 +1,4 @@
-package cli
+package payrun
 
 import (
 	"fmt"
@@ -12,10 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/sheet"
 )
 
-// mostRowsShown bounds a list that goes with an error.
-const mostRowsShown = 20
-
-func (r *payrollRun) rowsThat(match func(payroll.Row) bool) []payroll.Row {
+func (r *Run) rowsThat(match func(payroll.Row) bool) []payroll.Row {
 	return slices.DeleteFunc(slices.Clone(r.Rows), func(row payroll.Row) bool { return !match(row) })
 }
 
@@ -24,7 +21,7 @@ func isHeld(row payroll.Row) bool { return row.State.IsHeld() }
 const similarHint = "if the similar or refunded rows are owed, add --similar pay; if they were paid, add --similar skip, and pay the difference in any amount by itself; " +
 	"if only some were, delete those from the file"
 
-func (r *payrollRun) preview(plan payroll.Plan) error {
+func (r *Run) preview(plan payroll.Plan) error {
 	var p describe.Page
 	if slices.ContainsFunc(r.Rows, isHeld) {
 		p.Line("Nothing is paid until you answer: %s.", similarHint)
@@ -44,25 +41,25 @@ func (r *payrollRun) preview(plan payroll.Plan) error {
 	} else if plan.NeedsApproval {
 		p.Line("That takes a second officer: add --propose.")
 	}
-	return r.s.report(fields{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room, "proposals_unread": r.cannotReadProposals()},
-		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), describe.Count(plan.Payments, "row"), r.s.Money(plan.Total), &p)
+	return r.clerk.Report(map[string]any{"rows": r.Rows, "due": plan.Total, "needs_approval": plan.NeedsApproval, "doubt": plan.Doubt, "new": plan.IsNew, "obstacle": plan.Obstacle, "room": room, "proposals_unread": r.cannotReadProposals()},
+		"%s%s%s to pay, of %s in all.\n%s", r.list(r.Rows, len(r.Rows)), r.summary(), describe.Count(plan.Payments, "row"), r.office.Money(plan.Total), &p)
 }
 
-func (r *payrollRun) cannotReadProposals() bool {
+func (r *Run) cannotReadProposals() bool {
 	region, key := r.payer.Region, r.payer.Key.Public()
 	return r.payer.AccountID == charter.Treasury && !slices.Contains(region.Treasurers, key) && !slices.Contains(region.Registrars, key)
 }
 
 // roomAbroad does without the region's figures if it cannot have them, since they stop no payment.
-func (r *payrollRun) roomAbroad() []string {
+func (r *Run) roomAbroad() []string {
 	var status client.Status
 	if r.payer.AccountID == charter.Treasury {
-		status, _ = r.payer.Status(r.s.Patience())
+		status, _ = r.payer.Status(r.office.Patience())
 	}
 	return r.RoomAbroad(r.payer.Region.ID, status.Peers)
 }
 
-func (r *payrollRun) list(rows []payroll.Row, most int) *describe.Page {
+func (r *Run) list(rows []payroll.Row, most int) *describe.Page {
 	var p describe.Page
 	for _, row := range rows[:min(len(rows), most)] {
 		r.show(&p, row)
@@ -73,19 +70,19 @@ func (r *payrollRun) list(rows []payroll.Row, most int) *describe.Page {
 	return &p
 }
 
-func (r *payrollRun) show(p *describe.Page, row payroll.Row) {
-	p.Line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.s.Charter.Currency.Number(row.Amount), describe.OneLine(row.Memo), r.stateOf(row))
+func (r *Run) show(p *describe.Page, row payroll.Row) {
+	p.Line("  line %d\t%s\t%s\t%15s\t%s\t%s", row.Line, row.Address, nameOn(row), r.office.Charter.Currency.Number(row.Amount), describe.OneLine(row.Memo), r.stateOf(row))
 }
 
-func (r *payrollRun) digestOfDue() *describe.Page {
-	var due []shownPayment
+func (r *Run) digestOfDue() *describe.Page {
+	var due []describe.Payment
 	for at := range r.Rows {
 		if row := &r.Rows[at]; row.State.IsDue() {
-			due = append(due, shownPayment{row.To(), row.Amount, func(p *describe.Page) { r.show(p, *row) }})
+			due = append(due, describe.Payment{To: row.To(), Amount: row.Amount, Show: func(p *describe.Page) { r.show(p, *row) }})
 		}
 	}
 	var p describe.Page
-	digest(r.s, &p, due, "--preview shows all")
+	describe.NewDescriber(r.office).Payments(&p, due, "--preview shows all")
 	return &p
 }
 
@@ -110,14 +107,14 @@ func wordsFor(row payroll.Row) string {
 	return stateWords[row.State]
 }
 
-func (r *payrollRun) stateOf(row payroll.Row) string {
+func (r *Run) stateOf(row payroll.Row) string {
 	words := wordsFor(row)
 	if row.Frozen {
 		words += " (the account is frozen)"
 	}
 	switch like := row.Like; {
 	case like != nil:
-		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.s.Money(like.Amount), describe.OneLine(like.Memo), stateWords[like.State], describe.When(like.Time))
+		words += fmt.Sprintf("; earlier: %s, \"%s\", %s, %s", r.office.Money(like.Amount), describe.OneLine(like.Memo), stateWords[like.State], describe.When(like.Time))
 		if like.To != "" {
 			words += ", to " + like.To
 		}
@@ -125,7 +122,7 @@ func (r *payrollRun) stateOf(row payroll.Row) string {
 			words += fmt.Sprintf(", in the run %q", like.Run)
 		}
 	case row.Refunded != 0:
-		words += fmt.Sprintf(", %s; %s was given back", describe.When(row.Time), r.s.Money(row.Refunded))
+		words += fmt.Sprintf(", %s; %s was given back", describe.When(row.Time), r.office.Money(row.Refunded))
 	case row.Time != 0:
 		words += ", " + describe.When(row.Time)
 	}
@@ -133,7 +130,7 @@ func (r *payrollRun) stateOf(row payroll.Row) string {
 }
 
 // summary is empty if every row is due.
-func (r *payrollRun) summary() *describe.Page {
+func (r *Run) summary() *describe.Page {
 	var states []string
 	rows, totals := map[string]int{}, map[string]charter.Amount{}
 	for _, row := range r.Rows {
@@ -146,27 +143,27 @@ func (r *payrollRun) summary() *describe.Page {
 	var p describe.Page
 	for _, state := range states {
 		if rows[stateWords[payroll.Due]] < len(r.Rows) {
-			p.Line("%s:\t%s\t%s", state, describe.Count(rows[state], "row"), r.s.Money(totals[state]))
+			p.Line("%s:\t%s\t%s", state, describe.Count(rows[state], "row"), r.office.Money(totals[state]))
 		}
 	}
 	return &p
 }
 
 // tellOfRun says whether the run is new, and how it stands to the caps abroad. It lists the rows that are left out.
-func (r *payrollRun) tellOfRun(plan payroll.Plan) {
+func (r *Run) tellOfRun(plan payroll.Plan) {
 	if latest := plan.LatestRuns(); plan.IsNew && len(latest) > 0 {
-		fmt.Fprintf(r.s.Stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
+		fmt.Fprintf(r.office.Stderr, "%q is a new run. This account's latest are %q.\n", r.Name, latest)
 	}
 	for _, remark := range r.roomAbroad() {
-		fmt.Fprintln(r.s.Stderr, remark)
+		fmt.Fprintln(r.office.Stderr, remark)
 	}
 	if left := r.rowsThat(func(row payroll.Row) bool { return !row.State.IsDue() }); len(left) > 0 {
-		fmt.Fprintf(r.s.Stderr, "This command passes over %s of %s:\n%s", describe.Count(len(left), "row"), r.File, r.list(left, mostRowsShown))
+		fmt.Fprintf(r.office.Stderr, "This command passes over %s of %s:\n%s", describe.Count(len(left), "row"), r.File, r.list(left, describe.MostRowsShown))
 	}
 }
 
 // nameUnpayable adds to a refusal the rows that caused it, which the ledger does not say.
-func (r *payrollRun) nameUnpayable(refusal *failure.Error) error {
+func (r *Run) nameUnpayable(refusal *failure.Error) error {
 	for _, row := range r.rowsThat(func(row payroll.Row) bool { return row.State.IsUnpayable() }) {
 		refusal.Message += fmt.Sprintf("\n  %s, line %d: %s %s", r.File, row.Line, row.Address, stateWords[row.State])
 	}

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"encoding/json"
@@ -10,8 +10,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/office/backups"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/sys/durable"
@@ -24,7 +24,7 @@ import (
 
 // checkMachines compares what the machines were restored from with what the office is given.
 // An earlier backup of the same lineage passes, since the office takes only old history from it.
-func (r *recoverer) checkMachines(notes recover.MachineNotes, best *survey.NodeAnswer) error {
+func (r *Recoverer) checkMachines(notes MachineNotes, best *survey.NodeAnswer) error {
 	founders := notes.Founders(r.by.Region)
 	if len(founders) == 0 {
 		return nil
@@ -53,20 +53,20 @@ func (r *recoverer) checkMachines(notes recover.MachineNotes, best *survey.NodeA
 
 // chooseHistory is for a follower's copy. The office passes over a history of the lineage that is running, since
 // that began with this very recovery, and is lost by no choice of backup.
-func (c *recoverRegionCommand) chooseHistory(s *session, nodes func() []survey.NodeAnswer) error {
+func (r *Recoverer) chooseHistory(nodes func() []survey.NodeAnswer) error {
 	running := func(h backup.History) bool {
 		return slices.ContainsFunc(nodes(), func(node survey.NodeAnswer) bool { return node.Ready && node.Lineage == h.Lineage().String() })
 	}
-	if histories, _ := backupDir(c.Backup).Histories(); len(histories) > 1 {
+	if histories, _ := backups.Dir(r.flags.Backup).Histories(); len(histories) > 1 {
 		if lost := slices.DeleteFunc(slices.DeleteFunc(histories, backup.History.IsEmpty), running); len(lost) == 1 {
-			c.Backup = lost[0].Path
+			r.flags.Backup = lost[0].Path
 		}
 	}
-	return s.checkSiblings(c.Backup, running)
+	return r.backups.CheckSiblings(r.flags.Backup, running)
 }
 
 // checkDraftedCaps compares --cap with the order that is to lift the fence.
-func (r *recoverer) checkDraftedCaps(draft signing.Bundle) error {
+func (r *Recoverer) checkDraftedCaps(draft signing.Bundle) error {
 	if draft.Order == nil {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (r *recoverer) checkDraftedCaps(draft signing.Bundle) error {
 }
 
 // checkCapsInForce compares --cap with a region that has reopened.
-func (r *recoverer) checkCapsInForce() error {
+func (r *Recoverer) checkCapsInForce() error {
 	for _, source := range slices.Sorted(maps.Keys(r.caps)) {
 		last, err := r.by.LastCap(r.Patience(), source)
 		if err != nil {
@@ -99,7 +99,7 @@ func (r *recoverer) checkCapsInForce() error {
 	return nil
 }
 
-func (r *recoverer) noteRulings(draft *order.Signed) error {
+func (r *Recoverer) noteRulings(draft *order.Signed) error {
 	if len(r.rulings) == 0 {
 		return nil
 	}
@@ -110,7 +110,7 @@ func (r *recoverer) noteRulings(draft *order.Signed) error {
 	return durable.WriteFile(r.folder.RulingsPath(draft), text, 0o644)
 }
 
-func (r *recoverer) checkDraftedRulings(draft signing.Bundle) error {
+func (r *Recoverer) checkDraftedRulings(draft signing.Bundle) error {
 	if draft.Order == nil {
 		return nil
 	}

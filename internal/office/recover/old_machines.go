@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"strings"
@@ -14,17 +14,13 @@ import (
 // a fence is drafted or signed until the trustees say what became of them. They do so in the restore's
 // amendment, or else at the end of the lift's reason, which a ledger of any level takes.
 
-type oldMachinesFlags struct {
-	// Destroyed and Unaccounted have no gain to measure. Each is off since it is the trustees' word,
-	// and a restore needs one of them. See journal/accounting-for-old-machines.md.
-	Destroyed   bool `xor:"old" help:"Have the trustees state that all but two of the old machines are destroyed or in hand, and that none in hand knows more than the backup."`
-	Unaccounted bool `xor:"old" help:"Have the trustees reopen after a day's wait, though three old machines may still take payments."`
-}
+// OldMachines is what the trustees are to say of them. At most one is set.
+type OldMachines struct{ Destroyed, Unaccounted bool }
 
-// state puts in a lift what the charter does not say already.
-func (f oldMachinesFlags) state(held *charter.Charter, region charter.RegionID, lift *order.Reconcile) error {
+// State puts in a lift what the charter does not say already.
+func (f OldMachines) State(held *charter.Charter, region charter.RegionID, lift *order.Reconcile) error {
 	switch stated := describe.StatedDestroyed(held, region, lift.Fence); {
-	case lift.Fence == 0 && f != oldMachinesFlags{}:
+	case lift.Fence == 0 && f != OldMachines{}:
 		return failure.Usagef("--destroyed and --unaccounted go with --fence")
 	case f.Unaccounted && stated:
 		return errStatedDestroyed()
@@ -42,7 +38,7 @@ func errStatedDestroyed() error {
 }
 
 // checkDraftedOldMachines compares a recovery's draft with the flags.
-func (r *recoverer) checkDraftedOldMachines(draft signing.Bundle) error {
+func (r *Recoverer) checkDraftedOldMachines(draft signing.Bundle) error {
 	if draft.Order == nil {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"fmt"
@@ -12,30 +12,20 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// rulingFlags are the trustees' answers to what a round of recovery asks.
-type rulingFlags struct {
-	Approve []string `placeholder:"NAME" help:"Draft these too, though nothing proves them. @FILE stands for the names in a file."`
-	Advance []string `placeholder:"NAME" help:"Draft these adjustments, and have the treasury lend whatever their payers lack."`
-	Waive   []string `placeholder:"NAME" help:"Close these cases for good, or have the treasury bear these charges."`
-	Honour  []string `placeholder:"NAME" help:"Have the treasury make good these forged payments, whose payees have shown a sale, or these charges for a thief's exports."`
-	// Unproved makes members whole where no honest signature survives; how often that is so was not measured. It is
-	// off since a captured region could claim anything. Use it once the trustees have checked the claims. See
-	// journal/bugs/peers-word-drafted-as-proved.md.
-	Unproved bool `help:"Approve every unproved credit, revocation and freeze. An unproved charge must be approved by name."`
-	// Loads keeps a member from having both what her purse spent and the load back; the gain was not measured. It is
-	// off since it takes her money on another region's word. Use it once every region has confirmed, and the debts are
-	// checked. See journal/bugs/a-spent-load-goes-back-to-its-payer.md.
-	Loads bool `name:"spent-loads" help:"Approve taking what purses owe elsewhere out of their loads that came back or what they sent home, on the other region's word."`
+// Rulings are the trustees' answers to what a round asks. Its fields are the flags of those names.
+type Rulings struct {
+	Approve, Advance, Waive, Honour []string
+	Unproved, Loads                 bool
 }
 
 // rulings answer questions by those flags.
 type rulings struct {
-	flags  rulingFlags
+	flags  Rulings
 	named  map[string]recovery.Answer
 	unused map[string]recovery.Answer
 }
 
-func (f rulingFlags) read() (*rulings, error) {
+func (f Rulings) read() (*rulings, error) {
 	named := map[string]recovery.Answer{}
 	for answer, given := range map[recovery.Answer][]string{recovery.Approve: f.Approve, recovery.Advance: f.Advance, recovery.Waive: f.Waive, recovery.Honour: f.Honour} {
 		names, err := expandNames(given)

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"fmt"
@@ -6,12 +6,13 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/office/recover"
+	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // hasHistoryToSend reports whether the backup may have a volume that the region is without, and that this run has not failed to send.
-func (r *recoverer) hasHistoryToSend() bool {
+func (r *Recoverer) hasHistoryToSend() bool {
 	best := r.ready()
 	if best == nil || !r.flags.historyComesLater() {
 		return false
@@ -20,11 +21,11 @@ func (r *recoverer) hasHistoryToSend() bool {
 		return best.LackedCount() > 0
 	}
 	return slices.ContainsFunc(r.history.Volumes, func(label volume.Label) bool {
-		return r.canSend(label.Number) && recover.LacksVolume(best.Status, label.Number)
+		return r.canSend(label.Number) && LacksVolume(best.Status, label.Number)
 	})
 }
 
-func (r *recoverer) canSend(number uint64) bool {
+func (r *Recoverer) canSend(number uint64) bool {
 	return !slices.Contains(r.history.Lacks, number) && !slices.Contains(r.triedVolumes, number)
 }
 
@@ -32,10 +33,10 @@ func (r *recoverer) canSend(number uint64) bool {
 const historyTurn = 2 * time.Second
 
 // sendHistory only mentions a volume that fails, since no other step needs it. checkHistory has the last word.
-func (r *recoverer) sendHistory() (err error) {
+func (r *Recoverer) sendHistory() (err error) {
 	if r.history == nil {
 		fmt.Fprintln(r.Stderr, "Sending the nodes their history, which is in the backup alone until this has finished. It may be interrupted.")
-		if r.history, err = r.flags.Key.newest(r.session, r.flags.Backup); err != nil {
+		if r.history, err = r.backups.Newest(r.flags.Backup); err != nil {
 			return err
 		}
 	}
@@ -57,11 +58,11 @@ func (r *recoverer) sendHistory() (err error) {
 }
 
 // checkHistory needs every closed volume to be on some node, unless the operator has given it up.
-func (r *recoverer) checkHistory() error {
+func (r *Recoverer) checkHistory() error {
 	var missing []uint64
 	var lost []string
 	for number := uint64(1); number <= r.ready().Volumes; number++ {
-		if copiesOf(number, r.nodes) > 0 {
+		if survey.CopiesOf(number, r.nodes) > 0 {
 			continue
 		}
 		lost = append(lost, fmt.Sprint(number))
@@ -73,5 +74,5 @@ func (r *recoverer) checkHistory() error {
 		return nil
 	}
 	return needf("history", "no node that answers has %s. Start any that is down, or run \"islandline backup refill\" with another backup or the follower's copy. Then run this again.\n"+
-		"If no disk or backup has that history, add --lost-volumes %s.", describeVolumes(missing), strings.Join(lost, ","))
+		"If no disk or backup has that history, add --lost-volumes %s.", describe.Volumes(missing), strings.Join(lost, ","))
 }

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"cmp"
@@ -18,7 +18,7 @@ import (
 )
 
 // finish is for a region that has reopened, and has all the history that the backup can give it.
-func (r *recoverer) finish() error {
+func (r *Recoverer) finish() error {
 	if err := r.learnAmendments(); err != nil {
 		return err
 	}
@@ -41,11 +41,11 @@ func (r *recoverer) finish() error {
 	if len(r.Charter.Regions) > 1 {
 		p.Line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE": see "The recovery loop" in docs/recover.md.`)
 	}
-	return r.report(fields{"stage": "done"}, "%s", &p)
+	return r.Report(fields{"stage": "done"}, "%s", &p)
 }
 
 // offerCorrections is for a region that is still fenced. It need not wait for them, so a failure is only mentioned.
-func (r *recoverer) offerCorrections() {
+func (r *Recoverer) offerCorrections() {
 	err := r.correct(false)
 	if needed, waits := errors.AsType[need](err); waits && needed.stage == "trustees" {
 		fmt.Fprintf(r.Stderr, "Reopening does not wait for these corrections, but they may stop a stolen key. If there is time, %s\n", needed.next)
@@ -58,7 +58,7 @@ func (r *recoverer) offerCorrections() {
 }
 
 // correct submits the drafts that have been signed, and then works out another round.
-func (r *recoverer) correct(reopened bool) error {
+func (r *Recoverer) correct(reopened bool) error {
 	if len(r.Charter.Regions) == 1 {
 		return nil
 	}
@@ -68,8 +68,8 @@ func (r *recoverer) correct(reopened bool) error {
 	if err := r.submitCorrections(); err != nil {
 		return err
 	}
-	round := correctionsCommand{
-		In: r.by.Region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason,
+	round := Round{
+		Work: r.Work, In: r.by.Region.Name, Rulings: r.flags.Rulings, Reason: recoveryReason,
 		fenced: !reopened, drafting: r.noteRulings, booked: r.folder.BookedRulings(), ending: r.checkCollected,
 	}
 	for number := 1; round.Out == ""; number++ {
@@ -83,7 +83,7 @@ func (r *recoverer) correct(reopened bool) error {
 			given, round.Files = append(given, peer), append(round.Files, path)
 		}
 	}
-	if err := round.gathered(r.session, r.by, given); !errors.Is(err, errFinding) {
+	if err := round.gathered(r.by, given); !errors.Is(err, failure.Finding) {
 		return err
 	}
 	if err := r.submitCorrections(); err != nil {
@@ -94,7 +94,7 @@ func (r *recoverer) correct(reopened bool) error {
 
 // checkCollected needs every visitor's debt to be paid, since only her home's books show whether it can collect one.
 // A closed purse's is only named, since it can be neither forgiven nor repaid by a load.
-func (r *recoverer) checkCollected(round *recovery.Draft) error {
+func (r *Recoverer) checkCollected(round *recovery.Draft) error {
 	var p describe.Page
 	waits := false
 	for _, debt := range round.Uncollected {
@@ -114,7 +114,7 @@ func (r *recoverer) checkCollected(round *recovery.Draft) error {
 }
 
 // submitCorrections needs the trustees if any draft still lacks their signatures.
-func (r *recoverer) submitCorrections() error {
+func (r *Recoverer) submitCorrections() error {
 	for _, path := range r.correctionsInTurn() {
 		if r.isVoid(path) {
 			fmt.Fprintf(r.Stderr, "%s was drafted before the region's last restart, and can no longer be booked. It is set aside.\n", path)
@@ -128,7 +128,7 @@ func (r *recoverer) submitCorrections() error {
 			err = r.submitDraft(path, signed.Order)
 		}
 		if err == nil {
-			err = r.report(fields{"stage": "corrected", "file": path}, "The corrections in %s are booked.", path)
+			err = r.Report(fields{"stage": "corrected", "file": path}, "The corrections in %s are booked.", path)
 		}
 		if err == nil {
 			err = durable.Rename(durable.Local, path, path+".booked")
@@ -141,7 +141,7 @@ func (r *recoverer) submitCorrections() error {
 }
 
 // isVoid reports whether a draft is of an earlier generation. If it was booked in time, the next round finds that in the books.
-func (r *recoverer) isVoid(path string) bool {
+func (r *Recoverer) isVoid(path string) bool {
 	text, _ := home.ReadDocument(path)
 	draft, err := office.DecodeOrder(text)
 	return err == nil && draft.Generation < r.by.Region.Generation
@@ -149,7 +149,7 @@ func (r *recoverer) isVoid(path string) bool {
 
 var unanswered = regexp.MustCompile(`^corrections-\d+(\.\d+)?$`)
 
-func (r *recoverer) correctionsInTurn() []string {
+func (r *Recoverer) correctionsInTurn() []string {
 	paths := slices.DeleteFunc(r.folder.Glob("corrections-*"), func(path string) bool { return !unanswered.MatchString(filepath.Base(path)) })
 	slices.SortStableFunc(paths, func(a, b string) int { return len(a) - len(b) })
 	return paths

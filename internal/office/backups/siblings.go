@@ -1,4 +1,4 @@
-package cli
+package backups
 
 import (
 	"fmt"
@@ -18,7 +18,7 @@ func siblingsOf(path string, passOver func(backup.History) bool) (named backup.H
 	if err != nil || !strings.HasPrefix(filepath.Base(path), backup.HistoryPrefix) {
 		return named, nil, nil // Whoever opens it finds what is wrong.
 	}
-	histories, err := backupDir(filepath.Dir(path)).Histories()
+	histories, err := Dir(filepath.Dir(path)).Histories()
 	at := slices.IndexFunc(histories, func(h backup.History) bool { return h.Path == path })
 	if at < 0 || len(histories) == 1 {
 		return named, nil, err
@@ -31,27 +31,27 @@ func siblingsOf(path string, passOver func(backup.History) bool) (named backup.H
 }
 
 // mentionSiblings tells, once in a run, of any history beside the named one that may hold more.
-func (s *session) mentionSiblings(path string, passOver func(backup.History) bool) {
-	if s.toldOfSiblings {
+func (o *Opener) mentionSiblings(path string, passOver func(backup.History) bool) {
+	if o.toldOfSiblings {
 		return
 	}
-	s.toldOfSiblings = true
+	o.toldOfSiblings = true
 	named, all, err := siblingsOf(path, passOver)
 	if err != nil {
-		fmt.Fprintf(s.Stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
+		fmt.Fprintf(o.Stderr, "The histories beside %s may hold more than it does, and cannot be read: %v\n", path, err)
 	} else if rivals, _ := named.Rivals(all); len(rivals) > 0 {
-		fmt.Fprintf(s.Stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
+		fmt.Fprintf(o.Stderr, "Only %s is read. These beside it are newer or longer:\n%s\n", path, describeHistories(rivals))
 	}
 }
 
-// checkSiblings comes before the restore of a region. It refuses a history that another has superseded.
-func (s *session) checkSiblings(path string, passOver func(backup.History) bool) error {
+// CheckSiblings comes before the restore of a region. It refuses a history that another has superseded.
+func (o *Opener) CheckSiblings(path string, passOver func(backup.History) bool) error {
 	named, all, _ := siblingsOf(path, passOver)
 	rivals, best := named.Rivals(all)
 	if best == nil {
-		s.mentionSiblings(path, passOver)
+		o.mentionSiblings(path, passOver)
 		if older := named.Forerunners(all); len(older) > 0 {
-			fmt.Fprintf(s.Stderr, "%s follows a restore. These beside it are from before that, and hold payments that it lacks if the region was restored from an older backup:\n%s\n"+
+			fmt.Fprintf(o.Stderr, "%s follows a restore. These beside it are from before that, and hold payments that it lacks if the region was restored from an older backup:\n%s\n"+
 				"If the region never reopened after that restore, stop the follower, move %[1]s out of the copy, keep it, and name the last of these.\n", path, describeHistories(older))
 		}
 		return nil

@@ -1,4 +1,4 @@
-package cli
+package backups
 
 import (
 	"bufio"
@@ -19,10 +19,10 @@ import (
 )
 
 // dir returns a directory of backups, with its key. In a follower's directory, that is its one history.
-func (f backupKeyFlag) dir(s *session, path string) (dir backup.Dir, err error) {
-	dir = backupDir(path)
-	s.mentionSiblings(path, nil)
-	if dir.Key, err = f.read(s, path); err != nil || !dir.IsFollowers() {
+func (o *Opener) dir(path string) (dir backup.Dir, err error) {
+	dir = Dir(path)
+	o.mentionSiblings(path, nil)
+	if dir.Key, err = o.readKey(path); err != nil || !dir.IsFollowers() {
 		return dir, err
 	}
 	histories, err := dir.Histories()
@@ -53,34 +53,35 @@ func describeHistories(histories []backup.History) string {
 	return strings.Join(lines, "\n")
 }
 
-func (f backupKeyFlag) newest(s *session, path string) (*backup.Backup, error) {
-	dir, err := f.dir(s, path)
+// Newest returns the newest backup in a directory.
+func (o *Opener) Newest(path string) (*backup.Backup, error) {
+	dir, err := o.dir(path)
 	if err != nil {
 		return nil, err
 	}
 	return dir.Newest()
 }
 
-// checkRest reads some of what a directory keeps besides its newest backup. A file has nothing more.
-func (f backupKeyFlag) checkRest(s *session, path string, check func(backup.Dir) error) error {
+// CheckRest reads some of what a directory keeps besides its newest backup. A file has nothing more.
+func (o *Opener) CheckRest(path string, check func(backup.Dir) error) error {
 	if found, err := os.Stat(path); err != nil || !found.IsDir() {
 		return err
 	}
-	dir, err := f.dir(s, path)
+	dir, err := o.dir(path)
 	if err != nil {
 		return err
 	}
 	return check(dir)
 }
 
-// An openBackup is a snapshot. If it is a follower's base, followed has the log that comes after it.
-type openBackup struct {
+// A Base is a snapshot. If it is a follower's base, followed has the log that comes after it.
+type Base struct {
 	io.ReadCloser
 	followed *backup.Backup
 }
 
-// openBase returns the snapshot in a directory of backups, or in a file, as a salvage makes.
-func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened openBackup, err error) {
+// OpenBase returns the snapshot in a directory of backups, or in a file, as a salvage makes.
+func (o *Opener) OpenBase(path string, history bool) (opened Base, err error) {
 	found, err := os.Stat(path)
 	switch {
 	case err != nil:
@@ -88,10 +89,10 @@ func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened o
 	case !found.IsDir() && !history:
 		return opened, failure.Usagef("%s is a single file, whose history cannot come later", path)
 	case !found.IsDir():
-		opened.ReadCloser, err = f.openFile(s, path, found.Mode().IsRegular())
+		opened.ReadCloser, err = o.openFile(path, found.Mode().IsRegular())
 		return opened, err
 	}
-	newest, err := f.newest(s, path)
+	newest, err := o.Newest(path)
 	if err != nil {
 		return opened, err
 	}
@@ -107,7 +108,7 @@ func (f backupKeyFlag) openBase(s *session, path string, history bool) (opened o
 }
 
 // openFile also reads one in the clear: a ledger that a node has kept, or a salvage of the first release.
-func (f backupKeyFlag) openFile(s *session, path string, regular bool) (io.ReadCloser, error) {
+func (o *Opener) openFile(path string, regular bool) (io.ReadCloser, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -117,7 +118,7 @@ func (f backupKeyFlag) openFile(s *session, path string, regular bool) (io.ReadC
 		if !backup.IsEncrypted(content) {
 			return content, nil
 		}
-		key, err := f.read(s, path)
+		key, err := o.readKey(path)
 		if err != nil {
 			return nil, err
 		}
@@ -150,47 +151,47 @@ func (f backupFile) Read(into []byte) (int, error) {
 	return plain.Read(into)
 }
 
-// open returns all that a backup holds as one snapshot. For a follower's copy it replays the log, in a temporary directory.
-func (f backupKeyFlag) open(s *session, path string, history bool) (io.ReadCloser, error) {
-	return f.replay(s, path, history, false)
+// Open returns all that a backup holds as one snapshot. For a follower's copy it replays the log, in a temporary directory.
+func (o *Opener) Open(path string, history bool) (io.ReadCloser, error) {
+	return o.Replay(path, history, false)
 }
 
-// replay is open, and can end at damage to a follower's log.
-func (f backupKeyFlag) replay(s *session, path string, history, untilDamage bool) (io.ReadCloser, error) {
-	base, err := f.openBase(s, path, history)
+// Replay is Open, and can end at damage to a follower's log.
+func (o *Opener) Replay(path string, history, untilDamage bool) (io.ReadCloser, error) {
+	base, err := o.OpenBase(path, history)
 	if err != nil || base.followed == nil {
 		return base.ReadCloser, err
 	}
 	defer base.Close()
-	if err := s.ReadCharter(); err != nil {
+	if err := o.ReadCharter(); err != nil {
 		return nil, err
 	}
 	scratch, err := os.MkdirTemp("", "islandline-replay")
 	if err != nil {
 		return nil, err
 	}
-	s.AtClose(func() { os.RemoveAll(scratch) })
-	return base.log(s, untilDamage).Replayed(s.Papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
+	o.AtClose(func() { os.RemoveAll(scratch) })
+	return base.Log(o, untilDamage).Replayed(o.Papers.Founding, base.followed.Region, bufio.NewReaderSize(base, 1<<20), scratch)
 }
 
-// log returns what follows the snapshot, or nil.
-func (b openBackup) log(s *session, untilDamage bool) node.FollowedLog {
+// Log returns what follows the snapshot, or nil.
+func (b Base) Log(o *Opener, untilDamage bool) node.FollowedLog {
 	if b.followed == nil {
 		return nil
 	}
 	return func(apply func(entries []byte) error) error {
 		err := b.followed.Replay(func(entries []byte) error {
-			if err := s.Ctx.Err(); err != nil {
+			if err := o.Ctx.Err(); err != nil {
 				return err
 			}
 			return apply(entries)
 		})
-		return excuseGap(err, untilDamage, s.Stderr)
+		return ExcuseGap(err, untilDamage, o.Stderr)
 	}
 }
 
-// excuseGap turns damage to a follower's log into a warning if the operator has chosen so, and otherwise says what to do.
-func excuseGap(err error, untilDamage bool, warnings io.Writer) error {
+// ExcuseGap turns damage to a follower's log into a warning if the operator has chosen so, and otherwise says what to do.
+func ExcuseGap(err error, untilDamage bool, warnings io.Writer) error {
 	gap, damaged := errors.AsType[backup.Gap](err)
 	switch {
 	case damaged && untilDamage:
@@ -202,14 +203,14 @@ func excuseGap(err error, untilDamage bool, warnings io.Writer) error {
 	return err
 }
 
-// end returns the last entry that a restore from a backup would have. With a backup.Gap, that is the last before the damage.
-func (f backupKeyFlag) end(s *session, path string) (consensus.Cursor, error) {
+// End returns the last entry that a restore from a backup would have. With a backup.Gap, that is the last before the damage.
+func (o *Opener) End(path string) (consensus.Cursor, error) {
 	found, err := os.Stat(path)
 	switch {
 	case err != nil:
 		return consensus.Cursor{}, failure.Usagef("%v", err)
 	case found.IsDir():
-		newest, err := f.newest(s, path)
+		newest, err := o.Newest(path)
 		if err != nil {
 			return consensus.Cursor{}, err
 		}
@@ -217,7 +218,7 @@ func (f backupKeyFlag) end(s *session, path string) (consensus.Cursor, error) {
 	case !found.Mode().IsRegular():
 		return consensus.Cursor{}, failure.Usagef("%s can be read only once", path).Hinting("copy it to a file")
 	}
-	file, err := f.openFile(s, path, true)
+	file, err := o.openFile(path, true)
 	if err != nil {
 		return consensus.Cursor{}, err
 	}

@@ -1,5 +1,4 @@
-// Package books reads a payer's accounts in every region, for package payroll to plan from.
-package books
+package payrun
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"cmp"
@@ -17,16 +17,15 @@ import (
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
-	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
 
-// A recoverer is one run of recover in the office.
-type recoverer struct {
-	*session
-	flags  recoverRegionCommand
-	folder recover.Folder
+// A Recoverer is one run of recover in the office.
+type Recoverer struct {
+	*Work
+	flags  Request
+	folder Folder
 	by     *keyring.Actor
 	// These are read from the flags.
 	caps      map[charter.RegionID]charter.Amount
@@ -41,43 +40,28 @@ type recoverer struct {
 	announced    string
 }
 
-// announce tells of a step once, though a node that is a moment behind may have it taken again.
-func (r *recoverer) announce(stage, format string, args ...any) error {
-	if stage == r.announced {
-		return nil
-	}
-	r.announced = stage
-	return r.report(fields{"stage": stage}, format, args...)
+// NewRecoverer reads nothing yet.
+func NewRecoverer(work *Work, request Request) *Recoverer {
+	return &Recoverer{Work: work, flags: request, folder: Folder(request.Folder)}
 }
 
-func (r *recoverer) pause(duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-r.Ctx.Done():
-		return failure.Newf("the recovery was interrupted").Hinting("run it again, and it carries on")
-	}
-}
+// Run takes every step that it can, and says what it needs next.
+func (r *Recoverer) Run() error { return r.conclude(r.takeSteps()) }
 
-func (c recoverRegionCommand) inOffice(s *session) error {
-	if err := s.checkFloor(); err != nil {
+func (r *Recoverer) takeSteps() (err error) {
+	if r.by, err = r.keys.Officer(keyring.Operator); err != nil {
 		return err
 	}
-	by, err := s.keys.Officer(keyring.Operator)
-	if err != nil {
+	if err := r.chooseHistory(sync.OnceValue(func() []survey.NodeAnswer { return survey.AskNodes(r.Ctx, r.by.Client) })); err != nil {
 		return err
 	}
-	if err := c.chooseHistory(s, sync.OnceValue(func() []survey.NodeAnswer { return survey.AskNodes(s.Ctx, by.Client) })); err != nil {
-		return err
-	}
-	r := &recoverer{session: s, flags: c, folder: recover.Folder(c.Folder), by: by}
 	if err := r.readFlags(); err != nil {
 		return err
 	}
-	if len(r.folder.Notes()) == 0 && s.survey.RunsUnfenced(by.Region.ID) {
-		return failure.Newf("%s is running, and is behind no fence, so there is nothing to recover", by.Region.Name).Hinting("to try a backup, add --rehearse")
+	if len(r.folder.Notes()) == 0 && r.survey.RunsUnfenced(r.by.Region.ID) {
+		return failure.Newf("%s is running, and is behind no fence, so there is nothing to recover", r.by.Region.Name).Hinting("to try a backup, add --rehearse")
 	}
-	if err := durable.MakeDir(durable.Local, c.Folder, 0o755); err != nil {
+	if err := durable.MakeDir(durable.Local, r.flags.Folder, 0o755); err != nil {
 		return err
 	}
 	if err := r.learnAmendments(); err != nil {
@@ -91,15 +75,33 @@ func (c recoverRegionCommand) inOffice(s *session) error {
 		return r.finish()
 	}
 	r.askForFollower()
-	if (needed.stage == "registrars" || needed.stage == "waiting") && len(s.Charter.Regions) > 1 {
-		fmt.Fprintln(s.Stderr, "Members need not wait for the corrections, which are worked out now in case there is time.")
+	if (needed.stage == "registrars" || needed.stage == "waiting") && len(r.Charter.Regions) > 1 {
+		fmt.Fprintln(r.Stderr, "Members need not wait for the corrections, which are worked out now in case there is time.")
 		r.offerCorrections()
 	}
 	return needed
 }
 
+// announce tells of a step once, though a node that is a moment behind may have it taken again.
+func (r *Recoverer) announce(stage, format string, args ...any) error {
+	if stage == r.announced {
+		return nil
+	}
+	r.announced = stage
+	return r.Report(fields{"stage": stage}, format, args...)
+}
+
+func (r *Recoverer) pause(duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-r.Ctx.Done():
+		return failure.Newf("the recovery was interrupted").Hinting("run it again, and it carries on")
+	}
+}
+
 // askForFollower is for a restored region that has yet to hear from the follower that it waits for.
-func (r *recoverer) askForFollower() {
+func (r *Recoverer) askForFollower() {
 	if slices.ContainsFunc(r.nodes, func(node survey.NodeAnswer) bool {
 		return node.Ready && node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Awaited
 	}) && !r.isFollowed() {
@@ -107,13 +109,13 @@ func (r *recoverer) askForFollower() {
 	}
 }
 
-func (r *recoverer) isFollowed() bool {
+func (r *Recoverer) isFollowed() bool {
 	return slices.ContainsFunc(r.nodes, func(node survey.NodeAnswer) bool {
 		return node.Backups != nil && node.Backups.Follower != nil && node.Backups.Follower.Index > 0
 	})
 }
 
-func (r *recoverer) readFlags() error {
+func (r *Recoverer) readFlags() error {
 	rulings, err := r.flags.Rulings.read()
 	if err != nil {
 		return err
@@ -125,13 +127,13 @@ func (r *recoverer) readFlags() error {
 		return failure.Usagef("--replaces goes with --home, on the new machine")
 	}
 	r.rulings = rulings.spelledOut()
-	r.backupEnd = sync.OnceValues(func() (consensus.Cursor, error) { return r.flags.Key.end(r.session, r.flags.Backup) })
-	r.caps, err = r.parseCaps(r.by.Region, r.flags.Cap)
+	r.backupEnd = sync.OnceValues(func() (consensus.Cursor, error) { return r.backups.End(r.flags.Backup) })
+	r.caps, err = parseCaps(r.Office, r.by.Region, r.flags.Cap)
 	return err
 }
 
 // pursue returns no need once members can pay. It sends history between its steps, so that neither waits for the other.
-func (r *recoverer) pursue() (needed need, _ error) {
+func (r *Recoverer) pursue() (needed need, _ error) {
 	for told := (need{}); ; {
 		err := r.reopen()
 		needed, waits := errors.AsType[need](err)
@@ -158,7 +160,7 @@ func (r *recoverer) pursue() (needed need, _ error) {
 }
 
 // learnAmendments asks every region in reach, since an amendment drafted from an old charter would fork it.
-func (r *recoverer) learnAmendments() error {
+func (r *Recoverer) learnAmendments() error {
 	var asked []charter.RegionID
 	for _, region := range r.Charter.Regions {
 		if region.ID != r.by.Region.ID || r.ready() != nil {
@@ -170,7 +172,7 @@ func (r *recoverer) learnAmendments() error {
 }
 
 // adopt takes amendments into the office's charter, and puts that in the folder.
-func (r *recoverer) adopt(amendments ...[]byte) (err error) {
+func (r *Recoverer) adopt(amendments ...[]byte) (err error) {
 	if err := r.KeepAmendments(slices.Concat(r.amendmentsOfHomes(), amendments)...); err != nil {
 		return err
 	}
@@ -181,7 +183,7 @@ func (r *recoverer) adopt(amendments ...[]byte) (err error) {
 }
 
 // amendmentsOfHomes returns the amendments and swaps that a machine may have added to the folder's charter.
-func (r *recoverer) amendmentsOfHomes() [][]byte {
+func (r *Recoverer) amendmentsOfHomes() [][]byte {
 	papers, err := home.ReadPapers(r.folder.Path("charter"))
 	if err != nil || r.Charter.CheckSameBranch(papers.Current) != nil {
 		return nil
@@ -190,7 +192,7 @@ func (r *recoverer) amendmentsOfHomes() [][]byte {
 }
 
 // ready returns the answer of the ready node that has applied most, or nil.
-func (r *recoverer) ready() (best *survey.NodeAnswer) {
+func (r *Recoverer) ready() (best *survey.NodeAnswer) {
 	for i, node := range r.nodes {
 		if node.Ready && node.Full && (best == nil || node.Applied > best.Applied) {
 			best = &r.nodes[i]
@@ -200,7 +202,7 @@ func (r *recoverer) ready() (best *survey.NodeAnswer) {
 }
 
 // reopen takes every step that it can towards members paying.
-func (r *recoverer) reopen() error {
+func (r *Recoverer) reopen() error {
 	for step := range maxSteps {
 		if err := r.pause(time.Duration(step) * 20 * time.Millisecond); err != nil {
 			return err
@@ -213,7 +215,7 @@ func (r *recoverer) reopen() error {
 		r.nodes = survey.AskNodes(r.Ctx, r.by.Client)
 		notes, best := r.folder.Notes(), r.ready()
 		for _, node := range r.nodes {
-			if node.Ready && slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n recover.MachineNote) bool { return n.From.ClusterID.String() == node.Lineage }) {
+			if node.Ready && slices.ContainsFunc(slices.Collect(maps.Values(notes)), func(n MachineNote) bool { return n.From.ClusterID.String() == node.Lineage }) {
 				return needf("old_machines", "switch off the machine at %s, and take its disk out. It is one of the old ones, and could spend the same money again.", node.Address)
 			}
 		}
@@ -240,7 +242,7 @@ func (r *recoverer) reopen() error {
 // maxSteps is several times the three that a recovery takes: a draft, a restart and a lift.
 const maxSteps = 20
 
-func (r *recoverer) awaitMachines(notes recover.MachineNotes) error {
+func (r *Recoverer) awaitMachines(notes MachineNotes) error {
 	var lines []string
 	for i, node := range r.by.Region.Nodes {
 		var state string
@@ -259,3 +261,6 @@ func (r *recoverer) awaitMachines(notes recover.MachineNotes) error {
 	return needf("machines", "stop the follower, and see that no old machine can start. Take the backup, its key and %s to each machine, and run this there.\n%s",
 		r.folder, strings.Join(lines, "\n"))
 }
+
+// recoveryPoll is how often --wait looks again.
+const recoveryPoll = 250 * time.Millisecond

@@ -1,4 +1,4 @@
-package cli
+package recover
 
 import (
 	"cmp"
@@ -15,7 +15,6 @@ import (
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/office/recover"
 	"kestrelsound.coop/islandline/internal/office/signing"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
@@ -24,7 +23,7 @@ import (
 const recoveryReason = "recovery from a backup"
 
 // liftFence returns nil if it has taken a step.
-func (r *recoverer) liftFence(fence client.Fence) error {
+func (r *Recoverer) liftFence(fence client.Fence) error {
 	if fence.Generation > r.by.Region.Generation {
 		return r.learnAmendments()
 	}
@@ -69,7 +68,7 @@ func roundUp(seconds int64) time.Duration {
 }
 
 // restartedFor reports whether the office's charter has an amendment for a fence, though the region may not.
-func (r *recoverer) restartedFor(fence client.Fence) bool {
+func (r *Recoverer) restartedFor(fence client.Fence) bool {
 	for restore := range r.Charter.Restores(r.by.Region.ID) {
 		return restore.Fence == fence.Number
 	}
@@ -78,7 +77,7 @@ func (r *recoverer) restartedFor(fence client.Fence) bool {
 
 // restart also gives the region any earlier amendment that it lacks. Those that it has may be of another branch, since mended.
 // The newest always goes, so that a rival to it is reported.
-func (r *recoverer) restart(amendments [][]byte) error {
+func (r *Recoverer) restart(amendments [][]byte) error {
 	if err := r.adopt(amendments...); err != nil {
 		return err
 	}
@@ -98,9 +97,9 @@ func (r *recoverer) restart(amendments [][]byte) error {
 }
 
 // draftReopening puts in one file all that the trustees must sign before members can pay.
-func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path string) error {
+func (r *Recoverer) draftReopening(fence client.Fence, generation uint32, path string) error {
 	// A statement that came later would restart the region again, and void what had been drafted meanwhile.
-	if r.flags.Old == (oldMachinesFlags{}) && !describe.StatedDestroyed(r.Charter, r.by.Region.ID, fence.Number) {
+	if r.flags.Old == (OldMachines{}) && !describe.StatedDestroyed(r.Charter, r.by.Region.ID, fence.Number) {
 		return need{stage: "old_machines", next: signing.AskForOldMachines(r.Charter, r.by.Region.ID), lacksFlag: true}
 	}
 	var bundle []byte
@@ -119,10 +118,10 @@ func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path s
 		amended, bundle = next, restart.Draft()
 	}
 	lift := order.Reconcile{Fence: fence.Number, Reason: recoveryReason}
-	if err := cmp.Or(r.flags.Old.state(amended, r.by.Region.ID, &lift), r.stateCaps(&lift, r.by.Region, r.flags.Cap)); err != nil {
+	if err := cmp.Or(r.flags.Old.State(amended, r.by.Region.ID, &lift), StateCaps(r.Office, &lift, r.by.Region, r.flags.Cap)); err != nil {
 		return err
 	}
-	unsigned, err := r.draftOrder(r.by.Region.ID, lift)
+	unsigned, err := r.outbox.Draft(r.by.Region.ID, lift)
 	if err != nil {
 		return err
 	}
@@ -131,11 +130,11 @@ func (r *recoverer) draftReopening(fence client.Fence, generation uint32, path s
 	if unsigned, err = later.With(); err != nil {
 		return err
 	}
-	return createDraft(path, append(bundle, office.EncodeOrder(unsigned)...))
+	return signing.CreateDraft(path, append(bundle, office.EncodeOrder(unsigned)...))
 }
 
 // readSignedBundle needs the trustees unless a quorum has signed the file. It refuses one that does not fit this run's inputs.
-func (r *recoverer) readSignedBundle(path string, fits func(signing.Bundle) error) (signing.Bundle, error) {
+func (r *Recoverer) readSignedBundle(path string, fits func(signing.Bundle) error) (signing.Bundle, error) {
 	document, err := home.ReadDocument(path)
 	if err != nil {
 		return signing.Bundle{}, err
@@ -174,7 +173,7 @@ func (r *recoverer) readSignedBundle(path string, fits func(signing.Bundle) erro
 }
 
 // submitDraft renames a file whose order can never be carried out, so that the next run drafts another.
-func (r *recoverer) submitDraft(path string, signed *order.Signed) error {
+func (r *Recoverer) submitDraft(path string, signed *order.Signed) error {
 	if signed == nil {
 		return failure.Newf("%s has lost its order", path).Hinting("put back a sound copy, or delete it and run this again")
 	}
@@ -191,7 +190,7 @@ func (r *recoverer) submitDraft(path string, signed *order.Signed) error {
 
 // nameNewNodes has the trustees put each new home in the place of a lost one. Those
 // nodes cannot meet until then, so this takes a signing of its own.
-func (r *recoverer) nameNewNodes(notes recover.MachineNotes) error {
+func (r *Recoverer) nameNewNodes(notes MachineNotes) error {
 	var numbers, uncertified []string
 	var drafts []byte
 	amended := r.Charter
@@ -224,7 +223,7 @@ func (r *recoverer) nameNewNodes(notes recover.MachineNotes) error {
 	}
 	path := r.folder.Path("new-nodes-%s", strings.Join(numbers, "-"))
 	if !office.Exists(path) {
-		if err := createDraft(path, drafts); err != nil {
+		if err := signing.CreateDraft(path, drafts); err != nil {
 			return err
 		}
 	}
