@@ -3,12 +3,10 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/seeds"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -18,8 +16,7 @@ import (
 // The model knows nothing of balances or limits. For those it asks a twin ledger, which gets every other
 // order too, and in which each collection is a plain payment by the payer.
 type mandateSearch struct {
-	*testing.T
-	*rand.Rand
+	*walk
 	networks       [2]*ledgertest.Network
 	real, twin     *ledgertest.Region
 	payers, payees []ledgertest.Member
@@ -29,8 +26,6 @@ type mandateSearch struct {
 	answers        map[*order.Signed]ledger.Receipt // those that the books remember
 	given          []*order.Signed
 	keysMade       int
-	met            map[string]bool
-	story          []string
 }
 
 type mandateBackup struct {
@@ -46,34 +41,16 @@ type delayedOrder struct {
 }
 
 func TestMandatesTakeEachPeriodOnceAndOnlyWhatWasAllowed(t *testing.T) {
-	source, met := seeds.Fresh(t.Name()), map[string]bool{}
-	// The fixed seeds meet every answer, and the fresh ones look further.
-	for story := range uint64(60) {
-		seed := story
-		if story >= 30 {
-			seed = source.Uint64()
-		}
-		s := newMandateSearch(t, seed, met)
-		for range 400 {
-			s.move()
-			s.compare()
-		}
-	}
-	for _, answer := range []string{
+	randomSearch{fixedSeeds: 30, freshSeeds: 30, moves: 400, begin: newMandateSearch}.mustMeet(t,
 		"give accepted", "give superseded", "give account_frozen", "give account_closed", "give payee_closed", "give unknown_payee", "give too_many_mandates",
 		"end accepted", "end no_mandate", "collect wrong_period", "collect account_frozen", "collect payee_closed",
 		"row accepted", "row already_collected", "row no_mandate", "row wrong_period", "row over_mandate", "row account_closed",
 		"row account_frozen", "row insufficient_funds", "row over_daily_limit", "made room", "retry", "before a restore", "revoked signer",
-	} {
-		if !met[answer] {
-			t.Errorf("no story met %q", answer)
-		}
-	}
+	)
 }
 
-func newMandateSearch(t *testing.T, seed uint64, met map[string]bool) *mandateSearch {
-	s := &mandateSearch{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), met: met, answers: map[*order.Signed]ledger.Receipt{}, model: mandateModel{}}
-	s.story = []string{fmt.Sprint("seed ", seed)}
+func newMandateSearch(w *walk) walker {
+	s := &mandateSearch{walk: w, answers: map[*order.Signed]ledger.Receipt{}, model: mandateModel{}}
 	s.networks = [2]*ledgertest.Network{ledgertest.New(1), ledgertest.New(1)}
 	s.real, s.twin = s.networks[0].Ledgers[0], s.networks[1].Ledgers[0]
 	for i := range 5 {
@@ -88,20 +65,6 @@ func newMandateSearch(t *testing.T, seed uint64, met map[string]bool) *mandateSe
 }
 
 func (s *mandateSearch) now() charter.Time { return s.networks[0].Now }
-
-func (s *mandateSearch) fail(format string, args ...any) {
-	s.Helper()
-	for _, step := range s.story {
-		s.Log(step)
-	}
-	s.Fatalf(format, args...)
-}
-
-func (s *mandateSearch) tell(format string, args ...any) {
-	s.story = append(s.story, fmt.Sprintf(format, args...))
-}
-
-func oneOfThese[T any](r *rand.Rand, all ...T) T { return all[r.IntN(len(all))] }
 
 func (s *mandateSearch) move() {
 	switch roll := s.IntN(100); {

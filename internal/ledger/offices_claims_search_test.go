@@ -3,9 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -19,24 +17,12 @@ import (
 // gives every answer, and says who holds each account after every move.
 func TestSearchClaims(t *testing.T) {
 	t.Parallel()
-	met := map[string]bool{}
-	for seed := range uint64(60) {
-		s := newClaimSearch(t, seed, met)
-		for range 120 {
-			s.move()
-			s.compare()
-		}
-	}
-	for _, ending := range []string{
+	randomSearch{fixedSeeds: 60, moves: 120, begin: newClaimSearch}.mustMeet(t,
 		"letters accepted", "letters superseded", "letters already_claimed", "letters no_such_account", "letters not_for_treasury", "letters rejected",
 		"claim accepted", "claim already_claimed", "claim account_closed", "claim wrong_letter", "claim own_letter", "claim key_known",
 		"claim rejected", "claim replayed", "recover accepted", "recover superseded", "open accepted", "open already_member",
 		"a letter lapsed with its officer", "a letter lapsed at a restore",
-	} {
-		if !met[ending] {
-			t.Errorf("the search never met: %s", ending)
-		}
-	}
+	)
 }
 
 // A rollAccount is the model's.
@@ -72,10 +58,8 @@ type claimWish struct {
 
 type claimSearch struct {
 	*story
+	*walk
 	claimModel
-	dice  *rand.Rand
-	met   map[string]bool
-	trail []string
 
 	officers   []*charter.Secret // all who ever served, and a stranger
 	letters    map[charter.AccountID][]*charter.Secret
@@ -87,9 +71,9 @@ type claimSearch struct {
 	backupModel claimModel
 }
 
-func newClaimSearch(t *testing.T, seed uint64, met map[string]bool) *claimSearch {
+func newClaimSearch(w *walk) walker {
 	s := &claimSearch{
-		story: tell(t), dice: rand.New(rand.NewPCG(seed, 0)), met: met, trail: []string{fmt.Sprint("seed ", seed)},
+		story: tell(w.t), walk: w,
 		claimModel: claimModel{map[charter.AccountID]rollAccount{}, map[order.ID]ledger.Refusal{}},
 		letters:    map[charter.AccountID][]*charter.Secret{},
 	}
@@ -107,17 +91,10 @@ func (s *claimSearch) newSecret() *charter.Secret {
 	return s.Secret("claims", s.secrets)
 }
 
-func (s *claimSearch) oneIn(n int) bool { return s.dice.IntN(n) == 0 }
-
-func anyOfThose[Item any](dice *rand.Rand, items []Item) Item { return items[dice.IntN(len(items))] }
-
-func (s *claimSearch) fail(format string, args ...any) {
-	s.Helper()
-	s.Fatalf("%s, after:\n%s", fmt.Sprintf(format, args...), strings.Join(s.trail, "\n"))
-}
+func (s *claimSearch) oneIn(n int) bool { return s.IntN(n) == 0 }
 
 func (s *claimSearch) move() {
-	switch roll := s.dice.IntN(40); {
+	switch roll := s.IntN(40); {
 	case roll < 10:
 		s.sendSometime(s.wishLetters())
 	case roll < 22:
@@ -125,7 +102,7 @@ func (s *claimSearch) move() {
 	case roll < 30:
 		s.sendSometime(s.wishOfRegistrars())
 	case roll < 35 && len(s.wishes) > 0:
-		s.send(anyOfThose(s.dice, s.wishes))
+		s.send(oneOfThese(s.Rand, s.wishes...))
 	case roll == 35:
 		s.replaceOfficer()
 	case roll == 36:
@@ -135,7 +112,7 @@ func (s *claimSearch) move() {
 	case roll == 38:
 		s.skerry.Restart(s.skerry.Books.Clone())
 	default:
-		s.Now += charter.Time(s.dice.Int64N(400*24*3600_000) - 100*24*3600_000)
+		s.Now += charter.Time(s.Int64N(400*24*3600_000) - 100*24*3600_000)
 	}
 }
 
@@ -151,9 +128,9 @@ func (s *claimSearch) sendSometime(wish claimWish) {
 
 func (s *claimSearch) anyAccount() charter.AccountID {
 	if s.oneIn(12) {
-		return anyOfThose(s.dice, []charter.AccountID{charter.Treasury, s.ada.Account, 9999})
+		return oneOfThese(s.Rand, charter.Treasury, s.ada.Account, 9999)
 	}
-	return anyOfThose(s.dice, slices.Sorted(maps.Keys(s.accounts)))
+	return oneOfThese(s.Rand, slices.Sorted(maps.Keys(s.accounts))...)
 }
 
 // anySigners are mostly in office.
@@ -163,20 +140,20 @@ func (s *claimSearch) anySigners() []*charter.Secret {
 	if s.oneIn(6) {
 		pool = slices.Clone(s.officers)
 	}
-	s.dice.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
-	return pool[:1+s.dice.IntN(5)/4]
+	s.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
+	return pool[:1+s.IntN(5)/4]
 }
 
 func (s *claimSearch) wishLetters() claimWish {
 	var body order.Letters
-	for range 1 + s.dice.IntN(4)/3 {
+	for range 1 + s.IntN(4)/3 {
 		account, secret := s.anyAccount(), s.newSecret()
 		if s.oneIn(10) {
-			secret = anyOfThose(s.dice, s.Regions[s.skerry.ID].Registrars)
+			secret = oneOfThese(s.Rand, s.Regions[s.skerry.ID].Registrars...)
 		}
 		number := s.accounts[account].letterNumber + 1
 		if s.oneIn(10) {
-			number = uint32(s.dice.IntN(4))
+			number = uint32(s.IntN(4))
 		}
 		s.letters[account] = append(s.letters[account], secret)
 		body.Letters = append(body.Letters, order.Letter{Account: account, Number: number, Key: secret.Key()})
@@ -187,14 +164,14 @@ func (s *claimSearch) wishLetters() claimWish {
 func (s *claimSearch) wishClaim() claimWish {
 	account, key, letter := s.anyAccount(), s.newSecret().Key(), s.newSecret()
 	if printed := s.letters[account]; len(printed) > 0 {
-		letter = printed[max(len(printed)-1-s.dice.IntN(5)/3, 0)]
+		letter = printed[max(len(printed)-1-s.IntN(5)/3, 0)]
 	}
 	if s.oneIn(10) {
 		key = s.accounts[account].member.Placeholder()
 	}
 	network, address, provedKey := s.Charter.Network, charter.Address{Region: s.skerry.ID, Account: account}, key
 	provedBy := charter.Key{0xff} // nobody, if the proof is for something else
-	switch s.dice.IntN(16) {
+	switch s.IntN(16) {
 	case 0:
 		network[0]++
 	case 1:
@@ -211,9 +188,9 @@ func (s *claimSearch) wishClaim() claimWish {
 }
 
 func (s *claimSearch) wishOfRegistrars() claimWish {
-	account := anyOfThose(s.dice, slices.Sorted(maps.Keys(s.accounts)))
+	account := oneOfThese(s.Rand, slices.Sorted(maps.Keys(s.accounts))...)
 	var body order.Body
-	switch s.dice.IntN(8) {
+	switch s.IntN(8) {
 	case 0, 1:
 		body = order.Recover{Account: account, Key: s.newSecret().Key(), Replaces: s.accounts[account].lastRecovery}
 	case 2:
@@ -222,8 +199,8 @@ func (s *claimSearch) wishOfRegistrars() claimWish {
 		body = order.Close{Account: account}
 	default:
 		var open order.Open
-		for range 1 + s.dice.IntN(2) {
-			open.Members = append(open.Members, order.Member{Key: order.MemberHash{byte(s.dice.IntN(9))}.Placeholder(), Name: fmt.Sprint("name ", s.dice.IntN(1e6))})
+		for range 1 + s.IntN(2) {
+			open.Members = append(open.Members, order.Member{Key: order.MemberHash{byte(s.IntN(9))}.Placeholder(), Name: fmt.Sprint("name ", s.IntN(1e6))})
 		}
 		body = open
 	}
@@ -232,7 +209,7 @@ func (s *claimSearch) wishOfRegistrars() claimWish {
 
 func (s *claimSearch) replaceOfficer() {
 	keys, entry, successor := s.Regions[s.skerry.ID], *s.Charter.Region(s.skerry.ID), s.newSecret()
-	seat := anyOfThose(s.dice, []**charter.Secret{&keys.Registrars[0], &keys.Registrars[1], &keys.Treasurer})
+	seat := oneOfThese(s.Rand, &keys.Registrars[0], &keys.Registrars[1], &keys.Treasurer)
 	leaver := (*seat).Key()
 	*seat = successor
 	entry.Registrars, entry.Treasurers = slices.Clone(entry.Registrars), slices.Clone(entry.Treasurers)
@@ -243,7 +220,7 @@ func (s *claimSearch) replaceOfficer() {
 	}
 	s.officers = append(s.officers, successor)
 	s.skerry.Unload([][]byte{s.Amend(entry)})
-	s.trail = append(s.trail, fmt.Sprintf("officer %.8s leaves", leaver))
+	s.tell("officer %.8s leaves", leaver)
 	s.lapse("a letter lapsed with its officer", func(a rollAccount) bool { return slices.Contains(a.letterBy, leaver) })
 }
 
@@ -258,7 +235,7 @@ func (s *claimSearch) lapse(why string, does func(rollAccount) bool) {
 
 func (s *claimSearch) takeBackup() {
 	s.backup, s.backupModel = s.skerry.Books.Clone(), s.claimModel.clone()
-	s.trail = append(s.trail, "backup")
+	s.tell("backup")
 }
 
 // restoreBackup also holds that neither order passes the fence.
@@ -267,7 +244,7 @@ func (s *claimSearch) restoreBackup() {
 	s.restore(s.skerry, s.backup)
 	s.skerry.Unload(amendments)
 	s.claimModel = s.backupModel.clone()
-	s.trail = append(s.trail, "restore")
+	s.tell("restore")
 	s.skerry.Unload([][]byte{s.NewGeneration(s.skerry.ID)})
 	for _, wish := range []claimWish{s.wishLetters(), s.wishClaim()} {
 		if _, _, err := s.skerry.Submit(wish.Signed); err == nil {
@@ -289,7 +266,7 @@ func (s *claimSearch) send(wish claimWish) {
 	if err != nil {
 		got = "rejected"
 	}
-	s.trail = append(s.trail, fmt.Sprintf("%s %s %.120s by %.8s: %s %v", wish.ID, wish.Body.Kind(), fmt.Sprintf("%+v", wish.Body), wish.Keys(), got, err))
+	s.tell("%s %s %.120s by %.8s: %s %v", wish.ID, wish.Body.Kind(), fmt.Sprintf("%+v", wish.Body), wish.Keys(), got, err)
 	want := "rejected"
 	first, answered := s.answers[wish.ID]
 	if signers := s.entitledTo(wish); answered {

@@ -3,13 +3,11 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/lab/seeds"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -17,8 +15,7 @@ import (
 
 // A suspensionSearch has officers suspend each other at random, and holds each answer and each right to a model.
 type suspensionSearch struct {
-	*testing.T
-	*rand.Rand
+	*walk
 	network     *ledgertest.Network
 	home        *ledgertest.Region
 	ada, bo, cy ledgertest.Member // Cy lives abroad.
@@ -30,38 +27,18 @@ type suspensionSearch struct {
 	given       []*order.Signed
 	answers     map[*order.Signed]ledger.Receipt
 	keysMade    int
-	met         map[string]bool
-	story       []string
 }
 
 func TestSearchSuspensions(t *testing.T) {
-	source, met := seeds.Fresh(t.Name()), map[string]bool{}
-	// The fixed seeds meet every answer, and the fresh ones look further.
-	for story := range uint64(60) {
-		seed := story
-		if story >= 30 {
-			seed = source.Uint64()
-		}
-		s := newSuspensionSearch(t, seed, met)
-		for range 200 {
-			s.move()
-			s.compare()
-		}
-	}
-	for _, answer := range []string{
+	randomSearch{fixedSeeds: 30, freshSeeds: 30, moves: 200, begin: newSuspensionSearch}.mustMeet(t,
 		"suspend accepted", "suspend not_an_officer", "suspend already_suspended", "suspend superseded", "suspend one_suspension",
 		"reinstate accepted", "reinstate not_suspended", "reinstate superseded", "suspended again", "turned away", "retry by the suspended",
 		"void invitation", "restored with one standing",
-	} {
-		if !met[answer] {
-			t.Errorf("no story met %q", answer)
-		}
-	}
+	)
 }
 
-func newSuspensionSearch(t *testing.T, seed uint64, met map[string]bool) *suspensionSearch {
-	s := &suspensionSearch{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), met: met, answers: map[*order.Signed]ledger.Receipt{}}
-	s.story = []string{fmt.Sprint("seed ", seed)}
+func newSuspensionSearch(w *walk) walker {
+	s := &suspensionSearch{walk: w, answers: map[*order.Signed]ledger.Receipt{}}
 	s.network = ledgertest.Found(chartertest.New("suspensions", 2))
 	s.home = s.network.Ledgers[0]
 	s.ada, s.bo, s.cy = s.home.Member("ada", 1000), s.home.Member("bo", 0), s.network.Ledgers[1].Member("cy", 1000)
@@ -80,18 +57,6 @@ func newSuspensionSearch(t *testing.T, seed uint64, met map[string]bool) *suspen
 func (s *suspensionSearch) newKey() *charter.Secret {
 	s.keysMade++
 	return s.network.Secret("made", s.keysMade)
-}
-
-func (s *suspensionSearch) tell(format string, args ...any) {
-	s.story = append(s.story, fmt.Sprintf(format, args...))
-}
-
-func (s *suspensionSearch) fail(format string, args ...any) {
-	s.Helper()
-	for _, step := range s.story {
-		s.Log(step)
-	}
-	s.Fatalf(format, args...)
 }
 
 func (s *suspensionSearch) anyone() int { return s.IntN(len(s.officers)) }
