@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/audit"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -227,9 +228,10 @@ func TestASourceThatLacksTheKeptRootSettlesNothingUntilTheSliceIsBack(t *testing
 		state           ledger.ExportState
 		verdict         certificate.Verdict
 	}{
-		"it forgot the slice's end":   {[]charter.Amount{3}, nil, ledger.Delivered, certificate.Imported},
-		"it forked after the export":  {[]charter.Amount{3}, []charter.Amount{8, 9}, ledger.Delivered, certificate.Imported},
-		"it forked before the export": {nil, []charter.Amount{7, 8, 9}, ledger.Refunded, certificate.Stranded},
+		"it forgot the slice's end":    {[]charter.Amount{3}, nil, ledger.Delivered, certificate.Imported},
+		"it forked after the export":   {[]charter.Amount{3}, []charter.Amount{8, 9}, ledger.Delivered, certificate.Imported},
+		"it forked before the export":  {nil, []charter.Amount{7, 8, 9}, ledger.Refunded, certificate.Stranded},
+		"it forked, and made only one": {nil, []charter.Amount{7}, ledger.Refunded, certificate.Stranded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t)
@@ -287,4 +289,26 @@ func TestTheKeptRootTellsALoneCreditFromAnotherHistorysExport(t *testing.T) {
 		s.holm.Sail(s.skerry)
 		s.exportIs(0, state, verdict)
 	}
+}
+
+func TestACreditSettlesThoughBothRegionsLostItsSlice(t *testing.T) {
+	if knownbug.StillFails(t, "a-credit-stays-pending-if-both-regions-lost-its-slice", `export 0 is pending`) {
+		return
+	}
+	s := tell(t)
+	s.Settle()
+	s.adaExports(3)
+	backup := s.skerry.Books.Clone()
+	s.adaExports(4, 5)
+	s.holm.Unload(s.skerry.Load(s.holm, certificate.Exports))
+	closeVolume(s.holm)
+	s.skerry.Restart(backup)
+	amendment := [][]byte{s.NewGeneration(s.skerry.ID)}
+	s.skerry.Unload(amendment)
+	s.holm.Unload(amendment)
+	for range 3 {
+		_ = s.askWithoutVolumes() // It may still want the slice.
+		s.holm.Sail(s.skerry)
+	}
+	s.exportIs(0, ledger.Delivered, certificate.Imported)
 }
