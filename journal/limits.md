@@ -30,7 +30,7 @@ This entry keeps what the rows leave out: the rare conditions, and the figures. 
 - **A forged load that the trustees waive stays in its purse,** though that was recalled before the cure. Recall it again.
 - **Trustees who cure a rollback as a theft take true payments back.** [Nothing signed tells the two apart](bugs/a-rollback-cured-as-a-theft-took-true-payments-back.md), so in doubt [treat it as both](../docs/recover.md).
 - **What lay in a volume that is lost for good is never checked.** [Corrections pass over it](bugs/a-lost-volume-ended-all-corrections.md), no deep audit can run, and each backup says so and exits 1.
-  A payment that was credited there stays pending at a source that has lost its later exports too. The payee has the money.
+  A payment that was credited there [stays pending](bugs/a-credit-stays-pending-if-both-regions-lost-its-slice.md) at a source that has lost its later exports too. The payee has the money.
 - **Old data that is moved back after a migration spends the same money.** The old program knows nothing of the new network. See [Going back](../docs/migration.md).
 - **Forged money that was spent stays forgiven, if it was corrected at level 1.** It remains in the supply as [held twice](../docs/recover.md). Only a correction after the switch makes it the spender's debt.
 - **A retired purse is read only at its old address,** by the current purse's keys. It has no feed, and the wallet does not show it.

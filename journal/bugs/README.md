@@ -9,8 +9,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 188 | 1 | 6 |
 | Wrong answers | 339 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 169 | 5 | 0 |
-| Security | 104 | 2 | 3 |
+| Crashes, hangs, and what stays stuck | 169 | 6 | 0 |
+| Security | 104 | 3 | 2 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -582,6 +582,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
+- [A credit stays pending if both regions lost its slice](a-credit-stays-pending-if-both-regions-lost-its-slice.md)
 
 **Fixed**
 
@@ -761,11 +762,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
+- [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 
 **Limits**
 
 - [A thief who keeps changing a limit can hold off a lower one](a-thief-can-hold-off-a-lower-limit.md)
-- [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 - [A dismissal goes back with every disk](a-dismissal-goes-back-with-every-disk.md)
 
 **Fixed**

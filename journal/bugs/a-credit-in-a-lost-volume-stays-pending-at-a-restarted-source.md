@@ -19,5 +19,5 @@ If not, it halts nothing and asks again, in a request that only the slice may an
 
 ## What it cost
 
-One more kind of control record. An export still waits for the volume if its source has lost the slice's end too, since no record is then left that could identify it.
+One more kind of control record. An export [still waits](a-credit-stays-pending-if-both-regions-lost-its-slice.md) for the volume if its source has lost the slice's end too, since no record is then left that could identify it.
 Between the activation and the switch, any such credit waits.

@@ -19,6 +19,7 @@ Once that volume was closed the sale was paid twice again, since no entry may re
 A whole fix needs a new kind of entry, by which the leader brings closed volumes' sales in batches, and a rule for it in the audit.
 
 Two others were only weighed. To search the payee's old lines at each sale would put an exhibit on every sale of an old shop, and on imports. To have the wallet ask the other account for the old ids would not hold in a split, or on a plain phone.
+Nor is there a stricter rule to be had: a code has no date, so to refuse the old ones from a second account would refuse every traveller at an old shop.
 
 ## Known issue
 

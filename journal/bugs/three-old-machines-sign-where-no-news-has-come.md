@@ -1,7 +1,7 @@
 # Three old machines can sign where no news has come
 
 - Kind: security
-- State: limit
+- State: open
 - Test: `audit.TestThreeMachinesThatLeftServiceForgeNothingAtARegionThatHeardNothing`
 
 ## How it showed
@@ -10,17 +10,22 @@ The model that built spares foresaw it. Skerry swaps two nodes out, the trustees
 
 ## What caused it
 
-Holm's charter still names them. Three ordinary replacements do the same.
+Holm's charter still names them, and each left with the key that it names. Three ordinary replacements do the same.
 
 ## What was tried
 
-A region may swap only twice before the trustees act, so no operator can bring this about alone.
+A region may swap only twice before the trustees act. A model weighed the rest, and tried the third on throw-away code.
 
-## Why no fix is possible
+| Option | Verdict |
+|---|---|
+| Refuse the third swap until every region has the news | It gains nothing. A dead machine has its key whether or not it is swapped, and Holm hears of neither |
+| Holm demands four signatures, or recent ones | Trade would stop with two nodes down, or after a long split |
+| The amendment that takes a second machine out must rotate the other keys | It refuses the test's amendment. But a third machine that dies before the trustees act still has its key, and that is the usual order in a split. A dead node's successor would wait for restarts of the rest, and 15 of 40 simulated stories had an amendment refused |
+| At each new epoch, every node signs over its key to a fresh one, and erases the old | **It would work,** with no trustee: a machine that leaves later has no key of an epoch in which the first two served. Only three that leave at once would remain, which is a theft of the region. Not built: every quorum would carry such a chain, for all verifiers to check |
 
-Holm cannot tell those three from the living region. Trustees at sea may not know of the first two swaps, so their tools cannot count to three, and no program knows which machines were destroyed.
-`swap` could refuse a third until every region's statement showed the amendment. One silent island would then keep a region on three nodes for weeks, even if the old machines had burnt.
+This was first listed as a limit that no design could remove. The last row shows that it is not one.
 
 ## Known issue
 
-Wipe or destroy old machines. If three may be in other hands, cure the region as for stolen keys. The cap on inflow bounds the loss.
+Wipe or destroy old machines. If two cannot be accounted for, rotate the keys before a third leaves, since a node deletes its retired secrets (`home.TestRetiredSigningSecretsAreDeletedButNoneThatMayBeNeeded`).
+If three may be in other hands, cure the region as for stolen keys. The cap on inflow bounds the loss.
