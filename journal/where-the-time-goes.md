@@ -197,3 +197,22 @@ A flood of 90 days followed on that machine, whose processors then waited 355 co
 ## The spike after a minute
 
 **The question for a whole machine:** three full floods in seven had a few slow seconds, 62 to 77 s in. What do the nodes, the load and the kernel do in those seconds?
+
+Against 9bd19451, in turn, 7edf1764 had worst windows of 113, 116 and 247 ms for 129, 120 and 122, and drained in 86, 86 and 93 s for 86, 75 and 72. Three more runs of it had 117†, 105 and 277 ms.
+We then read every node's metrics, each process's time and the kernel's counters once a second, and profiled nodes in pieces of four seconds. The sampler is commit 0a3e1e6b, which is not in the tree. The nodes' code was that of ac5a8200.
+
+| Seed | Core-seconds withheld | Worst window, ms | Drain, s | Its slowest seconds |
+|---|---|---|---|---|
+| 242314168548 | 94 | 132 | 91 | 8 to 17 s in, while the heap grew into memory that it had never touched |
+| 28930512540 | 76 | 119 | 96 | None over 150 ms |
+| 387919188100 | 189 | 183 | 121 | At 47 s, while the host took six or seven cores |
+| 197071998131 | 758 | 9,284 | 164 | 33 to 76 s in. We did not fetch its samples |
+| 607340019890 | 778 | 11,432 | 188 | 28 to 34 s in, while the host took 12 to 16 cores |
+
+All kept their promises, and answered everybody. **None had the spike, so it is still not traced,** and nothing was taken back on a guess. In the first run nothing happens at that time by itself: no base, no hashing for a seal, and no change in the heap or in the rate of collections.
+
+The two worst runs show where a busy host becomes too much. Members alone take 0.8 of a node's two cores. Once the host left a node about one core, imports were already at their trickle, and each node refused 6,000 to 11,000 hedges a second.
+The median was then 10 s, and it was back at 150 ms within two seconds of the host's easing.
+
+The profile is flat. Handshakes take 25%, writes to sockets 10%, applying imports 10%, feeds 6% with their writes, and saving volumes and compacting 4% each.
+An import leaves about 200 bytes of garbage at a node, which brings a collection every six seconds. No one place makes over an eighth of that, so we did not pool any.
