@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 
 	"kestrelsound.coop/islandline/certificate"
@@ -12,10 +11,9 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// A history file is a heading, a [Secret], every line and order as they happened, and then
-// every export by destination and index. A record is its tag, its numbers at their full
+// A history file, which release 0.3 writes and imports, is a heading, a [Secret], every line and order as they
+// happened, and then every export by destination and index. A record is its tag, its numbers at their full
 // width, and its text after a length of four bytes. All are big-endian.
-const historyHeading = "islandline history v1\n"
 
 // A Secret is the entropy with which the new ledger begins. It comes with the history so that all five nodes have the same.
 type Secret [32]byte
@@ -83,9 +81,6 @@ func (e *Export) fields() (byte, []any, *string) {
 	}, &e.Memo
 }
 
-// BeginHistory returns what comes before the first record.
-func BeginHistory(secret Secret) []byte { return append([]byte(historyHeading), secret[:]...) }
-
 // Append adds a record's bytes.
 func Append(to []byte, r Record) []byte {
 	tag, numbers, text := r.fields()
@@ -94,16 +89,6 @@ func Append(to []byte, r Record) []byte {
 		to, _ = binary.Append(to, binary.BigEndian, number) // Each has a fixed size.
 	}
 	return append(binary.BigEndian.AppendUint32(to, uint32(len(*text))), *text...)
-}
-
-// ReadHeading reads what [BeginHistory] gave.
-func ReadHeading(from *bufio.Reader) (secret Secret, err error) {
-	if heading, _ := from.Peek(len(historyHeading)); string(heading) != historyHeading {
-		return secret, fmt.Errorf("it does not begin %q", historyHeading)
-	}
-	_, _ = from.Discard(len(historyHeading))
-	_, err = io.ReadFull(from, secret[:])
-	return secret, err
 }
 
 // longestText is far beyond any order, and keeps a damaged length from taking all memory.

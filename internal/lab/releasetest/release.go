@@ -39,15 +39,7 @@ func ProgramOf(t testing.TB, level int) string {
 	return ToolOf(t, level, nil)
 }
 
-// Build is Program for a caller that is not a test. The working directory must be in the repository.
-func Build(ctx context.Context) (string, error) { return BuildTool(ctx, nil) }
-
-// BuildTool is Build for another program, of one file, that uses the release's packages.
-func BuildTool(ctx context.Context, tool []byte) (string, error) {
-	return inUsersCache(ctx, commits[1], tool)
-}
-
-// ToolOf is ProgramOf for such a tool.
+// ToolOf is ProgramOf for another program, of one file, that uses the release's packages.
 func ToolOf(t testing.TB, level int, tool []byte) string {
 	t.Helper()
 	program, err := inUsersCache(t.Context(), commits[level], tool)

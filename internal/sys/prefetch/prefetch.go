@@ -12,13 +12,3 @@ func Elements[T any](table []T, indexes []uint32) {
 	var element T
 	elements(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(element), indexes)
 }
-
-const lineBytes = 64
-
-var firstLines = []uint32{0, 1, 2, 3}
-
-// Value fetches a value, or the first few cache lines of a large one.
-func Value[T any](value *T) {
-	lines := int(unsafe.Sizeof(*value)+lineBytes-1) / lineBytes
-	elements(unsafe.Pointer(value), lineBytes, firstLines[:min(lines, len(firstLines))])
-}
