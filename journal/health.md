@@ -20,7 +20,7 @@ These were weighed on paper. Only the last was built.
 
 ## What it costs
 
-`go test ./internal/health -bench Two`, for 200 regions, on four shared cores:
+`go test ./internal/alarm/health -bench Two`, for 200 regions, on four shared cores:
 
 | Work | Cost |
 |---|---|

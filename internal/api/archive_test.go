@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/store/archive"
 	"kestrelsound.coop/islandline/order"
 )
 

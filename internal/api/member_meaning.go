@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/payback"
 	"kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -39,7 +39,7 @@ func plainGloss(currency charter.Currency, here charter.RegionID, p *ledger.Post
 		g = glossOfExport(p.Meaning(), p.Kind == ledger.RefundReceived, here, p.Counterparty.Region)
 	case p.Kind == ledger.RefundReceived && p.Note != "":
 		m := p.Meaning()
-		g.About = client.About{Payment: mistake.Name(m.Order, int(m.Later)), Amount: m.Amount}
+		g.About = client.About{Payment: payback.Name(m.Order, int(m.Later)), Amount: m.Amount}
 	}
 	return g.withMemo(currency, p)
 }
@@ -67,11 +67,11 @@ func (g gloss) withMemo(currency charter.Currency, p *ledger.Posting) gloss {
 	switch g.Purpose {
 	case client.PurposePayment:
 		g.Sale = sale.NamedBy(p.Memo)
-		if about, asks := mistake.Request.Read(currency, p.Memo); asks && max(p.Amount, -p.Amount) == mistake.LeastAmount {
+		if about, asks := payback.Request.Read(currency, p.Memo); asks && max(p.Amount, -p.Amount) == payback.LeastAmount {
 			g.Purpose, g.About = client.PurposeRequest, about
 		}
 	case client.PurposeRefund:
-		if about, answers := mistake.Return.Read(currency, p.Memo); answers {
+		if about, answers := payback.Return.Read(currency, p.Memo); answers {
 			g.Purpose = client.PurposeReturn
 			if p.Kind == ledger.RefundReceived {
 				g.About = cmp.Or(g.About, about) // The books cannot say if it came under an earlier release.

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/certificate/certificatetest"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/payback"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -52,13 +52,13 @@ func saysWhatALineMeans(t *testing.T, r *region) {
 
 	r.give(alice, order.PayMany{Shares: []order.Share{{To: carol, Amount: 5}, {To: dave, Amount: 5}, {To: carol, Amount: 6}, {To: carol, Amount: 5}}})
 	firstRow := client.About{Payment: newest(0, payment).Order.String() + "/1", Amount: 5}
-	r.give(alice, order.Pay{To: r.at(carol), Amount: 1, Memo: mistake.Request.Memo(currency, firstRow)})
+	r.give(alice, order.Pay{To: r.at(carol), Amount: 1, Memo: payback.Request.Memo(currency, firstRow)})
 	newest(0, client.Meaning{Purpose: client.PurposeRequest, About: firstRow})
-	r.give(alice, order.Pay{To: r.at(carol), Amount: 2, Memo: mistake.Request.Memo(currency, firstRow)})
+	r.give(alice, order.Pay{To: r.at(carol), Amount: 2, Memo: payback.Request.Memo(currency, firstRow)})
 	newest(0, payment)
 	r.give(carol, order.Refund{Posting: 2, Amount: 2})
 	newest(0, client.Meaning{Purpose: client.PurposeRefund, About: firstRow})
-	r.give(carol, order.Refund{Posting: 2, Amount: 3, Memo: mistake.Return.Memo(currency, client.About{Payment: "1-2-3", Amount: 700})})
+	r.give(carol, order.Refund{Posting: 2, Amount: 3, Memo: payback.Return.Memo(currency, client.About{Payment: "1-2-3", Amount: 700})})
 	newest(0, client.Meaning{Purpose: client.PurposeReturn, About: firstRow})
 
 	r.give(alice, order.Pay{To: charter.Address{Region: 2, Account: charter.Treasury}, Amount: 4})

@@ -6,7 +6,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/payback"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -109,7 +109,7 @@ func (r *refundReader) received(payee charter.AccountID, seq uint64) client.Abou
 			later++
 		}
 	}
-	return client.About{Payment: mistake.Name(payment.Order, later), Amount: payment.Amount}
+	return client.About{Payment: payback.Name(payment.Order, later), Amount: payment.Amount}
 }
 
 // from yields an account's postings from one on, or none if that is zero. Each read is dear, and most callers want two lines.

@@ -7,7 +7,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/mistake"
+	"kestrelsound.coop/islandline/internal/payback"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -56,7 +56,7 @@ func TestRefundsOfOneOrdersRowsAreNamedWithoutReadingItAgainAndAgain(t *testing.
 		id := order.ID{1: byte(i), 2: byte(i >> 8)}
 		lines.add(ledger.Posting{Account: payee.Account, Kind: ledger.RefundSent, Amount: -1, Counterparty: payer, Order: id, Index: row, Time: 2})
 		refunds = append(refunds, ledger.Posting{Account: payer.Account, Kind: ledger.RefundReceived, Amount: 1, Counterparty: payee, Order: id, Time: 2})
-		want[id] = client.About{Payment: mistake.Name(paid, (len(rows)-1-i)/2), Amount: charter.Amount(5 + i%2)}
+		want[id] = client.About{Payment: payback.Name(paid, (len(rows)-1-i)/2), Amount: charter.Amount(5 + i%2)}
 	}
 	for _, direction := range []string{"oldest first", "newest first"} {
 		var known memory[refundKey, client.About]

@@ -7,8 +7,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/desk"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -77,11 +77,11 @@ func (s *officerAPI) getFound(ctx context.Context, in *struct {
 
 // scanMembers returns the slots of the best matches, and how many there are in all.
 func (s *officerAPI) scanMembers(ctx context.Context, text string) (slots []int, count int, err error) {
-	query, err := desk.ParseQuery(text)
+	query, err := membersearch.ParseQuery(text)
 	if err != nil {
 		return nil, 0, refuse(client.CodeMalformed, "%v", err)
 	}
-	best, byCard := map[desk.Match][]int{}, make([]desk.Match, membersInATurn)
+	best, byCard := map[membersearch.Match][]int{}, make([]membersearch.Match, membersInATurn)
 	for from, more := 1, true; more && err == nil; from += membersInATurn { // Slot 0 is the treasury's.
 		err = s.peek(ctx, func(view *store.View) error {
 			names := s.node.Names()
@@ -91,7 +91,7 @@ func (s *officerAPI) scanMembers(ctx context.Context, text string) (slots []int,
 				byCard[slot-from] = query.MatchCard(card.Number, card.Phone)
 			}
 			for i := range min(membersInATurn, names.Len()-from) {
-				if match := max(byCard[i], query.MatchName(names.In(from+i))); match != desk.None {
+				if match := max(byCard[i], query.MatchName(names.In(from+i))); match != membersearch.None {
 					if count++; len(best[match]) < client.MostFound {
 						best[match] = append(best[match], from+i)
 					}
@@ -100,7 +100,7 @@ func (s *officerAPI) scanMembers(ctx context.Context, text string) (slots []int,
 			return nil
 		})
 	}
-	slots = slices.Concat(best[desk.Wholly], best[desk.Partly])
+	slots = slices.Concat(best[membersearch.Wholly], best[membersearch.Partly])
 	return slots[:min(len(slots), client.MostFound)], count, err
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 )
 
 // None of these needs a quorum, since a region that has lost it has most to tell.

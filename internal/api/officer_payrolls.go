@@ -16,8 +16,8 @@ import (
 	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
-	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )

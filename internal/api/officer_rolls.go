@@ -15,7 +15,7 @@ import (
 	"kestrelsound.coop/islandline/internal/httpd"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )

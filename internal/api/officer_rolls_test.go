@@ -7,7 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/members"
 	"kestrelsound.coop/islandline/internal/office/outbox"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 	"kestrelsound.coop/islandline/order"
 )
 

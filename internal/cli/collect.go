@@ -5,10 +5,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/collection"
 	"kestrelsound.coop/islandline/internal/office/collect"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/sheet/collection"
 )
 
 type collectCommand struct {

@@ -7,8 +7,8 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/desk"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
@@ -32,7 +32,7 @@ type findCommand struct {
 
 func (c findCommand) Run(s *session) error {
 	text := strings.Join(strings.Fields(strings.Join(c.Words, " ")), " ")
-	if _, err := desk.ParseQuery(text); err != nil {
+	if _, err := membersearch.ParseQuery(text); err != nil {
 		return failure.Usagef("%v", err)
 	}
 	by, err := s.keys.Officer(keyring.Registrar)

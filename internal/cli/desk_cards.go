@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
@@ -46,7 +46,7 @@ func (c cardCommand) Run(s *session) error {
 	if c.Phone != nil {
 		member.Phone = *c.Phone
 	}
-	if err := desk.CheckCard(member.Number, member.Phone); err != nil {
+	if err := membersearch.CheckCard(member.Number, member.Phone); err != nil {
 		return failure.Usagef("%v. Nothing was changed.", err)
 	}
 	card := order.Card{Account: address.Account, Number: member.Number, Phone: member.Phone}
@@ -59,7 +59,7 @@ func (c cardCommand) fileAll(s *session) error {
 		return err
 	}
 	table := s.tables.AmountsTable()
-	table.Required, table.Columns = 1, []sheet.Column{table.Columns[0], desk.NumberColumn, desk.PhoneColumn}
+	table.Required, table.Columns = 1, []sheet.Column{table.Columns[0], membersearch.NumberColumn, membersearch.PhoneColumn}
 	rows, err := s.tables.ReadTable(c.File, table)
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (c cardCommand) fileAll(s *session) error {
 		case lineOf[address.Account] != 0:
 			err = fmt.Errorf("line %d has the same address", lineOf[address.Account])
 		default:
-			err = desk.CheckCard(row.Cells[1], row.Cells[2])
+			err = membersearch.CheckCard(row.Cells[1], row.Cells[2])
 		}
 		if err != nil {
 			return failure.Usagef("%s, line %d: %v. Nothing was changed.", c.File, row.Line, err)
@@ -83,7 +83,7 @@ func (c cardCommand) fileAll(s *session) error {
 		lineOf[address.Account] = row.Line
 		cards = append(cards, order.Card{Account: address.Account, Number: row.Cells[1], Phone: row.Cells[2]})
 	}
-	for batch := range slices.Chunk(cards, desk.CardsAtOnce) {
+	for batch := range slices.Chunk(cards, membersearch.CardsAtOnce) {
 		if _, err := by.Send(s.Patience(), charter.Treasury, order.NewID(), order.FileCards{Cards: batch}); err != nil {
 			return failure.Of(err).Hinting("that was for lines %d to %d, and those before are filed. It is safe to run the file again", lineOf[batch[0].Account], lineOf[batch[len(batch)-1].Account])
 		}

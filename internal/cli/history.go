@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/payback"
 )
 
 type historyCommand struct {
@@ -94,7 +94,7 @@ const lineLayout = "%6v  %-16s  %-15s %12s %12s  %-20s  %s"
 
 func (s *session) reportLine(line client.Line) error {
 	number := s.Charter.Currency.Number
-	memo := describe.OneLine(mistake.MemoOn(line))
+	memo := describe.OneLine(payback.MemoOn(line))
 	if line.Name != "" {
 		memo = fmt.Sprintf("(%s) %s", describe.OneLine(line.Name), memo)
 	}

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/returns"
+	"kestrelsound.coop/islandline/internal/payback"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -29,7 +29,7 @@ func (c askBackCommand) Run(s *session, payer *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	at := slices.IndexFunc(payments, func(payment *mistake.Payment) bool { return payment.Cursor() == c.Line && payment.Amount < 0 })
+	at := slices.IndexFunc(payments, func(payment *payback.Payment) bool { return payment.Cursor() == c.Line && payment.Amount < 0 })
 	if at < 0 {
 		return failure.Usagef("line %s of the history is not a payment that was made in the last 90 days", c.Line).Hinting(`"islandline history" numbers the lines`)
 	}
@@ -47,8 +47,8 @@ func (c askBackCommand) Run(s *session, payer *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	return s.spend(payer, c.Spend, order.Pay{To: payee, Amount: mistake.LeastAmount, Memo: mistake.Request.Memo(s.Charter.Currency, payment.Named)},
-		"Asked %s to return %s, by a payment of %s. Only they can return it.", payment.Party, s.Money(payment.Left), s.Money(mistake.LeastAmount))
+	return s.spend(payer, c.Spend, order.Pay{To: payee, Amount: payback.LeastAmount, Memo: payback.Request.Memo(s.Charter.Currency, payment.Named)},
+		"Asked %s to return %s, by a payment of %s. Only they can return it.", payment.Party, s.Money(payment.Left), s.Money(payback.LeastAmount))
 }
 
 type listRequestsCommand struct{}
@@ -95,7 +95,7 @@ func (c giveBackCommand) Run(s *session, payee *keyring.Actor) error {
 	if err := c.Named.check(s, payee, c.Spend.Order.ID, payment); err != nil {
 		return err
 	}
-	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: mistake.Return.MemoOfPart(s.Charter.Currency, open[at].Received.Named, left)}
+	refund := order.Refund{Posting: payment.Seq, Amount: left, Memo: payback.Return.MemoOfPart(s.Charter.Currency, open[at].Received.Named, left)}
 	if refund.Received, err = s.dateForRefund(payee, &payment); err != nil {
 		return err
 	}

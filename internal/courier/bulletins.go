@@ -7,7 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 

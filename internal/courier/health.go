@@ -12,7 +12,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 	"kestrelsound.coop/islandline/internal/sys/cadence"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/archive"
+	"kestrelsound.coop/islandline/internal/store/archive"
 )
 
 // Config is what an operator chooses for one node. Nothing here can change

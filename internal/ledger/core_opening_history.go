@@ -8,7 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/migrate/opening"
 	tillsale "kestrelsound.coop/islandline/internal/sale"
 	"kestrelsound.coop/islandline/order"
 )

@@ -7,7 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/migrate/opening"
 	"kestrelsound.coop/islandline/internal/sale"
 )
 

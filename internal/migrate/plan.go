@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/migrate/opening"
 )
 
 // A Plan is a network as it will begin again.

@@ -18,7 +18,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/migrate"
-	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/migrate/opening"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )

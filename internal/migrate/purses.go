@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/opening"
+	"kestrelsound.coop/islandline/internal/migrate/opening"
 )
 
 // unheard returns the recalls and terms that were still on their way to a peer.

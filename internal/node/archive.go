@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/node/repair"
+	"kestrelsound.coop/islandline/internal/store/archive"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 

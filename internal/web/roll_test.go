@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 )
 
 func (b tab) previewRoll(path string) {

@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `mistake.TestARequestAndARefundEachFindTheirOwnOfTwoEqualRows`, `mistake.TestARefundThatACorrectionCreditedCounts`, `web.TestRefundsCountAgainstTheRowThatIsAskedBack`
+- Test: `payback.TestARequestAndARefundEachFindTheirOwnOfTwoEqualRows`, `payback.TestARefundThatACorrectionCreditedCounts`, `web.TestRefundsCountAgainstTheRowThatIsAskedBack`
 
 ## How it showed
 

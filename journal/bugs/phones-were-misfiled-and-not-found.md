@@ -2,7 +2,7 @@
 
 - Kind: wrong answer
 - State: fixed
-- Test: `desk.TestAPhonesLastSixDigitsFindItThoughTheyBeginWithZeros`
+- Test: `membersearch.TestAPhonesLastSixDigitsFindItThoughTheyBeginWithZeros`
 
 ## How it showed
 

@@ -10,7 +10,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 )
 
 // healthForm names the letter that has all the reports which one region held.

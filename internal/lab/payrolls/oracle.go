@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 

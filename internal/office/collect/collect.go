@@ -6,10 +6,10 @@ import (
 	"errors"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/collection"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/outbox"
+	"kestrelsound.coop/islandline/internal/sheet/collection"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/collection"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
+	"kestrelsound.coop/islandline/internal/sheet/collection"
 )
 
 // mostRowsShown keeps a summary on one screen.

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 	"kestrelsound.coop/islandline/order"
 )

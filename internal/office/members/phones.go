@@ -12,7 +12,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/connect/ussd"
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/tables"
@@ -24,7 +24,7 @@ const phonesAtOnce = 32
 
 // phonesTable passes over the other columns that "members list" writes.
 var phonesTable = sheet.Table{Required: 2, Names: func(cell string) bool { return strings.ContainsAny(cell, "0123456789") }, Columns: []sheet.Column{
-	desk.PhoneColumn, {Name: "address", Words: []string{"account"}}, desk.NumberColumn, {Name: "name"}, {Name: "state"},
+	membersearch.PhoneColumn, {Name: "address", Words: []string{"account"}}, membersearch.NumberColumn, {Name: "name"}, {Name: "state"},
 }}
 
 // A Phone is one row of a file of plain phones.

@@ -7,7 +7,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/roll"
+	"kestrelsound.coop/islandline/internal/sheet/roll"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -9,7 +9,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/outbox"
-	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 )
 
 // check fails if a row may be paid twice, or if the ledger would refuse some part.

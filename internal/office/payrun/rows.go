@@ -8,8 +8,8 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 )
 
 func (r *Run) rowsThat(match func(payroll.Row) bool) []payroll.Row {

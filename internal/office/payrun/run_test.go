@@ -19,7 +19,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/outbox"
-	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 

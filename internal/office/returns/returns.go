@@ -8,10 +8,10 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/payback"
 )
 
 // A Finder searches a member's accounts for payments and requests to return them.
@@ -29,7 +29,7 @@ func NewFinder(o *office.Office, keys *keyring.Keyring) *Finder {
 const ClaimLife = charter.Time(90 * 24 * time.Hour / time.Millisecond)
 
 // PaymentsSince returns the payments of a recent period, oldest first, and the region's time.
-func (f *Finder) PaymentsSince(member *keyring.Actor, period charter.Time) ([]*mistake.Payment, charter.Time, error) {
+func (f *Finder) PaymentsSince(member *keyring.Actor, period charter.Time) ([]*payback.Payment, charter.Time, error) {
 	var lines []client.Line
 	now, err := member.Time(f.Patience())
 	query := client.HistoryQuery{Limit: client.MaxPage, From: max(now.Time-period, 0)}
@@ -43,7 +43,7 @@ func (f *Finder) PaymentsSince(member *keyring.Actor, period charter.Time) ([]*m
 			lines = append(lines, line)
 		}
 	}
-	return mistake.Payments(lines), now.Time, err
+	return payback.Payments(lines), now.Time, err
 }
 
 func (f *Finder) CheckHasArrived(payer *keyring.Actor, payment *client.Line) error {
@@ -68,12 +68,12 @@ type Request struct {
 	Left    charter.Amount `json:"left"`
 	// PaidSince is what this account has paid that may have repaid it by hand.
 	PaidSince  charter.Amount     `json:"paid_since"`
-	Repayments []*mistake.Payment `json:"-"`
-	Received   *mistake.Payment   `json:"-"`
+	Repayments []*payback.Payment `json:"-"`
+	Received   *payback.Payment   `json:"-"`
 }
 
 // Warning names the newest of some payments that may have repaid it.
-func (r Request) Warning(currency charter.Currency, repayments []*mistake.Payment) string {
+func (r Request) Warning(currency charter.Currency, repayments []*payback.Payment) string {
 	last := repayments[len(repayments)-1]
 	words := fmt.Sprintf("you have paid %s %s since that payment", last.Party, currency.Format(last.Left))
 	if last.Party != r.Received.Party {
@@ -119,11 +119,11 @@ func (f *Finder) CheckNotRepaid(payee *keyring.Actor, request Request) error {
 }
 
 // paymentsElsewhere returns the recent payments of a member's other accounts: her home, and her purses.
-func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*mistake.Payment, err error) {
+func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*payback.Payment, err error) {
 	accounts, err := f.keys.AccountsOf(member)
 	for _, other := range accounts {
 		if err == nil && other != member {
-			var more []*mistake.Payment
+			var more []*payback.Payment
 			more, _, err = f.PaymentsSince(other, 2*ClaimLife)
 			payments = append(payments, more...)
 		}

@@ -11,10 +11,10 @@ import (
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/mistake"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/payback"
 )
 
 // A Writer fetches the lines of a member's statement, a page at a time.
@@ -95,7 +95,7 @@ func NextPage(lines int, took, timeout time.Duration) int {
 
 // shown returns a line with its text as people should read it. Its Digest is then another.
 func (st *Writer) shown(line client.Line) client.Line {
-	line.Counterparty, line.Memo = st.describe.OtherParty(line), describe.OneLine(mistake.MemoOn(line))
+	line.Counterparty, line.Memo = st.describe.OtherParty(line), describe.OneLine(payback.MemoOn(line))
 	return line
 }
 

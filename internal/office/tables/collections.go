@@ -4,9 +4,9 @@ import (
 	"errors"
 	"strings"
 
-	"kestrelsound.coop/islandline/internal/collection"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sheet/collection"
 )
 
 // ReadCollection fills in the source's content from a file.

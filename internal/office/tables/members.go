@@ -5,7 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
@@ -71,7 +71,7 @@ func (a *OpenedAccount) isNamed(name string) bool {
 
 // MayBeNamed allows for "Berg, Åse" in the place of "Ase Berg".
 func (a *OpenedAccount) MayBeNamed(name string) bool {
-	return desk.NameKey(name) == desk.NameKey(a.Name)
+	return membersearch.NameKey(name) == membersearch.NameKey(a.Name)
 }
 
 // CheckText says why an order could not hold a memo or a name.

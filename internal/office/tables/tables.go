@@ -12,8 +12,8 @@ import (
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
-	"kestrelsound.coop/islandline/internal/payroll"
 	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 )
 
 // Tables takes the name of a held key wherever a row wants an address or a key.

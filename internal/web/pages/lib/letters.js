@@ -1,5 +1,5 @@
 // @ts-check
-// A letter's secret, and the claim that is made with it, as internal/roll/secrets.go has them.
+// A letter's secret, and the claim that is made with it, as internal/sheet/roll/secrets.go has them.
 
 import { concat, fromHex, toHex, u16, u32, utf8 } from "/lib/bytes.js";
 import { keyFromSeed, sign } from "/lib/keys.js";

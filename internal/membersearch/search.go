@@ -1,8 +1,8 @@
-// Package desk finds members by what they can tell a registrar: a name, a member number or a phone number.
+// Package membersearch finds members by what they can tell a registrar: a name, a member number or a phone number.
 //
 // It keeps no index. A search reads every name and card, so it costs no memory between searches, and no
 // restore or repair can leave it out of date. See journal/desk.md.
-package desk
+package membersearch
 
 import (
 	"errors"

@@ -12,7 +12,7 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
-	"kestrelsound.coop/islandline/internal/payroll"
+	"kestrelsound.coop/islandline/internal/sheet/payroll"
 	"kestrelsound.coop/islandline/order"
 )
 

@@ -19,7 +19,7 @@ import (
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -27,7 +27,7 @@ import (
 // Placeholder returns the first key of a member's account. An account's first key stays on its record, so this also finds it for ever.
 // The ledger opens no second account under it while the first is open.
 func Placeholder(number string) charter.Key {
-	hash := sha256.Sum256([]byte("islandline member number v1\n" + desk.NumberKey(number)))
+	hash := sha256.Sum256([]byte("islandline member number v1\n" + membersearch.NumberKey(number)))
 	return order.MemberHash(hash[:]).Placeholder()
 }
 
@@ -70,10 +70,10 @@ func (r *Roll) table() sheet.Table {
 		aliases = append(aliases, heading, heading+" "+code, heading+" ("+code+")")
 	}
 	return sheet.Table{Required: 3, Names: hasDigit, StandsAlone: r.isPhoneOrStreet, Columns: []sheet.Column{
-		desk.NumberColumn,
+		membersearch.NumberColumn,
 		{Name: "name", Words: []string{"member"}},
 		{Name: "balance", Aliases: aliases, IsAmount: true},
-		desk.PhoneColumn,
+		membersearch.PhoneColumn,
 		{Name: "address", Words: []string{"post", "postal"}},
 		{Name: "forgotten", Headed: true, Outranks: true},
 	}}
@@ -99,7 +99,7 @@ func (r *Roll) add(record sheet.Row, fault error) {
 	r.rows = append(r.rows, member)
 	if fault == nil {
 		member.name, member.phone, member.post = strings.Join(strings.Fields(record.Cells[1]), " "), record.Cells[3], record.Cells[4]
-		member.fault = cmp.Or(r.addBalance(member, record.Cells[2]), desk.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
+		member.fault = cmp.Or(r.addBalance(member, record.Cells[2]), membersearch.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
 		r.addForgotten(member, record.Cells[5])
 	}
 	if !hasDigit(member.number) {
@@ -147,7 +147,7 @@ var (
 
 // isPhoneOrStreet lets those follow a whole balance, which a spreadsheet saves with no decimals.
 func (r *Roll) isPhoneOrStreet(cell string) bool {
-	return phoneStart.MatchString(cell) && len(desk.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
+	return phoneStart.MatchString(cell) && len(membersearch.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
 }
 
 // findTotals catches a line of totals that has a count or a year where the member number belongs.
@@ -176,7 +176,7 @@ func (r *Roll) findNamesakes() {
 		if member.phone == "" {
 			continue
 		}
-		person := [2]string{sheet.PlainWords(member.name), desk.PhoneKey(member.phone)}
+		person := [2]string{sheet.PlainWords(member.name), membersearch.PhoneKey(member.phone)}
 		if earlier, found := lineOf[person]; found {
 			member.blame("line %d has the same name and phone. If they are two people, leave one's phone out", earlier)
 		}

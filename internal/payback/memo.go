@@ -1,8 +1,8 @@
-// Package mistake writes and reads the memos by which a mistaken payment is asked back and returned.
+// Package payback writes and reads the memos by which a mistaken payment is asked back and returned.
 //
 // A payer asks by paying her payee the least amount, with a memo that names the payment. So a request travels as any
 // payment does, and needs no rule in the ledger. Only the API reads these memos. The pages' lib/mistakes.js writes them too.
-package mistake
+package payback
 
 import (
 	"fmt"

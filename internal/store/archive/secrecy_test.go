@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrelsound.coop/islandline/internal/archive"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/archive"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/health"
+	"kestrelsound.coop/islandline/internal/alarm/health"
 )
 
 func reportWith(n *chartertest.Network, alarms int) []byte {

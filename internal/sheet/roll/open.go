@@ -3,7 +3,7 @@ package roll
 import (
 	"slices"
 
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -22,7 +22,7 @@ func (p *planner) open() {
 	for some := range slices.Chunk(members, order.MaxList) {
 		p.addPart(order.Open{Members: some})
 	}
-	for some := range slices.Chunk(cards, desk.CardsAtOnce) {
+	for some := range slices.Chunk(cards, membersearch.CardsAtOnce) {
 		p.addPart(order.FileCards{Cards: some})
 	}
 	for _, spare := range p.spares {

@@ -7,7 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/desk"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/sheet"
 )
 
@@ -67,7 +67,7 @@ func (r *row) state() state {
 func (r *row) needsCard() bool {
 	account := r.account
 	return account != nil && !account.Claimed && !account.Closed &&
-		(desk.NumberKey(account.Number) != desk.NumberKey(r.number) || account.Phone != r.phone)
+		(membersearch.NumberKey(account.Number) != membersearch.NumberKey(r.number) || account.Phone != r.phone)
 }
 
 // A planner is a roll, set against the ledger.
