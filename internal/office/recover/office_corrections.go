@@ -39,7 +39,7 @@ func (r *Recoverer) finish() error {
 	p.Line("%s is recovered. Back up each node's home, and begin a new directory for the nightly backup.", r.by.Region.Name)
 	p.Line("If the trustees had issued money since the backup, or a pair has a cap of its own, have those approved again.")
 	if len(r.Charter.Regions) > 1 {
-		p.Line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE": see "The recovery loop" in docs/recover.md.`)
+		p.Line(`A member elsewhere may have been paid twice, though the audit balances. Have each other region's operator run "islandline corrections REGION -o FILE" for her own region: see "The recovery loop" in docs/recover.md.`)
 	}
 	return r.Report(fields{"stage": "done"}, "%s", &p)
 }

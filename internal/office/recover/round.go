@@ -57,7 +57,7 @@ func (r Round) Run() error {
 		}
 		by, err := r.keys.Officer(keyring.Operator)
 		if err != nil {
-			return failure.Of(err).Hinting("without one, name the confirmations")
+			return failure.Of(err).Hinting("an operator names her own region, whichever was restored; anyone else names the confirmations too")
 		}
 		return r.gathered(by, nil)
 	}
