@@ -173,6 +173,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The registrar's desk](desk.md) | Cards and a record as orders that no rule reads, and a search with no index |
 | [Bringing in the existing members](roll.md) | Keys that nobody holds, and a run that funds each account once |
 | [Moving in and closing a month, from the manual](moving-in-trial.md) | What an independent tester did, and found |
+| [Operating a network from the shortened manual](manual-trial.md) | Which procedures worked as written, and which steps were missing |
 | [Claiming an account](claims.md) | A letter's secret and a registrar who did not print it |
 | [A payroll asks, where it used to guess](similar-rows.md) | A row that is only like a paid one stops the run until a person answers |
 | [Payrolls have named runs](payroll-runs.md) | The ledger keeps what each run has sent to whom, and refuses an order that has gone stale |
