@@ -26,3 +26,9 @@ Not tried: ssh, systemd, the package, second devices, real corruption, differing
 
 The comparison restored about ten more facts, such as switching off an old machine even if it says that it is fenced. Most other dropped facts are said by the program when they matter, as `recover` does with `--follower-lost` and `--replaces`.
 No wrong balance or answer was seen.
+
+## A newcomer
+
+Another model was given only the README and the design page, and asked where three changes belong: a new refusal, an operator's route with its command, and a new reason for imports to yield. It wrote its answers down before it opened any code.
+It had the right package each time, the right files for the first and the right prefix for the second, and then opened four to six files for each.
+It missed the audit's list of refusals and the lists of routes and commands, and guessed wrongly how spares are heard from. The page now names those.
