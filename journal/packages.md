@@ -65,6 +65,38 @@ The program also dropped comments that belonged to no declaration. A comparison 
 
 - The ledger's `confirmations.go`, `crossings.go` and `gaps.go`. They read its private rows through a dozen helpers, which would all have had to be exported.
 - Recovery's tests are in `audit`. Each story corrects a loss and then audits the books, on one rig.
-- The steps of `recover` and of `payroll` are in `cli`, since they run other commands and print between steps. `outbox.Flags` carries its own flags' help.
+- `outbox.Flags` carries its own flags' help.
 - Recovery has its own `bounded`, `isLoad` and `sale`, a line or two each, and does not borrow its judge's.
-- The names `home`, `opening`, `mistake` and `desk`. Each is the word that a command, a flag or the charter already uses, and the table in [Design](../docs/design.md#packages) says what each does.
+
+## Parts inside the large packages
+
+Two types were still too large to learn, and the longest commands still had their steps in `cli`. Again no rule, byte, route, flag or message changed.
+
+| Was | Is | Before | After |
+|---|---|---|---|
+| `ledger.Ledger`, with one list of fields | A struct of state and a file prefix for each of core, exchange, purses, offices and losses | 16,900 lines | 5,400, 4,600, 2,800, 1,200 and 2,400 |
+| `api.Server` | `Server`, `memberAPI`, `officerAPI` and `operatorAPI` | 213 methods | 81, 54, 42 and 40 |
+| `recover`, `corrections` and `payroll` in `cli` | `recover.Recoverer`, `Machine` and `Round`, `payrun.Run`, and `backups.Opener` | 13,700 lines in `cli` | 11,100 |
+| `cli.session` | | 100 methods | 92, and 19 that it has from `office.Office` |
+
+| Option | Against | |
+|---|---|---|
+| A type for each of the ledger's parts, with its own methods | One entry may pass through all five, so each would need a pointer to the rest. It would rewrite 169 mutants | Not tried. `Ledger` keeps 522 methods |
+| Packages `api/member`, `api/officer` and `api/operator` | Some forty shared helpers would be exported, and a payroll's plan reads the treasury through a member's handlers | Not tried |
+| Move the flags' structs with the steps | Less to copy, but a command's help would no longer be in the file of its name | They stay, and `cli` fills in a plain request |
+
+**Names.** `desk` is now `membersearch`, and `mistake` is `payback`. Six packages moved under one that explains them: `sheet/payroll`, `sheet/collection`, `sheet/roll`, `migrate/opening`, `alarm/health` and `store/archive`.
+`bundled` stays, since a hint gives its path to operators.
+
+**How it was checked.** Throw-away scripts did the moving, by pattern. One of them turned a `%s.` into `%d.` in a message. It compiled, and a comparison of every string in `cli` and `office`, before and after, found it.
+`/openapi.json` was compared in the same way. The ledger's three random searches now share their set-up, and all 180 of their walks end after as many steps as before, with the same next draw. Speed was not measured.
+
+**Dead code.** `deadcode -test ./...` found five functions, which are gone. Without `-test` it also lists package `migrate` and the ledger's `Opener`, since release 0.3 now does every migration.
+They stay, because tests make migrated books with them, and such books must still open and pass the audit.
+
+**Left as it was.**
+
+- The drills have their own judge beside the outside check's, 3,300 lines. No mutant names the outside check, so nothing shows that it would catch the same bugs.
+- `--unproved` and `--spent-loads` are still in the help, since a round's advice tells operators to add them.
+- `consensus.Machine.Apply` still returns `[]any`.
+- The limit on names in `api` is still its own bucket of 15 lines, and not `x/time/rate`.
