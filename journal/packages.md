@@ -96,6 +96,7 @@ They stay, because tests make migrated books with them, and such books must stil
 
 **Left as it was.**
 
+- Package `home` keeps its name, though in the ledger that word means a member's region. `homedir` would be better, and changes some ninety files.
 - The drills have their own judge beside the outside check's, 3,300 lines. No mutant names the outside check, so nothing shows that it would catch the same bugs.
 - `--unproved` and `--spent-loads` are still in the help, since a round's advice tells operators to add them.
 - `consensus.Machine.Apply` still returns `[]any`.
