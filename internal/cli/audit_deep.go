@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/transfer"
 )
 
 func (s *session) auditBackup(path string, key backupKeyFlag, untilDamage bool) error {
@@ -121,7 +121,7 @@ func fetchBooks(s *session, operated *keyring.Actor, scratch string) (*os.File, 
 		return nil, err
 	}
 	defer s.Working("Copying the books of " + operated.Region.Name)()
-	length, err := fetchHistory(file, operated.Region.Name, func() (io.ReadCloser, error) { return s.streams.Download(operated.Backup) })
+	length, err := fetchHistory(file, operated.Region.Name, s.streams, operated.Backup)
 	if err == nil {
 		err = file.Truncate(length) // An attempt that broke off may have been longer.
 	}
@@ -132,28 +132,22 @@ func fetchBooks(s *session, operated *keyring.Actor, scratch string) (*os.File, 
 	return file, nil
 }
 
-// historyAttempts allows for two bad nodes. One that has met damage says busy from then on, so another is asked.
-const historyAttempts = 3
-
 // fetchHistory begins again if a node breaks off.
-func fetchHistory(into io.WriterAt, region string, open func() (io.ReadCloser, error)) (int64, error) {
-	for range historyAttempts {
-		stream, err := open()
+func fetchHistory(into io.WriterAt, region string, streams *transfer.Streams, open transfer.Opener) (length int64, err error) {
+	unanswered, err := streams.Resume(func(download transfer.Downloader) error {
+		stream, err := download(open)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		length, err := io.Copy(io.NewOffsetWriter(into, 0), stream)
-		stream.Close()
-		if err == nil {
-			return length, nil
-		}
-		if !errors.Is(err, io.ErrUnexpectedEOF) {
-			return 0, failure.Newf("fetching the history of %s: %v", region, err).
-				Hinting("if a node stopped, run it again; it needs room for two copies of the ledger, and TMPDIR says where")
-		}
+		defer stream.Close()
+		length, err = io.Copy(io.NewOffsetWriter(into, 0), stream)
+		return err
+	})
+	if err == nil || unanswered != nil {
+		return length, unanswered
 	}
-	return 0, failure.Newf("fetching the history of %s: a node broke off %d times, so the books were not checked", region, historyAttempts).
-		Hinting(`a node does so if it stops, loses its connection or finds one of its files damaged: see "islandline status", and run it again`)
+	return 0, failure.Newf("fetching the history of %s: %v, so the books were not checked", region, err).
+		Hinting(`if nodes broke off, see "islandline status", and run it again; it needs room for two copies of the ledger, and TMPDIR says where`)
 }
 
 func (s *session) describeDeep(p *describe.Page, deep audit.DeepReport) {

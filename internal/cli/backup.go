@@ -18,6 +18,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/survey"
+	"kestrelsound.coop/islandline/internal/office/transfer"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
@@ -54,13 +55,15 @@ func (c makeBackupCommand) Run(s *session) error {
 	} else if dir.Recipients == nil {
 		return s.noRecipients()
 	}
-	var unanswered error
-	added, err := dir.Add(func(held store.Held) (increment io.ReadCloser, err error) {
-		increment, unanswered = s.streams.Download(func(ctx context.Context) (io.ReadCloser, error) {
-			return by.BackupIncrement(ctx, slices.Collect(maps.Keys(held)))
-		})
-		return increment, unanswered
-	}, checkFollows)
+	var added backup.Added
+	unanswered, err := s.streams.Resume(func(download transfer.Downloader) (err error) {
+		added, err = dir.Add(func(held store.Held) (io.ReadCloser, error) {
+			return download(func(ctx context.Context) (io.ReadCloser, error) {
+				return by.BackupIncrement(ctx, slices.Collect(maps.Keys(held)))
+			})
+		}, checkFollows)
+		return err
+	})
 	if unanswered != nil && s.survey.FindsOtherNodes(by.Region.ID) {
 		return c.Run(s)
 	} else if unanswered != nil {

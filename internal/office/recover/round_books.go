@@ -10,15 +10,16 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/transfer"
 	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
-func (r Round) openBooks(by *keyring.Actor) (io.ReadCloser, error) {
+func (r Round) openBooks(by *keyring.Actor, download transfer.Downloader) (io.ReadCloser, error) {
 	if r.Backup != "" {
 		return r.backups.Open(r.Backup, true)
 	}
-	books, err := r.streams.Download(func(ctx context.Context) (io.ReadCloser, error) {
+	books, err := download(func(ctx context.Context) (io.ReadCloser, error) {
 		return by.BackupIncrement(ctx, nil) // That goes without a volume which no node has.
 	})
 	if err != nil {
@@ -30,11 +31,18 @@ func (r Round) openBooks(by *keyring.Actor) (io.ReadCloser, error) {
 // withAuditedBooks lends the backup's books if they pass the deep audit. If it lacks a
 // volume they cannot be audited, and then the trustees must approve each adjustment by name.
 func (r Round) withAuditedBooks(by *keyring.Actor, use func(audit.Books) error) error {
-	backup, err := r.openBooks(by)
-	if err != nil {
-		return err
-	}
-	defer backup.Close()
+	_, err := r.streams.Resume(func(download transfer.Downloader) error {
+		backup, err := r.openBooks(by, download)
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		return r.lendAudited(backup, use)
+	})
+	return err
+}
+
+func (r Round) lendAudited(backup io.Reader, use func(audit.Books) error) error {
 	scratch, err := os.MkdirTemp("", "islandline-cases")
 	if err != nil {
 		return err
