@@ -66,6 +66,7 @@ func (d *deep) suspend(r *ruling, asked order.Suspend, signers []charter.Key) {
 	})
 	if slices.Contains(home.Treasurers, asked.Officer) {
 		d.revokeReaders()
+		maps.DeleteFunc(d.allowances, func(key allowanceKey, _ *allowance) bool { return key.account == charter.Treasury })
 	} else if slices.Contains(r.by.readers, asked.Officer) {
 		r.by.revoke(asked.Officer)
 	}

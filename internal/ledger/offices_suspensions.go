@@ -26,9 +26,9 @@ import (
 // Nothing that befalls its signers ends it. A reinstatement is refused as [NotSuspended], or for another number as [Superseded].
 //
 // While it stands, the key counts for nothing on the treasury's orders, though a retry still gets its first answer. Its proposals,
-// hand-overs, invitations and letters are void. Suspending a treasurer revokes all the keys that read the treasury, and suspending
-// another revokes her own. A follower that she named in the charter's stead is dropped for good. Suspending the last operator who
-// serves resumes the links. No member's account is touched.
+// hand-overs, invitations and letters are void. Suspending a treasurer ends the treasury's standing allowances, and revokes all the
+// keys that read it. Suspending another revokes only her own. A follower that she named in the charter's stead is dropped for good.
+// Suspending the last operator who serves resumes the links. No member's account is touched.
 //
 // A fence lets a suspension through, and not a reinstatement. A hold lets neither through.
 
@@ -147,9 +147,11 @@ func (l *Ledger) beginSuspension(all Suspensions, begun Suspension) {
 	all.Requests = slices.DeleteFunc(all.Requests, func(r SuspensionRequest) bool { return r.Officer == officer || r.By == officer })
 	l.saveSuspensions(all)
 	l.putCount(suspensionTable, officer[:], uint64(begun.Number))
-	l.revokeReaders(func(reader charter.Key) bool {
-		return reader == officer || slices.Contains(l.home().Treasurers, officer)
-	})
+	isTreasurer := slices.Contains(l.home().Treasurers, officer)
+	l.revokeReaders(func(reader charter.Key) bool { return reader == officer || isTreasurer })
+	if isTreasurer {
+		l.endStandings(charter.Treasury) // Any may be the thief's, and there may be nobody left to end it.
+	}
 	if follower := l.view.Follower(); follower.Operator == officer {
 		l.putFollower(follower)
 	}

@@ -80,3 +80,25 @@ func TestASuspendedOperatorsFollowerStaysDroppedHoweverTheSuspensionEnds(t *test
 		}
 	}
 }
+
+func TestOnlyATreasurersSuspensionEndsTheTreasurysAllowances(t *testing.T) {
+	s := tell(t)
+	officers := s.Regions[1]
+	s.skerry.AsTrustees(order.Issue{Number: 9, Amount: 900})
+	s.accepted(s.holm.Treasury().Order(order.Standing{Region: s.skerry.ID, Cap: 1, Low: 1, High: 1}))
+	s.accepted(s.skerry.Treasury().Order(order.Standing{Region: s.holm.ID, Cap: 1000, Low: 100, High: 300}))
+	s.Settle()
+	drain := func() {
+		s.accepted(s.holm.Treasury().Pay(s.cai, 300))
+		s.Settle()
+	}
+	s.accepted(s.skerry.AsRegistrars(order.Suspend{Officer: officers.Operator.Key()}))
+	drain()
+	s.has(s.skerry.Treasury(), 300)
+
+	s.accepted(s.skerry.AsTrustees(order.Reinstate{Officer: officers.Operator.Key(), Number: 1}))
+	s.accepted(s.skerry.AsRegistrars(order.Suspend{Officer: officers.Treasurer.Key()}))
+	drain()
+	s.has(s.skerry.Treasury(), 300)
+	s.passesTheDeepAudit()
+}
