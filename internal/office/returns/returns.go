@@ -118,9 +118,12 @@ func (f *Finder) CheckNotRepaid(payee *keyring.Actor, request Request) error {
 	return failure.Usagef("%s Nothing was sent.", request.Warning(f.Charter.Currency, repayments)).Hinting("if it was for something else, run %q", refund)
 }
 
-// paymentsElsewhere returns the recent payments of a member's other accounts: her home, and her purses.
+// paymentsElsewhere returns the recent payments of a member's other accounts: her home, her purses, and those that they have replaced.
 func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*payback.Payment, err error) {
 	accounts, err := f.keys.AccountsOf(member)
+	if err == nil {
+		accounts, err = f.withReplaced(accounts)
+	}
 	for _, other := range accounts {
 		if err == nil && other != member {
 			var more []*payback.Payment
@@ -129,4 +132,20 @@ func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*payback.P
 		}
 	}
 	return payments, err
+}
+
+func (f *Finder) withReplaced(accounts []*keyring.Actor) ([]*keyring.Actor, error) {
+	all := slices.Clone(accounts)
+	for _, account := range accounts {
+		replaced, _, err := f.keys.ReplacedPurses(account)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range replaced {
+			earlier := *account
+			earlier.AccountID = id
+			all = append(all, &earlier)
+		}
+	}
+	return all, nil
 }

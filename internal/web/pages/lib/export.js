@@ -46,7 +46,9 @@ export async function cancelScreen(app, { address, id }, signal) {
   const sent = await readExport(account, id);
   const [, destination, index] = sent.id.split("-").map(Number);
   const about = { title: inEnglish("Request to cancel"), export: sent.id, lasting: true, facts: [[inEnglish("Reference"), sent.id]] };
-  const compose = () => [account, orders.cancel(destination, index), about];
+  // A purse that has been replaced takes no order, so its successor asks.
+  const asker = (await app.knownPurse?.(account.region)) ?? account;
+  const compose = () => [asker, orders.cancel(destination, index), about];
   return [
     heading(t("Ask to cancel"), link("export", { address, id })),
     h(

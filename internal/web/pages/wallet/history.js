@@ -32,40 +32,41 @@ const kinds = {
 
 const underWay = { pending: t("Waiting to hear"), held: t("Held by a cap"), cancelling: t("Asked to cancel") };
 
-/** For a purse, what has left it. For home, what has left any of the member's accounts. */
-export function pendingExports({ names }, holdings, account, signal) {
-  // The balance has been read, and not yet the lines that would show an arrival.
-  const mayBeHere = ({ payee }) => payee === account.address && !account.moves.isLevel;
-  const row = ({ from, ...sent }) =>
+/** One payment that is on its way from an account, on the screen of that or another. */
+export const pendingRow = ({ names }, account, { from, ...sent }) =>
+  h(
+    "li",
     h(
-      "li",
+      "a.row",
+      { href: link("export", { address: from.address, id: sent.id }) },
+      h("span.disc.wait", icon("boat")),
       h(
-        "a.row",
-        { href: link("export", { address: from.address, id: sent.id }) },
-        h("span.disc.wait", icon("boat")),
+        "span.what",
         h(
-          "span.what",
-          h(
-            "b",
-            from.address === account.address
-              ? t("To {island}", { island: capital(sent.region) })
-              : t("To {island}, from your purse on {source}", { island: capital(sent.region), source: capital(from.region) }),
-          ),
-          h("small", underWay[sent.held ? "held" : sent.state]),
-          mayBeHere(sent) && h("small", t("It may have arrived, and be in the balance above.")),
-          sent.memo && memoText(sent.memo),
-          sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
+          "b",
+          from.address === account.address
+            ? t("To {island}", { island: capital(sent.region) })
+            : t("To {island}, from your purse on {source}", { island: capital(sent.region), source: capital(from.region) }),
         ),
-        h("b.sum", money.digits(sent.amount)),
+        h("small", underWay[sent.held ? "held" : sent.state]),
+        // The balance has been read, and not yet the lines that would show an arrival.
+        sent.payee === account.address && !account.moves.isLevel && h("small", t("It may have arrived, and be in the balance above.")),
+        sent.memo && memoText(sent.memo),
+        sent.payee && sent.purpose !== "homecoming" && h("small", h("bdi", names.of(sent.payee) ?? sent.payee)),
       ),
-    );
+      h("b.sum", money.digits(sent.amount)),
+    ),
+  );
+
+/** For a purse, what has left it. For home, what has left any of the member's accounts. */
+export function pendingExports(wallet, holdings, account, signal) {
   return live(h("section.stack"), holdings, signal, () => {
     const { pending = [], pending_count: all = 0, home } = account.summary ?? {};
     const shown = holdings.sums.underWay.filter(({ from }) => !home || from.address === account.address);
     return (
       shown.length > 0 && [
         h("h2", t("On its way")),
-        h("ul.card.rows", shown.map(row)),
+        h("ul.card.rows", shown.map((sent) => pendingRow(wallet, account, sent))),
         all > pending.length && h("p.aside", t("And {number} more.", { number: all - pending.length })),
       ]
     );

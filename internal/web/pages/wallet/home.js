@@ -5,6 +5,7 @@ import { figure, heading, note } from "/lib/parts.js";
 import { reminders } from "/lib/progress.js";
 import { link } from "/lib/router.js";
 import { sentence, t, takesNoPayments } from "/lib/words.js";
+import { earlierPurses } from "/wallet/earlier-purses.js";
 import { history, pendingExports } from "/wallet/history.js";
 import { Holdings } from "/wallet/holdings.js";
 import { raiseNote, setFirstLimit } from "/wallet/limit.js";
@@ -91,6 +92,7 @@ function readPurse(wallet, holdings, account, signal) {
       action(link("search", { address: account.address }), "search", t("Search")),
     ),
     pendingExports(wallet, holdings, account, signal),
+    earlierPurses(wallet, account, signal),
     history(wallet, holdings, account, signal),
   ];
 }

@@ -166,11 +166,12 @@ async function repaidElsewhere(wallet, account, standing, signal) {
   await home.refresh().catch(console.debug); // Another device may have loaded a purse.
   /** @param {any} region */
   async function read(region) {
-    const other = region === home.region ? home : await wallet.purse(region);
-    const { lines } = other ? await readLines(other, { from: standing.payment.time }, signal) : { lines: [] };
-    return repaidWords(wallet.describe(region), repaidBy(lines, standing));
+    const present = region === home.region ? home : await wallet.purse(region);
+    const others = [present, ...(await wallet.earlierPurses(present))].filter((other) => other && other !== account);
+    const histories = await Promise.all(others.map((other) => readLines(other, { from: standing.payment.time }, signal)));
+    return histories.map(({ lines }) => repaidWords(wallet.describe(region), repaidBy(lines, standing))).join("");
   }
-  const regions = [home.region, ...wallet.purseRegions].filter((region) => region !== account.region);
+  const regions = [home.region, ...wallet.purseRegions];
   const answers = await Promise.allSettled(regions.map(read));
   return {
     repaid: answers.map((answer) => (answer.status === "fulfilled" ? answer.value : "")).join(""),

@@ -14,13 +14,10 @@ import { mistakeLink } from "/wallet/mistakes.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 
-/** @param {any} wallet @param {string} [address] */
-const ownAccount = (wallet, address) => (wallet.owns(address) ? wallet.account(address) : wallet.home);
-
 /** @param {any} wallet @param {Record<string, string>} query */
 export async function details(wallet, query) {
   const { names, key } = wallet;
-  const account = await ownAccount(wallet, query.address);
+  const account = await wallet.ownAccount(query.address);
   let isSaved = false;
   /** @type {Line} */
   const line = await lineAt(account, query).catch((problem) => {
@@ -52,7 +49,7 @@ export async function details(wallet, query) {
         [t("Order"), line.order],
       ),
     ),
-    mistakeLink(account, line),
+    wallet.owns(account.address) && mistakeLink(account, line),
     isPerson && account.spends && h("a.button.quiet", { href: link("new-payment", { to: counterparty }) }, t("Pay this address")),
     isPerson && !names.contact(counterparty) && h("a.button.quiet", { href: link("contact", { address: counterparty }) }, t("Save as a contact")),
   ];
@@ -60,7 +57,7 @@ export async function details(wallet, query) {
 
 /** With no dates it shows this month. @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function search(wallet, { address, ...asked }, signal) {
-  const account = await ownAccount(wallet, address);
+  const account = await wallet.ownAccount(address);
   const today = dateOf(account.region.clock.now() ?? Date.now());
   const wanted = Object.keys(asked).length ? asked : { first: today.replace(/\d+$/, "01"), last: today };
   const results = h("div.screen", h("p.loading", { role: "status" }, t("Reading the history…")));

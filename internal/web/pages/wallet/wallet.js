@@ -72,6 +72,20 @@ export class Wallet {
     return address && this.account(address);
   }
 
+  /** The purses that one has replaced, and that this device may read, newest first. A feed's summary does not name them. */
+  async earlierPurses(purse) {
+    const { replaced = [] } = purse && purse !== this.home ? await purse.ask("") : {};
+    return Promise.all(replaced.toReversed().map((address) => this.account(address)));
+  }
+
+  /** The member's account at an address, which may be a purse that has been replaced. For any other it is home. */
+  async ownAccount(address) {
+    if (this.owns(address)) return this.account(address);
+    const region = this.purseRegions.find(({ name }) => address?.startsWith(`${name}-`));
+    const earlier = await this.earlierPurses(region && (await this.knownPurse(region)));
+    return earlier.find((purse) => purse.address === address) ?? this.home;
+  }
+
   whoPaid(entry) {
     return whoPaid(this, entry);
   }
