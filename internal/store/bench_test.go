@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -272,4 +273,20 @@ func BenchmarkAged(b *testing.B) {
 		go snapshot.WriteTo(to)
 		check(receiver.Install(from))
 	})
+}
+
+// chill has the page cache forget a store's files.
+func chill(s *Store) {
+	must(s.Flush())
+	must(filepath.WalkDir(s.config.Dir, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil // A compaction may have deleted it.
+		}
+		file, err := vfs.Default.Open(path)
+		if err != nil {
+			return nil
+		}
+		Evict(file, 0, math.MaxInt32)
+		return file.Close()
+	}))
 }
