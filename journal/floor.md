@@ -64,3 +64,4 @@ The bundled program has the release's own build name. A hash of the program woul
 
 A model took real networks from 0.3 and from 0.2.0 to level 4 while members paid, and restored a backup of level 2 into the second. Every balance was right.
 Between the activation of 4 and its switch, `restore --with-log` takes a backup from below the floor, since the charter does not show the activation. 0.3 then stops at that entry at every start, and says to upgrade the node. It must start empty.
+A later trial found that it stops only once, and that this program then takes over. `cli.with_log.txtar` pins that.

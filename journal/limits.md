@@ -33,7 +33,7 @@ This entry keeps what the rows leave out: the rare conditions, and the figures. 
   A payment that was credited there [stays pending](bugs/a-credit-stays-pending-if-both-regions-lost-its-slice.md) at a source that has lost its later exports too. The payee has the money.
 - **Old data that is moved back after a migration spends the same money.** The old program knows nothing of the new network. See [Going back](../docs/migration.md).
 - **Forged money that was spent stays forgiven, if it was corrected at level 1.** It remains in the supply as [held twice](../docs/recover.md). Only a correction after the switch makes it the spender's debt.
-- **A retired purse is read only at its old address,** by the current purse's keys. It has no feed, and the wallet does not show it.
+- **A retired purse is read only at its old address,** by the current purse's keys. It has no feed.
 - **A phone's thief can force a visit to the registrars,** by revoking her last other key at a purse before that hears that his is revoked.
 - **A mandate's payee can learn that a balance is below its cap,** by trying smaller sums. A restore from a nightly backup can bring back a mandate that was ended.
 - **A report takes as long as a deep audit of the whole history,** whatever its period, and needs the archive.
@@ -95,17 +95,22 @@ These were the last known at ac5a8200, and most are of earlier commits. Some wer
 
 ## Bugs that had no test
 
-Models acting as testers found these, most of them on real nodes. This is the list as it stood at ac5a8200.
+Models acting as testers had found these, and the manual listed them with no test. A model went through them for the release.
 
-| Where | What happens |
-|---|---|
-| The archive | A page of a confirmation must be read within five seconds, and took twice the work from an archive in memory. If `confirm` stays busy on slow drives, [take the volumes back](../docs/operate.md) |
-| Overload | A region that is offered far more than it can do leaves reads unanswered for five seconds and more, while it still decides payments |
-| Lost cancels | A payment whose cancel is lost on the way stays pending until the next cargo brings that. Below level 4, so do the up to 4,095 others in its parcel: the node that unloaded them keeps 64 MiB for each source, and pays them when the cancels come. If a drive's cancels are damaged, exports that an earlier load left on it wait, and so do those that a relay is to pass on |
-| Drives | An office that still runs 0.2.0 cannot finish a load that has a parcel with a cancelled export, and says to retry. Upgrade it. A relay's damaged control delays its source's exports by a voyage, if that source has since been restored |
-| Upgrades | Below level 3 a network runs the bundled 0.3, with that release's bugs. If a migrated node has its old charter put back and loses `data/log`, `migrate import` moves its store aside, though it deletes nothing. Between the activation of level 4 and its switch, `restore --with-log` takes a backup from below the floor, and that node must then start empty |
-| Backups | `backup make` fails if the node that serves it then finds one of its volumes corrupt, though the others are sound. Run it again |
-| Payrolls | With `--amount-column`, whole figures side by side between commas, such as `150,850`, are refused as ambiguous: save them with decimals or semicolons |
-| Suspensions | While a region's only operator is suspended, nobody can swap a node or make a backup until the trustees decide. Appoint two. A suspended treasurer's standing allowances go on |
-| Shops | Firefly III needs `--currency` |
-| Pages | The wallet shows neither a replaced purse's history nor what it has on its way. A return gives no warning if only a part was repaid by hand to another account of the payer's, or if a replaced purse repaid it |
+| What they saw | Verdict | How it was checked |
+|---|---|---|
+| `backup make` fails at one corrupt volume | [Fixed](bugs/a-backup-failed-at-one-corrupt-volume.md) | Test |
+| A suspended treasurer's allowances go on | [Fixed](bugs/a-suspended-treasurers-allowances-went-on.md) | Test |
+| The wallet does not show a replaced purse | [Fixed](bugs/the-wallet-hid-a-replaced-purse.md) | Test |
+| A return misses what a replaced purse repaid | [Fixed](bugs/a-return-missed-what-a-replaced-purse-had-repaid.md) | Test |
+| After `restore --with-log` of a backup from below the floor, between the activation of level 4 and its switch, the node must start empty | No longer so. 0.3 stops once, and this release goes on at the next start | `cli.with_log.txtar` |
+| With the only operator suspended, nobody can swap a node, make a backup or reopen the region | Any officer can now reopen it. [The rest is meant](suspensions.md) | Reading |
+| A return misses a part that was repaid to another account of the payer's | A limit: nobody is told whose a purse is | Reading |
+| `--amount-column` refuses whole figures side by side, such as `150,850` | Meant, since they may be one figure. The error says what to do | Reading |
+| Firefly III needs `--currency` | Its own rule, and [in the manual](../docs/shops.md) | Reading |
+| A payment whose cancel is lost stays pending until the next cargo brings that. Below level 4 so do the up to 4,095 others in its parcel, of which the node keeps 64 MiB for each source. If a drive's cancels are damaged, exports that an earlier load left wait, and so do those for a relay | [Meant](cancels-first.md): an export must not pass its cancel | Reading |
+| A relay's damaged control delays its source's exports by a voyage, if the source has since been restored | Left as a limit of the same kind | Not tried again |
+| An office that runs 0.2.0 cannot finish a load that has a cancelled export, and says to retry | That release's bug | Not tried again |
+| If a migrated node has its old charter put back and loses `data/log`, `migrate import` moves its store aside, and deletes nothing | The bundled 0.3's bug | Not tried again |
+| A page of a confirmation must be read in five seconds, and took twice the work from an archive in memory | A limit of speed, which no test may assert | Not tried again |
+| Under overload, reads go unanswered for five seconds and more, while payments are decided | Likewise | Not tried again |

@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 188 | 1 | 6 |
-| Wrong answers | 339 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 169 | 6 | 0 |
-| Security | 104 | 3 | 2 |
+| Money or keys lost, doubled or taken | 189 | 1 | 6 |
+| Wrong answers | 340 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 170 | 6 | 0 |
+| Security | 105 | 3 | 2 |
 | Under load | 40 | 0 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -47,6 +47,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
+- [A return missed what a replaced purse had repaid](a-return-missed-what-a-replaced-purse-had-repaid.md)
 - [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
@@ -546,6 +547,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The till counted what was no sale, and left out a sale that a correction credited](the-till-guessed-what-was-a-sale.md)
 - [The till left out a refund that a correction booked](the-till-left-out-a-corrected-refund.md)
 - [The TypeScript client believed whichever node it met](the-typescript-client-believed-whichever-node-it-met.md)
+- [The wallet hid the history and the pending payments of a replaced purse](the-wallet-hid-a-replaced-purse.md)
 - [The wallet lost sight of a purse's money](the-wallet-lost-sight-of-a-purses-money.md)
 - [The wallet offered to call off a limit that already held](the-wallet-offered-to-call-off-a-limit-that-held.md)
 - [The wallet promised a debtor money that went to the treasury](the-wallet-promised-a-debtor-money-that-went-to-the-treasury.md)
@@ -586,6 +588,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A backup failed at one corrupt volume, though other nodes had it](a-backup-failed-at-one-corrupt-volume.md)
 - [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
 - [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
 - [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
@@ -785,6 +788,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [A suspended operator's follower came back](a-suspended-operators-follower-came-back.md)
+- [A suspended treasurer's standing allowances went on](a-suspended-treasurers-allowances-went-on.md)
 - [A treasurer passed his daily limit by a standing allowance](a-treasurer-passed-his-limit-by-an-allowance.md)
 - [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)

@@ -14,7 +14,7 @@ The damaged node began to answer, and failed midway. The client saw a node that 
 
 ## How it was fixed
 
-A node that knows of damage in anything that the backup needs says busy before it sends a byte, and the client then asks each of the others. The backup that first meets the damage still fails, and says to run it again.
+A node that knows of damage in anything that the backup needs says busy before it sends a byte, and the client then asks each of the others. The backup that first meets the damage [asks again](a-backup-failed-at-one-corrupt-volume.md).
 
 ## What it cost
 
