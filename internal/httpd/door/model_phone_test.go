@@ -12,7 +12,7 @@ import (
 
 // The wallet's constants.
 const (
-	firstStep, stepsApart = 80 * ms, 50 * ms
+	firstStep, stepsApart = 80 * ms, 30 * ms
 	// nodesAsked are by name, and so beside the front door.
 	nodesAsked               = 3
 	firstPause, longestPause = 50 * ms, 3 * time.Second
