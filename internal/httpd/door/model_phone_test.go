@@ -209,7 +209,7 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 	}
 	isTurnedAway := !h.isOld && (h.refusals >= mostRefusals && h.oldestInFlight() != never || h.pause > longestPause)
 	switch {
-	case hasQueued || isTurnedAway:
+	case (hasQueued || isTurnedAway) && !h.isUpgrading:
 		h.pause = max(h.pause, firstCrushPause)
 		h.backOff()
 	case h.nextIsUntried():
