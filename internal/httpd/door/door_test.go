@@ -176,7 +176,7 @@ func TestOnlyACrowdHasNewHedgesTurnedAway(t *testing.T) {
 	}
 }
 
-func TestOnlyFreshDialsAreGreetedWhileHandshakesHaveHadTheirShare(t *testing.T) {
+func TestOnlyFreshDialsAreGreetedWhileTheCoresAreFull(t *testing.T) {
 	b := newBench()
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
