@@ -17,8 +17,8 @@ const (
 	yieldEvery = time.Millisecond
 	// A client seldom hangs up sooner than impatience, so until then it is not worth asking the kernel.
 	impatience = time.Second
-	// attendEvery is how late the door may learn of the time, of idle cores and of absences, while dials wait and none comes.
-	attendEvery = 20 * time.Millisecond
+	// attendEvery is how late the door may learn of the time and of absences, while dials wait and none comes.
+	attendEvery = 100 * time.Millisecond
 )
 
 // dials are the connections that wait for their handshakes. Greeters take them from the door, one for each
@@ -113,7 +113,6 @@ func (d *dials) attend() {
 	defer d.mu.Unlock()
 	d.door.SetAbsent(absent)
 	now := d.now()
-	d.door.Look(d.server.config.Used, now)
 	for dial, ok := d.door.Expired(now); ok; dial, ok = d.door.Expired(now) {
 		d.refuse(dial.conn)
 	}
@@ -157,8 +156,6 @@ func (d *dials) next(isFirst bool) (next dial, isUrgent, ok bool) {
 	}
 	if !ok {
 		d.greeters--
-	} else if d.door.WasSpare() {
-		next.added = d.now() // Imports give way to members' waits, and this was most likely nobody's.
 	}
 	return next, isUrgent, ok
 }
@@ -182,7 +179,8 @@ func (d *dials) shakeHands(c *conn) {
 	c.shakeHands()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.door.Greeted(d.now() - began)
+	now := d.now()
+	d.door.Greeted(now-began, now)
 }
 
 func (c *conn) hasGivenUp() bool {

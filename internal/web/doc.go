@@ -27,7 +27,7 @@
 //
 //   - A page begins at the region's hostname. If that is slow, it sends the same request to a node
 //     chosen at random, and takes the first answer. That is a hedge. Two nodes may be down, so it
-//     asks up to three by name. A scan or a tap hedges at 80, 110 and 140 ms, and other requests
+//     asks up to three by name. A scan or a tap hedges at 80, 130 and 180 ms, and other requests
 //     every 250. On a slow link, each step is 1.5 times the device's usual wait. If all are silent,
 //     it opens no more connections for 12 s, and gives up none of them.
 //   - A hedge's hostname has a label that lists the doors which its request has tried, so a crowded

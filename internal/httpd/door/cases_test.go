@@ -213,17 +213,3 @@ func TestPagesThatSayNothingOfTheirHedgesBearARestartWithLittleSlack(t *testing.
 	r.silence(5*second, never, r.nodes[0])
 	r.wantAllInTime(t)
 }
-
-func TestPagesThatSayNothingOfTheirHedgesBearAnUpgrade(t *testing.T) {
-	t.Parallel()
-	r := newRegion()
-	r.isUpgrading = true
-	r.members(usual, 0, 25*second, func(p *phone) { p.isOld = true })
-	for i, n := range r.nodes {
-		from := time.Duration(5+3*i) * second
-		r.silence(from, from+200*ms, r.nodes[:]...) // Each was the leader.
-		r.restart(from, from+2*second, n)
-	}
-	r.run()
-	wantAtMost(t, "the worst window", r.worstWindow(), second)
-}

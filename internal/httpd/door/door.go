@@ -11,12 +11,10 @@
 // absent, that one is taken to be. A dial at that hostname which has waited until its phone hedges
 // is then overtaken, and only the hedge is needed. So a slow node passes its phones to the others.
 //
-// Dials wait in five lines, and each line has the time that those before it leave. All but the first go only
-// as the cores have idle time, since the orders that they bring will need that. A slow node greets no crowd of spare dials.
+// Dials wait in four lines, and each line has the time that those before it leave. All but the
+// first stop while handshakes have nearly half of the cores, since the orders that they bring will need the rest.
 //
 //   - Fresh: needed, and new.
-//   - Doubtful: a hedge that does not say what it has tried, and is no longer new. Few such are wanted,
-//     so a crowd of them is reset, and the phones that still wait dial again.
 //   - Late: needed, but left by a stall or a crush. They delay nobody who came after that.
 //   - Spare: new, and most likely for a request that another node is answering.
 //   - Held: overtaken, or spare and no longer new. A reset would only bring another dial, and
@@ -46,10 +44,6 @@ const (
 	promptly = 50 * time.Millisecond
 	// crushLasts is longer than a crush takes to fill the fresh line again, after a garbage collection has held the dials up.
 	crushLasts = 200 * time.Millisecond
-	// silentFor is twice as long as a busy node takes to learn of a silence.
-	silentFor = 300 * time.Millisecond
-	// doubtfulFor is about as long as a phone takes to send its three hedges.
-	doubtfulFor = 100 * time.Millisecond
 	// recentFor covers the wait in the kernel at the end of a crush, and the turns that those dials need.
 	recentFor = 4 * time.Second
 	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
@@ -63,8 +57,6 @@ const (
 	fewDials = 3
 	// A liar with fewHosts addresses can crush a node, but cannot have others' hedges turned away.
 	fewHosts = 256
-	// A handful of hosts are no crowd. Their dials are greeted in a few milliseconds, wanted or not.
-	handful = 8
 )
 
 // Nodes is a set of a region's nodes, with a bit for each.
@@ -95,27 +87,22 @@ type Dial[C any] struct {
 
 // A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
 type Door[C any] struct {
-	fresh, doubtful, late, spare, held line[C]
+	fresh, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
 	absent  Nodes
 	// crushedUntil is put off whenever a fresh dial has to be made late.
 	crushedUntil time.Duration
-	// slowUntil is put off whenever a fresh dial has not had its turn promptly.
-	slowUntil time.Duration
-	pace      pace
-	turns     uint
-	now       time.Duration
+	pace         pace
+	turns        uint
+	now          time.Duration
 }
 
 // New returns an empty Door for a node with so many cores. No node is absent.
-func New[C any](cores int) *Door[C] { return &Door[C]{pace: pace{cores: time.Duration(cores)}} }
+func New[C any](cores int) *Door[C] { return &Door[C]{pace: pace{cores: cores}} }
 
 // Greeted notes how much of a core's time a handshake took.
-func (d *Door[C]) Greeted(took time.Duration) { d.pace.spend(took) }
-
-// Look lets the door see how busy the cores are. used returns the processor time that the node has had.
-func (d *Door[C]) Look(used func() time.Duration, now time.Duration) { d.pace.earn(used, now) }
+func (d *Door[C]) Greeted(took, now time.Duration) { d.pace.spend(took, now) }
 
 // Add queues a connection. came is when its hello reached the kernel.
 func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Duration) *Dial[C] {
@@ -139,8 +126,6 @@ func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
-	case needed && dial.tried == Unknown && age > promptly/2:
-		return &d.doubtful
 	case needed && age <= freshFor:
 		return &d.fresh
 	case needed && age <= lateFor:
@@ -161,10 +146,6 @@ func (d *Door[C]) age(now time.Duration) {
 	if d.fresh.len() < waiting {
 		d.crushedUntil = now + crushLasts
 	}
-	for len(d.doubtful.hosts) > handful && d.doubtful.oldest().came < now-doubtfulFor {
-		d.doubtful.pass(d.doubtful.oldest(), &d.refused)
-	}
-	d.doubtful.passOlder(now-lateFor, &d.refused)
 	d.late.passOlder(now-lateFor, &d.refused)
 	d.spare.passOlder(now-freshFor, &d.held)
 	d.held.passOlder(now-heldFor, &d.refused)
@@ -183,45 +164,31 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 	for _, from := range [...]*line[C]{&d.held, &d.spare} {
 		for dial := range from.all {
 			if d.isNeeded(dial.tried) {
-				from.pass(dial, d.lineOnceNeeded(dial))
+				from.remove(dial)
+				d.lineFor(dial).add(dial)
 			}
 		}
 	}
-}
-
-// lineOnceNeeded keeps out of the fresh line a dial that came before any node fell silent. That was most
-// likely answered elsewhere, and as it grew late the node would take itself to be crushed.
-func (d *Door[C]) lineOnceNeeded(dial *Dial[C]) *line[C] {
-	if to := d.lineFor(dial); to != &d.fresh || d.now-dial.came <= silentFor {
-		return to
-	}
-	return &d.late
 }
 
 // Next removes the connection whose handshake is next, if there is time for any that waits.
 func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	d.age(now)
 	d.turns++
-	lines := []*line[C]{d.keptFor(d.turns), &d.fresh, &d.doubtful, &d.late, &d.spare, &d.held}
-	if !d.pace.allows() {
+	lines := []*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held}
+	if !d.pace.allows(now) {
 		lines = lines[:2]
-	} else if now < d.slowUntil && len(d.spare.hosts)+len(d.held.hosts) > handful {
-		lines = lines[:4]
 	}
 	for _, from := range lines {
 		for from.len() > 0 {
 			dial := d.nextOf(from)
 			if from != &d.fresh || !d.passOver(dial) {
-				d.pace.isOnSpare = from == &d.spare || from == &d.held
 				return d.release(dial)
 			}
 		}
 	}
 	return conn, false
 }
-
-// WasSpare reports whether the last dial that Next returned was not needed.
-func (d *Door[C]) WasSpare() bool { return d.pace.isOnSpare }
 
 // nextOf gives every other late turn to the newest, while that is recent. Whoever came just
 // as a crush ended would otherwise wait behind all that it left, and perhaps for too long.
@@ -234,13 +201,9 @@ func (d *Door[C]) nextOf(from *line[C]) *Dial[C] {
 
 // passOver moves a fresh dial to a later line if it is to give way. A labelled hedge never is, since its phone has no other that is needed.
 func (d *Door[C]) passOver(dial *Dial[C]) bool {
-	to, waited := &d.late, d.now-dial.came
-	if waited > promptly {
-		d.slowUntil = d.now + freshFor
-	}
-	switch {
-	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 30 ms after it.
-		to = &d.doubtful
+	to := &d.late
+	switch waited := d.now - dial.came; {
+	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 50 ms after it.
 	case waited <= promptly:
 		return false
 	case dial.tried == 0 && d.absent != 0:
@@ -250,7 +213,8 @@ func (d *Door[C]) passOver(dial *Dial[C]) bool {
 	default:
 		return false
 	}
-	d.fresh.pass(dial, to)
+	d.fresh.remove(dial)
+	to.add(dial)
 	return true
 }
 
@@ -272,7 +236,7 @@ func (d *Door[C]) Expired(now time.Duration) (conn C, ok bool) {
 }
 
 // Evict removes the connection that is worth least, for a server that has no room. That is a held one if
-// there is any. Otherwise it is one of the host that has most in a line, and among equals the one least likely to be wanted.
+// there is any. Otherwise it is one of the host that has most in a line, and among equals a spare one, or a late one.
 func (d *Door[C]) Evict() (conn C, ok bool) {
 	for _, from := range [...]*line[C]{&d.refused, &d.held} {
 		if from.len() > 0 {
@@ -280,7 +244,7 @@ func (d *Door[C]) Evict() (conn C, ok bool) {
 		}
 	}
 	from := &d.spare
-	for _, other := range [...]*line[C]{&d.doubtful, &d.late, &d.fresh} {
+	for _, other := range [...]*line[C]{&d.late, &d.fresh} {
 		if other.mostOfOneHost() > from.mostOfOneHost() {
 			from = other
 		}
@@ -306,7 +270,7 @@ func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.Held() }
 func (d *Door[C]) Held() int { return d.held.len() + d.refused.len() }
 
 // Needed counts the dials for which members are waiting.
-func (d *Door[C]) Needed() int { return d.Fresh() + d.doubtful.len() + d.late.len() }
+func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
 
 // Fresh counts those of them that can still be answered in time.
 func (d *Door[C]) Fresh() int { return d.fresh.len() }

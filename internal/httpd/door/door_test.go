@@ -23,7 +23,6 @@ type bench struct {
 	*Door[string]
 	now   time.Duration
 	hosts int
-	used  time.Duration
 }
 
 func newBench() *bench { return &bench{Door: New[string](1), now: time.Minute} }
@@ -37,12 +36,6 @@ func (b *bench) addFromOneHost(names ...string) {
 	for _, name := range names {
 		b.Add(name, hostAt(0), 0, b.now, b.now)
 	}
-}
-
-// work has the core used for so much of a while.
-func (b *bench) work(used, while time.Duration) {
-	b.used, b.now = b.used+used, b.now+while
-	b.Look(func() time.Duration { return b.used }, b.now)
 }
 
 func (b *bench) next() (string, bool)    { return b.Next(b.now) }
@@ -72,16 +65,16 @@ func (b *bench) addOneOfEach() {
 
 func TestFreshDialsGoFirstAndThenTheLateTheSpareAndTheHeld(t *testing.T) {
 	b := newBench()
-	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 3 {
+	if b.addOneOfEach(); b.Len() != 7 || b.Needed() != 5 || b.Fresh() != 4 {
 		t.Errorf("%d wait, %d are needed and %d fresh", b.Len(), b.Needed(), b.Fresh())
 	}
-	wantOrder(t, b.next, "front needed first unknown late spare held")
+	wantOrder(t, b.next, "front needed first late unknown spare held")
 }
 
 func TestNeededDialsAreTheLastToBeEvicted(t *testing.T) {
 	b := newBench()
 	b.addOneOfEach()
-	wantOrder(t, b.Evict, "held spare unknown late front needed first")
+	wantOrder(t, b.Evict, "held spare late front needed unknown first")
 }
 
 func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
@@ -176,68 +169,17 @@ func TestOnlyACrowdHasNewHedgesTurnedAway(t *testing.T) {
 	}
 }
 
-func TestOnlyFreshDialsAreGreetedWhileTheCoresAreFull(t *testing.T) {
+func TestOnlyFreshDialsAreGreetedWhileHandshakesHaveHadTheirShare(t *testing.T) {
 	b := newBench()
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
 	b.add("first", 0, 0)
-	b.work(0, sampleEvery)
 	for range 1000 {
-		b.Greeted(time.Millisecond)
+		b.Greeted(time.Millisecond, b.now)
 	}
 	wantOrder(t, b.next, "first")
-	b.work(slack, slack)
-	wantOrder(t, b.next, "")
-	b.work(0, slack)
+	b.now += slack
 	wantOrder(t, b.next, "late spare")
-}
-
-func TestANodeWhoseCoresAreAlwaysFullStillGreetsAProgram(t *testing.T) {
-	b := newBench()
-	b.work(0, sampleEvery)
-	for range 1000 {
-		b.Greeted(time.Millisecond)
-	}
-	b.add("program", Unknown, 0)
-	b.work(second, second)
-	wantOrder(t, b.next, "program")
-}
-
-func (b *bench) addCrowd(name string, tried Nodes, age time.Duration) {
-	for range handful + 1 {
-		b.add(name, tried, age)
-	}
-}
-
-func TestASlowNodeGreetsNoCrowdOfSpareDials(t *testing.T) {
-	b := newBench()
-	b.add("slow", 0, 2*promptly)
-	b.add("spare", 1, 0)
-	wantOrder(t, b.next, "slow spare")
-	b.addCrowd("spare", 1, 0)
-	wantOrder(t, b.next, "")
-	b.now += freshFor
-	wantOrder(t, b.next, strings.Repeat("spare ", handful+1))
-}
-
-func TestOnlyACrowdOfDoubtfulDialsIsReset(t *testing.T) {
-	b := newBench()
-	b.SetAbsent(1)
-	b.addCrowd("old", Unknown, 2*second)
-	wantOrder(t, b.expired, "old")
-	wantOrder(t, b.next, strings.Repeat("old ", handful))
-}
-
-func TestDialsFromBeforeASilenceDoNotCrushANode(t *testing.T) {
-	b := newBench()
-	b.add("earlier", Front, freshFor)
-	b.add("since", Front, silentFor)
-	b.SetAbsent(1)
-	b.now += time.Millisecond
-	wantOrder(t, b.next, "since earlier")
-	if b.CrushedUntil() > b.now {
-		t.Error("the node took itself to be crushed")
-	}
 }
 
 func TestADialThatHasOnlyJustGrownLateDoesNotWaitForTheWholeBacklog(t *testing.T) {

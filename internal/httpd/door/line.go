@@ -71,13 +71,9 @@ func (l *line[C]) newest() *Dial[C] { return dialAt[C](l.dials.Back()) }
 // the order that they came, so it stops at the first that is not so old.
 func (l *line[C]) passOlder(moment time.Duration, to *line[C]) {
 	for dial := l.oldest(); dial != nil && dial.came < moment; dial = l.oldest() {
-		l.pass(dial, to)
+		l.remove(dial)
+		to.add(dial)
 	}
-}
-
-func (l *line[C]) pass(dial *Dial[C], to *line[C]) {
-	l.remove(dial)
-	to.add(dial)
 }
 
 // surplus returns the oldest dial of the host that has most. Were it the newest, those who came just after a crush would be the ones turned away.

@@ -53,8 +53,6 @@ type node struct {
 	bit    Nodes
 	door   *Door[*connection]
 	pauses []span // in order
-	// isStopped closes its port.
-	isStopped bool
 
 	kernel   []*connection
 	requests []request
@@ -66,14 +64,9 @@ type node struct {
 	kept     int
 
 	handshakes int
-	used       time.Duration
 }
 
 func (n *node) dial(c *connection) {
-	if n.isStopped {
-		n.after(oneWay, c.refused)
-		return
-	}
 	if len(n.kernel) >= acceptQueue / *shrink {
 		n.after(time.Second, func() { n.dial(c) }) // The phone's kernel sends it again.
 		return
@@ -113,7 +106,6 @@ func (n *node) finish(work time.Duration) time.Duration {
 
 func (n *node) beat() {
 	n.door.SetAbsent(n.absent &^ n.bit)
-	n.door.Look(func() time.Duration { return n.used }, n.now)
 	var done []func()
 	n.accept()
 	for _, r := range n.requests {
@@ -133,7 +125,7 @@ func (n *node) beat() {
 			n.owed += handshakeCost + closeCost
 			n.handshakes++
 			for range *shrink { // Each stands for so many.
-				n.door.Greeted(handshakeCost)
+				n.door.Greeted(handshakeCost, n.now)
 			}
 		}
 	}
@@ -148,7 +140,6 @@ func (n *node) beat() {
 			n.beat()
 		})
 	}
-	n.used += n.owed * time.Duration(*shrink)
 	n.owed = 0
 }
 

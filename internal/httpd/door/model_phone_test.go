@@ -12,7 +12,7 @@ import (
 
 // The wallet's constants.
 const (
-	firstStep, stepsApart = 80 * ms, 30 * ms
+	firstStep, stepsApart = 80 * ms, 50 * ms
 	// nodesAsked are by name, and so beside the front door.
 	nodesAsked               = 3
 	firstPause, longestPause = 50 * ms, 3 * time.Second
@@ -209,7 +209,7 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 	}
 	isTurnedAway := !h.isOld && (h.refusals >= mostRefusals && h.oldestInFlight() != never || h.pause > longestPause)
 	switch {
-	case (hasQueued || isTurnedAway) && !h.isUpgrading:
+	case hasQueued || isTurnedAway:
 		h.pause = max(h.pause, firstCrushPause)
 		h.backOff()
 	case h.nextIsUntried():

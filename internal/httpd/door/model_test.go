@@ -35,8 +35,6 @@ type region struct {
 	phones []*phone
 	// absent is what the roll says.
 	absent Nodes
-	// isUpgrading is set while some programs are of a lower level, from which no phone stands back.
-	isUpgrading bool
 	// resetCost is of a dial that has waited at the door, and quickResetCost of one that is turned away as it comes.
 	resetCost, quickResetCost time.Duration
 }
@@ -118,22 +116,6 @@ func (r *region) silence(from, until time.Duration, nodes ...*node) {
 			r.at(until+150*ms, func() { r.absent &^= n.bit })
 		}
 	}
-}
-
-// restart stops a node for a while, which closes its connections and its port.
-func (r *region) restart(from, until time.Duration, n *node) {
-	r.at(from, func() {
-		for _, c := range n.thinking {
-			n.release(c)
-		}
-		for c, ok := n.door.Evict(); ok; c, ok = n.door.Evict() {
-			n.after(oneWay, c.refused)
-		}
-		n.isStopped = true
-	})
-	r.at(until, func() { n.isStopped = false })
-	r.at(from+150*ms, func() { r.absent |= n.bit })
-	r.at(until+150*ms, func() { r.absent &^= n.bit })
 }
 
 // steal takes a fifth of each node's time, in stalls of 10 to 50 ms.

@@ -8,8 +8,8 @@ import { declined, inconclusive } from "/lib/problem.js";
 // Two of a region's five nodes may hang, so one of any three will answer. The front door does not count while it is
 // anonymous, since any of them may be the same node.
 const nodesAsked = 3;
-// A scan or a tap has asked all three by 140 ms, which leaves 160 of 300 for the answers. Others are in less of a hurry.
-const urgentSteps = { first: 80, later: 30 };
+// A scan or a tap has asked all three by 180 ms, which leaves 120 of 300 for the answers. Others are in less of a hurry.
+const urgentSteps = { first: 80, later: 50 };
 const otherStep = 250;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
