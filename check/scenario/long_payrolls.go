@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"kestrelsound.coop/islandline/check/crowd"
 	"kestrelsound.coop/islandline/check/promise"
 	"kestrelsound.coop/islandline/check/record"
 	"kestrelsound.coop/islandline/check/rig"
@@ -25,43 +24,45 @@ func longPayrolls(t *trial) {
 	var direct, proposed sync.Once
 	t.repeatUnderFaults(r, 20*time.Second, 1, func(t *trial) {
 		direct.Do(func() {
-			file, errands := t.saveWages(firm, local, abroad)
-			t.finishAtTwoDesks(desks, errands, "payroll", file, "--run", "wages", "--resume", "--yes", "--account", t.written(firm))
+			rows, errands := t.drawRows(promise.LongPayrolls, firm, local, abroad)
+			t.finishAtTwoDesks(desks, errands, func() []string { return t.payrollOf(rows, "--account", t.written(firm)) })
 		})
 	}, func(t *trial) {
 		proposed.Do(func() {
-			file, errands := t.saveWages(v.Town.Treasury, local, abroad)
-			pay := []string{"payroll", file, "--run", "wages", "--resume", "--yes", "--similar", "pay", "--as", r.Name + "-treasurer"}
-			t.finishAtTwoDesks(offices, nil, append(pay, "--propose")...)
-			t.finishAtTwoDesks(offices, errands, "approval", "approve", "--run", "wages", "--yes", "--as", r.Name+"-registrar")
-			again := runToAnAnswer(offices[0], pay...)
+			rows, errands := t.drawRows(promise.LongPayrolls, v.Town.Treasury, local, abroad)
+			treasurer := []string{"--similar", "pay", "--as", r.Name + "-treasurer"}
+			t.finishAtTwoDesks(offices, nil, func() []string { return append(t.payrollOf(rows, treasurer...), "--propose") })
+			t.finishAtTwoDesks(offices, errands, func() []string {
+				return []string{"approval", "approve", "--run", "wages", "--yes", "--as", r.Name + "-registrar"}
+			})
+			again := runToAnAnswer(offices[0], t.payrollOf(rows, treasurer...)...)
 			t.Record.Expect(promise.LongPayrolls, strings.Contains(again.Stdout, "\n0 rows to pay"), "a run that was approved whole has rows left: %v", again)
 		})
 	})
 	t.finish(promise.LongPayrolls)
 }
 
-func (t *trial) saveWages(firm crowd.Member, local, abroad int) (file string, errands []*record.Errand) {
-	rows, errands := t.drawRows(promise.LongPayrolls, firm, local, abroad)
+// payrollOf saves rows in a new order, so that no two runs cut them into the same parts, and returns the command that pays them.
+func (t *trial) payrollOf(rows []string, flags ...string) []string {
 	t.Shuffle(len(rows), func(a, b int) { rows[a], rows[b] = rows[b], rows[a] })
-	file = t.NewFile("wages")
+	file := t.NewFile("wages")
 	rig.Must(os.WriteFile(file, []byte(strings.Join(rows, "\n")), 0o600))
-	return file, errands
+	return append([]string{"payroll", file, "--run", "wages", "--resume", "--yes"}, flags...)
 }
 
-// finishAtTwoDesks runs a command at both, kills it at each, and then has one finish it. All the errands must then be paid.
-func (t *trial) finishAtTwoDesks(desks []*rig.Desk, errands []*record.Errand, args ...string) {
-	killed := func(desk *rig.Desk) func(*trial) {
-		return func(t *trial) {
-			job := desk.Start(args...)
-			t.wait(0.3, 2)
-			job.Signal(syscall.SIGKILL)
+// finishAtTwoDesks runs a command at both and kills it, runs it at both again, and then has one finish it. All the errands must then be paid.
+func (t *trial) finishAtTwoDesks(desks []*rig.Desk, errands []*record.Errand, command func() []string) {
+	for _, killed := range []bool{true, false} {
+		jobs := []*rig.Job{desks[0].Start(command()...), desks[1].Start(command()...)}
+		for _, job := range jobs {
+			if killed {
+				t.wait(0.2, 0.8)
+				job.Signal(syscall.SIGKILL)
+			}
 			job.Wait()
 		}
 	}
-	t.together(killed(desks[0]), killed(desks[1]))
-	said := []string{runToAnAnswer(desks[0], args...).String()}
-	t.say("%s", said[0])
+	said := []string{runToAnAnswer(desks[0], command()...).String()}
 	for _, errand := range errands {
 		errand.Paid = said
 	}

@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"time"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/check/crowd"
 	"kestrelsound.coop/islandline/check/promise"
@@ -50,9 +52,10 @@ func purseReports(t *trial) {
 	heal()
 	t.together(func(t *trial) { t.killSome(away) }, func(t *trial) { t.killAll(home) })
 	t.settle(promise.PurseReports)
+	deadline := time.Now().Add(patience)
 	for _, r := range all {
 		for _, account := range append(r.purses, r.owner.Address) {
-			rig.Within(patience, func() bool { return !t.mayRead(crowd.Member{Address: account, Secret: r.thief.Secret}) })
+			rig.Within(time.Until(deadline), func() bool { return !t.mayRead(crowd.Member{Address: account, Secret: r.thief.Secret}) })
 			t.spends(false, r.thief, account, "once cargo had crossed")
 			if !r.strikesBack {
 				t.spends(true, r.owner, account, "which is her own")
