@@ -24,12 +24,8 @@ func archive(t *trial) {
 	undated := v.SignAs(payer.Address, order.ID{15: 1}, 0, order.Pay{To: payee.Address, Amount: 71}, payer.Secret)
 	v.Must(old)
 	v.Must(undated)
-	drives := []string{t.newArchive(), t.newArchive(), t.newArchive()}
 	t.trade(150)
-	for _, m := range t.shuffled(r) {
-		m.Configure(map[string]any{"archive": map[string]any{"dirs": drives, "keep_volumes": 1}})
-		t.install(m, rig.Current, promise.Archive)
-	}
+	drives := t.setUpArchive(r)
 	t.amidst(r, "volumes leave for the archive", promise.Archive, func(*rig.Region) {
 		t.repeatUnderFaults(r, 15*time.Second, 0)
 		t.awaitArchived(r)
@@ -79,11 +75,26 @@ func archive(t *trial) {
 	t.finish(promise.Archive)
 }
 
-func (t *trial) newArchive() (dir string) {
-	dir = t.NewFile("archive")
-	rig.Must(os.Mkdir(dir, 0o700))
-	t.Do("archive", "init", dir)
-	return dir
+// archivedBackup is restore, where the lost machines and their successors put two histories' volumes in one archive.
+func archivedBackup(t *trial) {
+	t.restore(func(r *rig.Region) {
+		t.setUpArchive(r)
+		t.awaitArchived(r)
+	}, stayOff)
+	t.Record.Expect(promise.Archive, t.Record.Settled, "a region that was restored beside its archive did not settle")
+}
+
+func (t *trial) setUpArchive(r *rig.Region) (drives []string) {
+	for i := range 3 {
+		drives = append(drives, t.NewFile("archive"))
+		rig.Must(os.Mkdir(drives[i], 0o700))
+		t.Do("archive", "init", drives[i])
+	}
+	for _, m := range t.shuffled(r) {
+		m.Configure(map[string]any{"archive": map[string]any{"dirs": drives, "keep_volumes": 1}})
+		t.install(m, rig.Current, promise.Archive)
+	}
+	return drives
 }
 
 // awaitArchived waits until no node has the first three volumes.

@@ -61,6 +61,8 @@ var All = []Scenario{
 	{Name: "relay", plan: rig.Plan{Regions: three, Settings: map[string]any{"relay_after_seconds": 2}}, play: relay},
 	{Name: "restore", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: restore},
 	{Name: "old-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackup},
+	{Name: "swapped-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: swappedBackup},
+	{Name: "archived-backup", plan: rig.Plan{Regions: three, MaxOutage: shortTerm, Settings: smallFiles}, play: archivedBackup},
 	{Name: "early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: earlyReturn},
 	{Name: "old-backup-early-return", plan: rig.Plan{Regions: three, MaxOutage: shortTerm}, play: oldBackupEarlyReturn},
 	{Name: "spent-load", plan: rig.Plan{Regions: two, MaxOutage: shortTerm}, play: spentLoad},

@@ -62,6 +62,18 @@ func spares(t *trial) {
 	t.finish(promise.Spares)
 }
 
+// swappedBackup is restore, from a backup that knows of no spare and no swap.
+func swappedBackup(t *trial) {
+	t.restore(func(r *rig.Region) {
+		spare, dead := t.approveSpares(r, 6)[0], t.victims(r)[0]
+		t.harm(r, spareFault("%d dies, and a spare is swapped in", dead.Node), func() {
+			r.Retire(dead)
+			t.swapIn(r, dead, spare)
+		})
+		t.wait(2, 3)
+	}, stayOff)
+}
+
 func spareFault(format string, args ...any) record.Fault {
 	return record.Fault{What: fmt.Sprintf(format, args...), Tries: []int{promise.Spares, promise.NeverLost}}
 }
