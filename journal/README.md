@@ -248,6 +248,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
 | [Testers](testers.md) | Who tried to break the real programs and each fix, what held, and the leads that are left |
 | [The outside check](outside-check.md) | Each run against the frozen list of promises, with its seeds and what broke |
+| [The verdicts on 0.4.0](verdicts.md) | Each promise, its scenarios and its verdict, in the last full run of the outside check |
 
 ## Reviews
 

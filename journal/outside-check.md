@@ -1,6 +1,6 @@
 # The outside check
 
-[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of promises: 64 at first, and now 104. It is kept by someone who has written
+[The check](../check/README.md) holds real nodes to a [frozen list](../check/PROMISES.md) of promises: 64 at first, and now 126. It is kept by someone who has written
 none of the product. This page has every run, failures included. No failure was played again until it passed.
 
 All ran on four to twenty cores of a 32-core virtual machine (AMD EPYC), up to five scenarios at a time, while other builds and tests ran beside them.
@@ -1277,3 +1277,68 @@ A full run at 2cc492d9 had also broken 11 and 48 (the old wait), 96 and 101. Tho
 | `not tried` | 87, 91, 95 |
 
 These broke nothing: `wrong-leaver` 1601172155, `restarting-leaver` 2983239880, `dismiss` 142304910, `replace` 263656639, `rotate` 72856777, `gale` 2115580890, `disks` 1520924349, `relay` 263526836, `storm` 1783464198, `restore` 2677525562, `spent-load` 1692250020, `old-backup` 282080072, `daily-limits` 1267041710, `sales` 199291632, `upgrade` 371880756, `odd-node` 2646288770, `treasury` 4107782201, `upgrade-level-1` 4144497752, `payrolls` 2187163221, `spreadsheets` 1148686248, `statements` 3238504796, `passes` 1105599453, `safes` 3965080274, `desk` 3791349002, `shops` 3525877310, `raised-budget` 402722312, `sites` 1248275047, `charter-fork` 3738329365, `budget` 1544834485, `stalls` 4073101314, `lost-mark` 828955666, `swallowing-relay` 2526831064, `long-outage` 1217422782, `three-rotten-logs` 1408679585, `three-rotten-stores` 2184109293, `power-cuts` 3210779340, `joining` 3556350268, `rot` 2045285229, `backup-after-rollback` 1946594395, `full-disks` 1851122838, `hostile` 2366437963, `stolen-purse` 2039714757, `forgotten-webhooks` 1759666607, `fork` 247956926, `theft` 465986572, `slow-copy` 2473033962, `debts` 2233417855, `sales-paid-again` 2193005883, `forgotten-sales` 3508174296, `sales-held` 2233403997, `registrars` 3178136031, `two-old-disks` 2964445437, `migration` 3665190987, `letters` 983508547, `eras` 4201665501, `travel` 1815327276, `older-snapshot` 1247772038, `contradiction` 964675950, `passphrases` 3651468433, `sticks` 2566167386, `till` 16842552, `lure` 4007092662, `wallet` 4080226769, `clerks` 2095690404, `archipelago` 3607277083, `siege` 835935596, `steady` 800642989, `market` 4269672539, `limbo` 343721478, `region-budget` 2656848474, `flood` 1230727872, `greed` 3320032064.
+
+## ac5a8200
+
+The first full run since 0.3.0: all 82 scenarios, three at a time on eight cores, beside other scenarios and at a load of 50 to 110. No scenario had gone stale.
+
+| Scenario | Seed | Broke | Known as |
+|---|---|---|---|
+| `silent-leavers` | 367579369 | **43** | [An open bug](bugs/two-disks-lost-before-a-successor-votes.md) |
+| `early-return`, `old-backup-early-return` | 1049754576, 2396210918 | **47** | [A known limit](bugs/lost-machines-that-cannot-know-still-spend.md) |
+| `false-courier` | 33457138 | **62** | [An open bug](bugs/a-drive-gives-away-a-lone-amount.md) |
+| `dismiss` | 1899232777 | Abandoned | Below |
+
+**`dismiss`** repeats a replacement until one calls for the operator, and allows each a minute over wires with a round trip of 140 ms. One region needed a sixth, when its log was 160 s old.
+The successor had applied 1,720 of 2,399 entries when the minute ended, and was still gaining. That fits [the ration of arrears](arrears.md): unless rounds commit in 5 ms, a node needs up to half
+as long as it missed. No promise gives a time for it, and no answer was wrong. The scenario was left as it is, so it can be abandoned again.
+
+`snapshot` and `revoked-keys` broke 13, 14 and 26 at 950f2ead, and hold now. Both have since been given a follower, which a region now has by default. Without one,
+[the snapshot](bugs/resumed-snapshot-among-nodes-that-heard-nothing.md) and [the revived key](bugs/restore-revives-a-key-at-home.md) are known limits that no scenario plays. So those verdicts now say so, and are at best `part kept`.
+
+These broke nothing: `gale` 2796071413, `disks` 3831593946, `wrong-leaver` 1033829705, `storm` 721221231, `replace` 2693363049, `restarting-leaver` 2343412818, `rotate` 1902909249, `relay` 843828018, `restore` 1020181105, `old-backup` 2733868838, `spent-load` 3493624923, `history-later` 2941182968, `sales` 3373169241, `daily-limits` 3011838786, `upgrade` 2235537459, `upgrade-level-1` 3866420136, `odd-node` 2675964270, `treasury` 3456073257, `sites` 3014168919, `statements` 3068983213, `spreadsheets` 3940727847, `payrolls` 3032776388, `passes` 1049347744, `safes` 1391008919, `desk` 1334099533, `shops` 610729395, `stalls` 1240854575, `rolls` 2791475071, `charter-fork` 689735909, `joining` 2535592658, `lost-mark` 543507746, `swallowing-relay` 3493291561, `raised-budget` 3955180701, `budget` 1853380454, `long-outage` 1219012438, `power-cuts` 3338274385, `three-rotten-logs` 3399222475, `rot` 1853056354, `full-disks` 966861883, `three-rotten-stores` 3484555560, `hostile` 2367681998, `stolen-purse` 110239003, `slow-copy` 232289854, `theft` 1418311919, `revoked-keys` 1240065043, `revoked-abroad` 3926207607, `backup-after-rollback` 2286254582, `fork` 4209963486, `sales-paid-again` 3090908684, `forgotten-sales` 2285886214, `forgotten-webhooks` 2634673871, `sales-held` 2595249193, `registrars` 2705085519, `debts` 865986144, `two-old-disks` 1482426389, `rival-rolls` 3460212840, `contradiction` 1918405619, `snapshot` 1019281304, `older-snapshot` 3335970340, `migration` 1641328948, `letters` 3921644971, `lure` 2439910314, `travel` 223304448, `eras` 3212569126, `till` 1570047046, `passphrases` 743770818, `wallet` 3227035934, `sticks` 2983746438, `clerks` 3404940978, `archipelago` 1837201832, `siege` 3948470503, `steady` 1210753238, `market` 2994681777, `limbo` 1719664265, `region-budget` 2025372537, `flood` 2805508189, `greed` 967425912.
+
+## The promises of 0.4.0
+
+A new keeper, a model that wrote none of that release, added verdicts 116 to 126 and fifteen scenarios. `upgrade` now also passes drives between the two releases and waits for an alarm to cross, and `rolls` adds up the network's report.
+Nobody else has read these changes. No bug of the product was found.
+
+The judge was changed in one place for an old rule: a `collect` that is refused for want of funds, or for a freeze, is held to its first row's payer and not to its signer.
+The list gave each of the first 95 promises its first verdict, and most of the bad ones were no longer true. It now names the scenarios, and what is known to be broken.
+
+Each scenario was played against a build with a planted bug. Several bugs shared a build.
+
+| Scenario | Seed | The planted bug | Result |
+|---|---|---|---|
+| `mandates` | 749889419 | A mandate that is given again forgets its periods, and one outlives its key | Broke 116 |
+| `midnight` | 1427149463 | Any period can be collected | Broke 116 |
+| `suspensions` | 2161142708 | A late request undoes a reinstatement | Broke 117 |
+| `spares` | 2286172300 | A third swap is taken | Broke 118 |
+| `swapped-backup` | 2743395529 | A restore ignores swaps | Abandoned at the restore, which fails the check but names no promise |
+| `health` | 151266530 | An old report replaces a newer | Broke 119 |
+| `archive` | 1262406225 | A receipt in a volume that is out of reach is not found | **Missed.** No wrong answer came of it, and why was not traced |
+| `archive` | 405617895 | A new drive is not filled | Broke 120 |
+| `archived-backup` | 1655166770 | Two histories' volumes have one name | Broke 40 |
+| `renewal` | 3717600800 | A new certificate is saved, and not served | Broke 121 |
+| `purse-reports` | 1199629091 | Home ignores a report | Broke 122 |
+| `long-payrolls` | 1880101815 | A run's stale order is paid | **Missed at first.** Both desks had one file. Each run now has its rows in a new order, and seed 1211729196 broke 123 |
+| `languages` | 1713314350 | The Arabic decimal mark is dropped | Broke 124 |
+| `silent-nodes` | 2347970688 | The door takes every hedge for an hour old | Broke 125 |
+| `silent-wallet` | 3341341244 | The wallet hedges no order | Broke 125. With no hedge at all and that door, seed 3398562612 was abandoned at enrolment |
+| `late-orders` | 3125305707 | No order is superseded | Broke 126 |
+| `rolls` | 583835641 | The network's report does not miss a region | Broke 115 |
+
+No bug was planted for the new steps of `upgrade`. Four first runs failed by the scenarios' own mistakes:
+
+| Scenario | Seed | Mistake |
+|---|---|---|
+| `mandates` | 2822902317 | The judge, as above |
+| `spares` | 1018349881 | The rig read a swap as an amendment |
+| `suspensions` | 626166956 | It demanded that a proposal stay void after its treasurer was reinstated. Each trustee is told, as she signs, that it counts again |
+| `languages` | 2140183057 | It expected a catalogue's markup to be shown as text. The node leaves such a file out, and the scenario now demands that |
+
+These broke nothing, against ac5a8200: `archive` 2464646348, `long-payrolls` 1323415406, `purse-reports` 2096797930, `silent-wallet` 2467015366, `renewal` 2647579356, `silent-nodes` 3259805604, `health` 2643696311, `spares` 3969021270, `suspensions` 3275305083, `mandates` 447251454, `languages` 1834972077, `rolls` 1721568452, `upgrade` 188018889, `midnight` 3120635416, `late-orders` 2583505675, `long-payrolls` 963748166.
+
+Nor did these, against 29e335b0: `suspensions` 2344485107, `spares` 2605579327, `mandates` 1048596046, `archive` 3273049534, `late-orders` 221761076, `renewal` 3702276149, `long-payrolls` 985476369, `spares` 2771648690, `archive` 3538423924, `mandates` 583223001, `purse-reports` 1427771219, `suspensions` 178696246, `late-orders` 440179637, `renewal` 58970173, `long-payrolls` 4096896053, `spares` 1359413851, `archive` 803269176, `purse-reports` 486254981, `mandates` 1977922895, `suspensions` 772388764, `late-orders` 1997302009, `long-payrolls` 1146095905, `renewal` 2928075552, `silent-wallet` 1617986671, `silent-nodes` 1555151036, `languages` 2333530563, `midnight` 629281528, `purse-reports` 2309473384, `spares` 590434985, `spares` 3942809403, `archive` 4043775168, `archive` 3480980807, `swapped-backup` 3815882609, `swapped-backup` 38343952, `archived-backup` 3550609969, `archived-backup` 22870739.
+
+[The verdicts on 0.4.0](verdicts.md) have a page of their own.
