@@ -244,6 +244,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Needed hedges](needed-hedges.md) | A dial says which nodes it has tried; five lines in place of shedding, and the model that chose them |
 | [The return of two nodes](return.md) | Why scans gave up while two nodes caught up, and what still makes members wait |
 | [One handshake](one-handshake.md) | A first dial that gives way to its hedge, and phones that stand back from a crush; two nodes down, a stall and an upgrade, second by second |
+| [A door paced by idle time](idle-time.md) | Quicker hedges and a pace that follows the cores, which both lost on real nodes; why a starved drill breaks the promise about reads |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
 | [Testers](testers.md) | Who tried to break the real programs and each fix, what held, and the leads that are left |

@@ -102,7 +102,7 @@ The blackout on capped disks was not run again, so it has never been timed with 
 | From before this entry's changes | 50,000 | 50 |
 
 In the first, the nodes were ready 4 s after their start, and no other promise broke. The phones that had piled up then kept the region slow for as long as the load lasted.
-So it comes neither from age nor from these changes. Whether it is only the starved machine is not known: `aged --phones` has not been run on a quiet one.
+So it comes neither from age nor from these changes. Whether it is only the starved machine is not known: `aged --phones` has not been run on a quiet one. [It was mostly the drill itself that starved](idle-time.md#reads-after-a-blackout).
 
 ## What still grows
 

@@ -1,5 +1,7 @@
 # One handshake
 
+> **Since this was written:** quicker hedges, and a share that follows a payment's cost, [were tried and lost](idle-time.md).
+
 [The door](needed-hedges.md) left three faults. With two nodes down a short queue doubled its own work. A crush outlasted itself, and [left later members unanswered](bugs/scans-went-unanswered-after-a-crush.md). And a stall took over three seconds to clear.
 
 Model figures are from `go test -v ./internal/httpd/door`, on seeds 1 to 4. Drills had `--phones --lines 0` on 32 cores of an AMD EPYC, with counters added, and each figure is one run on a fresh seed. They were not alternated with 0.3.
