@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -24,39 +25,45 @@ const (
 	unfilteredReaders = 8
 )
 
-// expectedSales are rows as they stand until the next Apply. They belong to its goroutine.
+// expectedSales belong to Apply's goroutine.
 type expectedSales struct {
-	rows       []expectedRow
+	// found are rows as they stand until the next Apply, which takes them. They are handed over whole,
+	// since a test may call Apply beside a running node's.
+	found      atomic.Pointer[[]expectedRow]
 	filtersFit bool
 	toWeighing int
 }
 
 type expectedRow struct{ key, value []byte }
 
-func (s *Store) expectSales(orders []*order.Signed) (err error) {
-	e := &s.books.sales
-	e.rows = e.rows[:0]
+func (s *Store) expectSales(orders []*order.Signed) {
+	s.books.sales.found.Store(nil)
+	var rows []expectedRow
 	for _, signed := range orders {
 		if table, key, isSale := ledger.SaleRowOf(&signed.Order); isSale {
-			e.rows = append(e.rows, expectedRow{key: tableKey(table, key)})
+			rows = append(rows, expectedRow{key: tableKey(table, key)})
 		}
 	}
-	if len(e.rows) == 0 {
-		return nil
+	if len(rows) > 0 && s.seekSales(rows) == nil { // Otherwise Apply meets the fault, if it needs that row.
+		s.books.sales.found.Store(&rows)
 	}
-	slices.SortFunc(e.rows, func(a, b expectedRow) int { return bytes.Compare(a.key, b.key) })
-	space := e.rows[0].key[0]
+}
+
+func (s *Store) seekSales(rows []expectedRow) error {
+	e := &s.books.sales
+	slices.SortFunc(rows, func(a, b expectedRow) int { return bytes.Compare(a.key, b.key) })
+	space := rows[0].key[0]
 	options := pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}}
-	if e.toWeighing -= len(e.rows); e.toWeighing < 0 {
+	if e.toWeighing -= len(rows); e.toWeighing < 0 {
 		size, err := s.disk.db.EstimateDiskUsage(options.LowerBound, options.UpperBound)
 		e.filtersFit = err == nil && int64(size)/bytesPerFilterByte < s.config.Memory.sizes().cache/3 // The memtables take half.
 		e.toWeighing = weighedEvery
 	}
 	if options.UseL6Filters = e.filtersFit; e.filtersFit {
-		return s.seekAll(e.rows, options)
+		return s.seekAll(rows, options)
 	}
 	var readers errgroup.Group
-	for some := range slices.Chunk(e.rows, (len(e.rows)+unfilteredReaders-1)/unfilteredReaders) {
+	for some := range slices.Chunk(rows, (len(rows)+unfilteredReaders-1)/unfilteredReaders) {
 		readers.Go(func() error { return s.seekAll(some, options) })
 	}
 	return readers.Wait()
@@ -79,8 +86,9 @@ func (s *Store) seekAll(rows []expectedRow, options pebble.IterOptions) error {
 
 // takeExpected comes before the entries.
 func (b *books) takeExpected() {
-	for _, row := range b.sales.rows {
-		b.cache.keep(row.key, row.value)
+	if rows := b.sales.found.Swap(nil); rows != nil {
+		for _, row := range *rows {
+			b.cache.keep(row.key, row.value)
+		}
 	}
-	b.sales.rows = b.sales.rows[:0]
 }

@@ -28,8 +28,8 @@ func TestExpectingSalesChangesNoAnswer(t *testing.T) {
 				batch[i] = check(signed.Order.With(signed.Signers...))
 			}
 			must(expecting.Expect(batch))
-			if len(expecting.books.sales.rows) != len(batch) {
-				t.Fatalf("of %d sales, %d are expected", len(batch), len(expecting.books.sales.rows))
+			if found := *expecting.books.sales.found.Load(); len(found) != len(batch) {
+				t.Fatalf("of %d sales, %d are expected", len(batch), len(found))
 			}
 			for _, s := range []*Store{plain, expecting} {
 				must(s.Apply(Position{Index: s.Applied().Index + 1}, func(l *ledger.Ledger) {

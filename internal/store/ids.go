@@ -119,9 +119,7 @@ func (s *Store) Expect(orders []*order.Signed) error {
 	}
 	defer s.users.Done()
 	b := s.books
-	if s.expectSales(orders) != nil {
-		b.sales.rows = nil // Apply meets the fault, if it needs that row.
-	}
+	s.expectSales(orders)
 	b.expected = b.expected[:0]
 	for _, signed := range orders {
 		if !b.surelyNew(signed.Account, signed.ID) {
