@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 340 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 170 | 6 | 0 |
 | Security | 105 | 3 | 2 |
-| Under load | 40 | 0 | 0 |
+| Under load | 40 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -881,6 +881,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Bodies that nothing read were not counted](unread-bodies-were-not-counted.md)
 
 ## Under load
+
+**Open**
+
+- [Two silent nodes on a busy host keep members waiting](two-silent-nodes-on-a-busy-host-keep-members-waiting.md)
 
 **Fixed**
 

@@ -17,7 +17,7 @@ A first dial that then waited 80 ms was followed by a hedge that looked needed, 
 ## How it was fixed
 
 While a node is absent, a first dial that has waited 50 ms gives way to its hedge: see [one handshake](../one-handshake.md).
-The waits of seconds have gone, but two runs still gave 308 and 309 ms, against a target of 300.
+Two runs then gave 308 and 309 ms, against a target of 300. [On a busy host the waits of seconds remain](two-silent-nodes-on-a-busy-host-keep-members-waiting.md).
 
 ## What it cost
 

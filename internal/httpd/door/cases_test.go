@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 // These run the model. With -v they print its figures, and with -shrink 1 they are of a full region.
@@ -85,7 +87,15 @@ func TestTwoSilentNodesOnABusyHostLeaveNoBacklogAtTheUsualRate(t *testing.T) {
 	twoFallSilentOnABusyHost(t, usual)
 }
 
-func twoFallSilentOnABusyHost(t *testing.T, rate int) {
+func TestMembersDoNotNoticeTwoSilentNodesOnABusyHost(t *testing.T) {
+	if knownbug.StillFails(t, "two-silent-nodes-on-a-busy-host-keep-members-waiting", `the worst window is \S+, and may be 300ms`) {
+		return
+	}
+	r := twoFallSilentOnABusyHost(t, usual)
+	wantAtMost(t, "the worst window", r.worstWindow(), tolerable)
+}
+
+func twoFallSilentOnABusyHost(t *testing.T, rate int) *region {
 	t.Parallel()
 	r := newRegion()
 	r.members(rate, 0, 25*second)
@@ -94,6 +104,7 @@ func twoFallSilentOnABusyHost(t *testing.T, rate int) {
 	r.run()
 	wantAtMost(t, "the worst window", r.worstWindow(), 1500*ms)
 	wantAtMost(t, "the last ten seconds", r.p99(15*second, never), 2*tolerable)
+	return r
 }
 
 func TestAfterAStallNewMembersAreServedAtOnceAndTheStalledSoonAfter(t *testing.T) {
