@@ -50,3 +50,8 @@ Seeds 13732432996399530953 and 17604139124464567573 failed just before b2c5acd0 
 
 Each begins at level 3. Its storm gave region 1 a suspension, which needs level 4, and ended before that region had activated. The simulation demands an answer to every order before it finishes the upgrade, so it waited for one that could not come.
 A real node rejects such an order before it is proposed. With nothing changed but the upgrade finished first, the storms are as they were, and both seeds pass.
+
+## Before 0.4
+
+One fresh seed failed within the first few hundred at ac5a8200: [a spare that led kept a crossed swap unsigned](bugs/a-spare-that-led-kept-a-crossed-swap-unsigned.md).
+After that fix 2,061 passed and none failed. Of those, 710 were chosen to swap spares, and the last 190 ran at d1332de5.
