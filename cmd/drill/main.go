@@ -113,6 +113,7 @@ func main() {
 	}
 	var parts struct {
 		LayOut   layOutCommand   `cmd:"" help:"Lay out a network for a list of machines." group:"Parts, for many machines"`
+		Sky      skyCommand      `cmd:"" help:"Play the satellite for this machine's regions, until stopped. It needs root." group:"Parts, for many machines"`
 		Populate populateCommand `cmd:"" help:"Open and fund accounts in a running network." group:"Parts, for many machines"`
 		Offer    offerCommand    `cmd:"" help:"Offer one share of the load." group:"Parts, for many machines"`
 		Unload   unloadCommand   `cmd:"" help:"Unload the flood, while shares of the load run." group:"Parts, for many machines"`

@@ -25,6 +25,10 @@ type layOutCommand struct{ drill.Layout }
 
 func (c *layOutCommand) Run() error { return drill.LayOut(c.Layout) }
 
+type skyCommand struct{ drill.SkyPart }
+
+func (c *skyCommand) Run(ctx context.Context) error { return drill.PlaySky(ctx, c.SkyPart, os.Stderr) }
+
 type noteCommand struct{ drill.Note }
 
 func (c *noteCommand) Run() error { return drill.SaveNote(c.Note) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,6 +22,8 @@ type Layout struct {
 	Absent     int           `help:"So many more regions that never run. A flood needs 39."`
 	LinkRate   int64         `help:"Each region's cap on its terminal, in bits a second."`
 	RelayAfter time.Duration `help:"How long a region is out of reach before its cargo goes by relay."`
+	Followers  bool          `help:"Name a backup follower for each region. Its exports then wait for that."`
+	Sky        bool          `help:"Have regions reach each other through drill sky, as network --regions needs."`
 }
 
 // LayOut makes the keys, the charter, and a home to copy to each machine. A
@@ -33,19 +36,46 @@ func LayOut(l Layout) error {
 	for range l.Absent {
 		regions = append(regions, localnet.RegionPlan{Absent: true})
 	}
-	placed := map[string]int{}
-	network, err := localnet.Create(localnet.Plan{Dir: l.Network, Regions: regions, Tune: func(_ string, _ int, config *home.Config) {
-		config.LinkBitsPerSecond, config.RelayAfterSeconds = l.LinkRate, int64(l.RelayAfter.Seconds())
-		if present := config.Listen != (home.Addresses{}); present {
-			host, _, _ := net.SplitHostPort(config.Public.API)
-			config.Public, config.Listen = ports(host, placed[host]), ports("", placed[host])
-			placed[host]++
+	if l.Sky {
+		if err := checkUnderSky(regions); err != nil {
+			return err
 		}
-	}})
+	}
+	places := placeNodes(regions)
+	tune := func(name string, node int, config *home.Config) {
+		config.LinkBitsPerSecond, config.RelayAfterSeconds = l.LinkRate, int64(l.RelayAfter.Seconds())
+		region := slices.IndexFunc(regions, func(r localnet.RegionPlan) bool { return r.Name == name && !r.Absent })
+		if region < 0 {
+			return
+		}
+		at := places[region][node-1]
+		config.Public, config.Listen = ports(at.host, at.others), ports("", at.others)
+		if l.Sky {
+			dialThroughSky(config, region, places)
+		}
+	}
+	network, err := localnet.Create(localnet.Plan{Dir: l.Network, Regions: regions, Sticks: true, Followers: l.Followers, Tune: tune})
 	if err != nil {
 		return err
 	}
 	return network.Close()
+}
+
+// A berth is a node's machine, and how many other nodes were placed there before it.
+type berth struct {
+	host   string
+	others int
+}
+
+func placeNodes(regions []localnet.RegionPlan) [][]berth {
+	places, placed := make([][]berth, len(regions)), map[string]int{}
+	for i, region := range regions {
+		for _, host := range region.Hosts {
+			places[i] = append(places[i], berth{host, placed[host]})
+			placed[host]++
+		}
+	}
+	return places
 }
 
 // ports returns the addresses of a node that follows so many others on its machine.

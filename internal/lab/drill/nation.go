@@ -38,8 +38,10 @@ func checkRegions(scenario string, o Options) error {
 	switch {
 	case o.Thin && scenario != "windows":
 		return errors.New("--thin is for windows")
-	case o.Regions != 0 && (scenario != "network" && !o.Thin || o.Network != "" || o.onMobile()):
-		return errors.New("--regions is for network and windows --thin, on nodes that the drill starts, without --rtt or --loss")
+	case o.Regions != 0 && (scenario != "network" && !o.Thin || o.onMobile()):
+		return errors.New("--regions is for network and windows --thin, without --rtt or --loss")
+	case o.Regions != 0 && o.Network != "" && (o.At == 0 || o.Running != 0):
+		return errors.New("with --network, --regions needs --at, and every region must run")
 	case o.Regions != 0 && (o.Regions < 4 || o.Regions > mostDishes):
 		return errors.New("--regions takes from 4 to 255")
 	case o.Running != 0 && (scenario != "network" || o.Running < 2 || o.Running > o.Regions):
@@ -51,11 +53,9 @@ func checkRegions(scenario string, o Options) error {
 // playNation has many unequal regions trade over the sky: on live links, and then through a split.
 func (d *Drill) playNation(ctx context.Context) error {
 	o := &orbit{Drill: d, timetable: timetable{dishes: nationDishes(cmp.Or(d.Running, d.Regions)), absent: d.Regions - cmp.Or(d.Running, d.Regions)}}
-	if err := o.startUnderSky(ctx); err != nil {
+	if err := o.startNation(ctx); err != nil {
 		return err
 	}
-	all := o.numbers()
-	o.setOpen(all, true)
 	if err := o.awaitLinks(ctx); err != nil {
 		return err
 	}
@@ -67,26 +67,46 @@ func (d *Drill) playNation(ctx context.Context) error {
 	Sleep(ctx, d.Lasting(time.Minute))
 	split := record.Now()
 	Sleep(ctx, creditPatience)
-	d.Sayf("every dish is closed")
-	o.setOpen(all, false)
+	o.turnAll(false)
 	Sleep(ctx, 2*betweenWindows)
 	for _, run := range runs {
 		run.Stop()
 	}
-	d.Sayf("every dish is open")
-	o.setOpen(all, true)
+	o.turnAll(true)
 	opened := time.Now()
 	if err := d.Settle(ctx); err != nil {
 		return err
 	}
 	d.Sayf("every export has settled")
 	d.Figure("settle_s", time.Since(opened))
-	d.Figure("sky_late_share", o.sky.LateShare())
 	d.Figure("elections", o.countTerms(ctx))
 	d.inspect = func(context.Context) { d.reportCredits(live, split) }
-	o.measureRest(ctx)
-	o.measureLocalPayments(ctx)
+	if o.sky != nil {
+		d.Figure("sky_late_share", o.sky.LateShare())
+		o.measureRest(ctx)
+		o.measureLocalPayments(ctx)
+	}
 	return nil
+}
+
+// startNation leaves every dish open. Nodes on other machines have their own [PlaySky].
+func (o *orbit) startNation(ctx context.Context) error {
+	if o.Network != "" {
+		return o.Start(ctx, localnet.Plan{Regions: localnet.Regions(o.Regions)})
+	}
+	if err := o.startUnderSky(ctx); err != nil {
+		return err
+	}
+	o.setOpen(o.numbers(), true)
+	return nil
+}
+
+// turnAll opens or closes every dish. On other machines that is the operator's work.
+func (o *orbit) turnAll(open bool) {
+	if o.sky != nil {
+		o.setOpen(o.numbers(), open)
+	}
+	o.Sayf("every dish is %s", map[bool]string{true: "open", false: "closed"}[open])
 }
 
 // awaitLinks returns once each region has been seen with a link. Any will do: a thin
@@ -142,6 +162,9 @@ func (o *orbit) tradeUnequally(ctx context.Context) (runs []*load.Run, err error
 		o.Crowd.Follow(o.Crowd.Popular(region.ID, 1), 0)
 		runs = append(runs, o.Crowd.Prepare(ctx, spec))
 	}
+	if err := o.awaitCue(ctx, 0); err != nil {
+		return nil, err
+	}
 	for _, run := range runs {
 		run.Begin(ctx)
 	}
@@ -155,7 +178,9 @@ func (o *orbit) populateByShares(ctx context.Context, shares []float64) error {
 		}
 	}
 	var opening errgroup.Group
-	opening.SetLimit(runtime.GOMAXPROCS(0)/charter.RegionSize + 1)
+	if o.Network == "" {
+		opening.SetLimit(runtime.GOMAXPROCS(0)/charter.RegionSize + 1)
+	}
 	for _, region := range o.running() {
 		opening.Go(func() error { return o.openAccounts(ctx, region, usualBalance) })
 	}

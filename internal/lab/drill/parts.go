@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelsound.coop/islandline/internal/lab/drill/record"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -45,15 +47,20 @@ func part(ctx context.Context, options Options, opened []record.Opening, play fu
 func PopulateAll(ctx context.Context, options Options, accounts []int, payments int) error {
 	return part(ctx, options, nil, func(d *Drill) error {
 		d.ageFirst(payments)
-		for i, region := range d.Net.Regions {
-			if region.Absent {
-				continue
-			}
-			if err := d.Populate(ctx, region, accounts[min(i, len(accounts)-1)], usualBalance); err != nil {
+		running := slices.DeleteFunc(slices.Clone(d.Net.Regions), func(r *localnet.Region) bool { return r.Absent })
+		for i, region := range running {
+			if err := d.join(region, accounts[min(i, len(accounts)-1)]); err != nil {
 				return err
 			}
 		}
-		return nil
+		var opening errgroup.Group
+		if payments > 0 {
+			opening.SetLimit(1) // The drill keeps one past at a time.
+		}
+		for _, region := range running {
+			opening.Go(func() error { return d.openAccounts(ctx, region, usualBalance) })
+		}
+		return opening.Wait()
 	})
 }
 

@@ -41,6 +41,11 @@ func openDevice() (*os.File, error) {
 	if !IsIsolated() {
 		return nil, errors.New("it would change this machine's own network")
 	}
+	return makeDevice(true)
+}
+
+// makeDevice sends all of the network local through a new device, which lasts until it is closed.
+func makeDevice(isolated bool) (*os.File, error) {
 	tun, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -57,13 +62,17 @@ func openDevice() (*os.File, error) {
 		configure(control, "sky", unix.SIOCSIFADDR, address(local.Addr().AsSlice())),
 		configure(control, "sky", unix.SIOCSIFNETMASK, address(net.CIDRMask(local.Bits(), 32))),
 		configure(control, "sky", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
-		configure(control, "lo", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
 		configure(control, "sky", unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(devicePackets) }),
-		configure(control, "sky:town", unix.SIOCSIFADDR, address(townsman.AsSlice())),
-		configure(control, "sky:town", unix.SIOCSIFDSTADDR, address(town.AsSlice())),
-		configure(control, "lo:near", unix.SIOCSIFADDR, address(near.Addr().AsSlice())),
-		configure(control, "lo:near", unix.SIOCSIFNETMASK, address(net.CIDRMask(near.Bits(), 32))),
 	)
+	if isolated {
+		err = errors.Join(err,
+			configure(control, "lo", unix.SIOCSIFFLAGS, flags(unix.IFF_UP)),
+			configure(control, "sky:town", unix.SIOCSIFADDR, address(townsman.AsSlice())),
+			configure(control, "sky:town", unix.SIOCSIFDSTADDR, address(town.AsSlice())),
+			configure(control, "lo:near", unix.SIOCSIFADDR, address(near.Addr().AsSlice())),
+			configure(control, "lo:near", unix.SIOCSIFNETMASK, address(net.CIDRMask(near.Bits(), 32))),
+		)
+	}
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(tun))
 	}

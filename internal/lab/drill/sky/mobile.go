@@ -14,13 +14,13 @@ import (
 )
 
 // Every address of the network near is this machine's own, and the same one in local
-// leads to it through the device. Phones are at 11.a.b.c and call 10.0.0.2. The nodes get
-// that at 11.0.0.2 as if from 10.a.b.c, so that their replies take the device too.
+// leads to it through the device. Phones are at 11.a.b.c and call 240.0.0.2. The nodes get
+// that at 11.0.0.2 as if from 240.a.b.c, so that their replies take the device too.
 var (
 	near = netip.MustParsePrefix("11.0.0.1/8")
-	mast = netip.MustParseAddr("10.0.0.2")
+	mast = netip.MustParseAddr("240.0.0.2")
 	// A call to town comes from townsman, unasked, and so takes the same way as a phone's.
-	town, townsman = netip.MustParseAddr("10.255.255.3"), netip.MustParseAddr("11.255.255.4")
+	town, townsman = netip.MustParseAddr("240.255.255.3"), netip.MustParseAddr("11.255.255.4")
 )
 
 // AcrossTown returns the address at which any program reaches a port of this machine through a Mobile.

@@ -2,14 +2,15 @@
 // device, and are queued, delayed and dropped. A dish that is closed drops them without a word.
 // A proxy could not do this: it would acknowledge what it was about to lose.
 //
-// Region a reaches region b at the address 10.a.0.b. The sky delivers that packet to this
-// same machine as if from 10.b.0.a, so that the reply is one from b to a.
+// Region a reaches region b at the address 240.a.0.b. The sky delivers that packet to b's
+// machine as if from 240.b.0.a, so that the reply is one from b to a.
 package sky
 
 import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"slices"
@@ -28,10 +29,11 @@ const (
 	skyLateness = 100 * time.Millisecond
 )
 
-var local = netip.MustParsePrefix("10.0.0.1/8")
+// local is reserved, and so hides no real machine where the sky shares a network with others.
+var local = netip.MustParsePrefix("240.0.0.1/8")
 
 // Address returns where one dish reaches another. Dishes are numbered from 1 to 255.
-func Address(from, to int) string { return fmt.Sprintf("10.%d.0.%d", from, to) }
+func Address(from, to int) string { return fmt.Sprintf("240.%d.0.%d", from, to) }
 
 // A Dish is one region's terminal.
 type Dish struct {
@@ -42,8 +44,10 @@ type Dish struct {
 
 // A Sky carries packets among dishes, which begin closed.
 type Sky struct {
-	device  *os.File
-	dishes  []*dish
+	device *os.File
+	dishes []*dish
+	// relay carries packets from the satellite to the machines of their dishes, if there are several.
+	relay   *net.UDPConn
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -54,6 +58,7 @@ type dish struct {
 	Dish
 	open     atomic.Bool
 	up, down beam
+	machine  netip.AddrPort // with a relay
 }
 
 // Launch needs a network namespace with nothing else in it: see [Isolated].
@@ -62,11 +67,22 @@ func Launch(dishes []Dish) (*Sky, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making the satellite's network device: %w", err)
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s := &Sky{device: device, stop: stop}
+	s := newSky(device, dishes)
+	s.start()
+	return s, nil
+}
+
+func newSky(device *os.File, dishes []Dish) *Sky {
+	s := &Sky{device: device}
 	for _, each := range dishes {
 		s.dishes = append(s.dishes, &dish{Dish: each})
 	}
+	return s
+}
+
+func (s *Sky) start() {
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
 	for _, d := range s.dishes {
 		d.up.init(d.BitsPerSecond, oneWay)
 		d.down.init(d.BitsPerSecond, 0)
@@ -74,13 +90,15 @@ func Launch(dishes []Dish) (*Sky, error) {
 		s.running.Go(func() { d.down.run(ctx, s.deliver) })
 	}
 	s.running.Go(s.collect)
-	return s, nil
 }
 
 // Close ends the sky.
 func (s *Sky) Close() error {
 	s.stop()
 	defer s.running.Wait()
+	if s.relay != nil {
+		s.relay.Close()
+	}
 	return s.device.Close()
 }
 
@@ -113,31 +131,53 @@ func (s *Sky) collect() {
 		if err != nil {
 			return
 		}
-		from, to := int(data[destination+1]), int(data[destination+3])
-		if isIPv4 := data[0]>>4 == 4; !isIPv4 || min(from, to) < 1 || max(from, to) > len(s.dishes) {
-			continue
-		}
-		// The same 16-bit sums come out, so no checksum changes.
-		copy(data[destination:], data[source:source+4])
-		copy(data[source:], []byte{10, byte(to), 0, byte(from)})
-		p := packet{data: slices.Clone(data[:n]), from: s.dishes[from-1], to: s.dishes[to-1]}
-		if p.from.open.Load() {
+		if p, ok := s.read(data[:n]); ok && p.from.open.Load() {
 			p.from.up.send(p)
 		}
 	}
 }
 
+// read copies a packet, unless it is not from one dish to another.
+func (s *Sky) read(data []byte) (packet, bool) {
+	if isIPv4 := len(data) >= destination+4 && data[0]>>4 == 4; !isIPv4 {
+		return packet{}, false
+	}
+	from, to := int(data[destination+1]), int(data[destination+3])
+	if min(from, to) < 1 || max(from, to) > len(s.dishes) {
+		return packet{}, false
+	}
+	return packet{data: slices.Clone(data), from: s.dishes[from-1], to: s.dishes[to-1]}, true
+}
+
+// turnRound readdresses a packet for its receiver. The same 16-bit sums come out, so no checksum changes.
+func turnRound(data []byte) {
+	sender := [4]byte(data[destination:])
+	sender[1], sender[3] = sender[3], sender[1]
+	copy(data[destination:], data[source:source+4])
+	copy(data[source:], sender[:])
+}
+
 func (s *Sky) turnDown(p packet) {
-	if p.from.open.Load() && p.to.open.Load() && rand.Float64() >= max(p.from.Loss, p.to.Loss) {
+	switch {
+	case !p.from.open.Load() || !p.to.open.Load() || rand.Float64() < max(p.from.Loss, p.to.Loss):
+	case s.relay != nil:
+		s.forward(p)
+	default:
 		p.to.down.send(p)
 	}
 }
 
 func (s *Sky) deliver(p packet) {
-	if s.delivered.Add(1); time.Since(p.due) > skyLateness {
-		s.late.Add(1)
-	}
+	s.delivered.Add(1)
+	s.noteIfLate(p)
 	if p.to.open.Load() {
+		turnRound(p.data)
 		inject(s.device, p.data)
+	}
+}
+
+func (s *Sky) noteIfLate(p packet) {
+	if time.Since(p.due) > skyLateness {
+		s.late.Add(1)
 	}
 }
