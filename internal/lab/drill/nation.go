@@ -69,9 +69,7 @@ func (d *Drill) playNation(ctx context.Context) error {
 	Sleep(ctx, creditPatience)
 	o.turnAll(false)
 	Sleep(ctx, 2*betweenWindows)
-	for _, run := range runs {
-		run.Stop()
-	}
+	load.StopAll(runs)
 	o.turnAll(true)
 	opened := time.Now()
 	if err := d.Settle(ctx); err != nil {

@@ -60,9 +60,7 @@ func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 	d.Net.HealLinks()
 	d.Sayf("every link is up")
 	Sleep(ctx, beat)
-	for _, run := range runs {
-		run.Stop()
-	}
+	load.StopAll(runs)
 	stopped := time.Now()
 	if err := cmp.Or(err, d.Settle(ctx)); err != nil {
 		return err

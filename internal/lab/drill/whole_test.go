@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/lab/drill/check"
 	"kestrelsound.coop/islandline/internal/localnet"
 )
@@ -70,5 +71,27 @@ func TestNodesThatShareAMachineTakePortsOfTheirOwn(t *testing.T) {
 		if link := network.Charter.Regions[0].Nodes[i].Link; link != want {
 			t.Errorf("node %d takes links at %s, not %s", i+1, link, want)
 		}
+	}
+}
+
+func TestUnderTheSkyEveryOtherRegionIsDialledThroughADish(t *testing.T) {
+	layOut := func(hosts string) (string, error) {
+		l := Layout{Network: t.TempDir(), Hosts: filepath.Join(t.TempDir(), "hosts"), Shared: true, Sky: true}
+		return l.Network, errors.Join(os.WriteFile(l.Hosts, []byte(hosts), 0o644), LayOut(l))
+	}
+	if _, err := layOut("skerry a a a a b\n"); err == nil {
+		t.Error("a region's dish was put on two machines")
+	}
+	dir, err := layOut("skerry a a a a a\nholm b b b b b\nvoe a a a a a\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, err := home.Open(filepath.Join(dir, "skerry", "node1"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	via := h.Config.Via
+	if len(via) != 10 || via["b:7412"] != "240.1.0.2:7412" || via["a:7452"] != "240.1.0.3:7452" || h.Config.LinkBitsPerSecond != satelliteBits {
+		t.Errorf("skerry dials by %v, at %d bits a second", via, h.Config.LinkBitsPerSecond)
 	}
 }

@@ -143,6 +143,16 @@ func (r *Run) Stop() {
 	r.calls.Wait()
 }
 
+// StopAll stops runs together. One by one, the last would go on while every other's members finished thinking.
+func StopAll(runs []*Run) {
+	for _, run := range runs {
+		run.stop()
+	}
+	for _, run := range runs {
+		run.Stop()
+	}
+}
+
 // waitUntil sleeps in the kernel. Go's own timers round a short sleep up to a
 // millisecond, which would be a large part of every latency.
 func (r *Run) waitUntil(due record.Time) bool {
