@@ -230,6 +230,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Bugs that the tests found](bugs.md) | One line each, with the test that keeps it fixed |
 | [Forty regions on separate machines](scale-runs.md) | Every run on up to 200 machines, with its result files |
 | [What broke on separate machines](scale.md) | The faults that loopback had hidden |
+| [The whole network, from phones](whole-network.md) | Forty regions, an old region with two down, and 200 regions: the money held, and no target was met |
 | [Exports that did not settle](unsettled.md) | One stalled drill, with no logs, and the four faults behind and beside it |
 | [Fault tests that were changed](changed-tests.md) | Each one, why, and whether it is still as strict |
 | [Fair shares](fair-shares.md) | Why honest reads went unanswered under attack, and one budget for a region's purses |
