@@ -1,11 +1,63 @@
 # The published figures, commit by commit
 
-[docs/performance.md](../docs/performance.md) has one commit's figures. This entry has the runs behind those, and the figures that they replaced.
+[docs/performance.md](../docs/performance.md) has the release's figures. This entry has the runs behind those, and the figures that they replaced.
 Each section was measured on machines of its own, so compare only within one.
+
+## The runs of release 0.4
+
+[The manual](../docs/performance.md) has the method. Each machine is a fresh 32-core AMD EPYC, which had 50 GiB of its memory touched first. Runs are in order, with no warm-up, and none is left out. All have `--lines 0`.
+Each commit ran its own drill. Unless its row says otherwise, a run kept every promise, and left no payment or read unanswered.
+
+*Withheld* is in core-seconds: while payments were timed, and in brackets over the whole run. The older drills give only the second. *Late* is the load's own lateness at p99. Waits are in ms.
+
+| Machine | Commit | Drill | Seed | Withheld | Late | Median, p99, worst window | Drain, s | MiB | Also |
+|---|---|---|---|---|---|---|---|---|---|
+| A | 82d4b407 | `flood` | 909295309937 | (5) | 1.4 | 15, 39, 43 | 34.9 | 948 | |
+| A | 29e335b0 | `flood` | 887083457482 | 0 (0) | 1.8 | 15, 37, 40 | 26.3 | 910 | |
+| A | 82d4b407 | `flood` | 511557140555 | (12) | 2.6 | 16, 42, 55 | 34.0 | 913 | |
+| A | 29e335b0 | `flood` | 244632053174 | 1 (7) | 1.6 | 16, 41, 47 | 28.6 | 979 | |
+| A | 82d4b407 | `flood` | 996520952156 | (6) | 1.4 | 15, 37, 44 | 33.7 | 936 | |
+| A | 29e335b0 | `flood` | 217153854789 | 1 (5) | 1.6 | 16, 36, 38 | 29.1 | 903 | |
+| B | b676c36c | `peak --rate 60000` | 744163974701 | (379) | | | | | Stopped after 55 s, and the machine given up |
+| C | d1332de5 | `flood --phones` | 948217276131 | 2 (2) | 3.4 | 43, 92, 116 | 82.4 | 1,249 | Tills 66; 1.73 ms a payment |
+| C | 82d4b407 | `flood --phones` | 304247053816 | (2) | 3.3 | 53, 161, 181 | 105.2 | 1,468 | Tills 101; 1.95 ms |
+| C | d1332de5 | `flood --phones` | 186675137055 | 1 (1) | 3.3 | 40, 86, 109 | 68.3 | 1,277 | Tills 63; 1.75 ms |
+| C | 82d4b407 | `flood --phones` | 119091886894 | (39) | 3.6 | 51, 169, 451 | 91.5 | 1,487 | Tills 108; 1.92 ms |
+| C | d1332de5 | `flood --phones` | 493607986550 | 3 (4) | 3.3 | 43, 94, 105 | 86.3 | 1,280 | Tills 64; 1.75 ms |
+| C | 82d4b407 | `flood --phones` | 526406793703 | (2) | 3.3 | 54, 183, 229 | 100.5 | 1,467 | Tills 119; 2.01 ms |
+| C | d1332de5 | `flood --phones --down 2` | 197301284086 | 2 (2) | 3.3 | 48, 225, 1,822 | 150.0 | 1,440 | Tills 198; caught up in 31 s |
+| C | d1332de5 | `flood --phones --down 2 --down-for 20s --days 6` | 189555795870 | 1 (1) | 3.4 | 49, 235, 271 | 49.0 | 1,398 | Tills 219; caught up in 11 s |
+
+Machine A then ran `bench/nginx.sh` at 29e335b0, with conda-forge's nginx 1.31.1 and nothing withheld. Its three rounds gave nginx 697, 638 and 646 µs, and our server 608, 498 and 512.
+
+After machine B, each machine first spun all its cores for four seconds, and was given up if the host withheld over an eighth of that. The first to be tried lost half. **So these figures are of quiet hosts, by choice.**
+
+The three floods of d1332de5 had `--where`, and a script that read every node's metrics each second. Those of 82d4b407 had neither. None had [the spike](where-the-time-goes.md#the-spike-after-a-minute): their worst seconds had a p99 of 147, 137 and 137 ms.
+Their drains differ by 18 s on one quiet machine, and we do not know why.
+
+**With two nodes down, the whole flood missed in one spot.** No second's p99 passed 273 ms, except between 72 and 76 s, where it reached 8,640. That is about when the two nodes boot. The run was not sampled, and the short one showed nothing at their return.
 
 ## The runs of fac72900
 
-[The manual](../docs/performance.md#the-flood-with-phones) has the figures of `flood --phones --lines 0`. These are its six runs, in order, on one 32-core AMD EPYC machine that had 40 GiB of its memory touched first.
+go run ./cmd/drill flood --phones --lines 0
+
+Each payment comes from a phone on a new connection, and 5,000 tills watch. The settings are the defaults, so `own_handshake` is off.
+
+| | Target | fac72900 | 82d4b407 |
+|---|---|---|---|
+| Scan to receipt, p99 in the worst ten seconds, ms | 100, and always under 300 | **133**, **119**, **118** | **227**, **232**, **196** |
+| The same over the whole flood, ms | | 115, 102, 107 | 192, 201, 165 |
+| Its median, ms | | 47, 45, 46 | 57, 60, 51 |
+| Tap to the till's "Paid", p99 in the worst ten seconds, ms | 100 | 84, 76, 77 | **118**, **115**, **118** |
+| Time to import, s | 55 | **90**, **84**, **88** | **113**, **116**, **93** |
+| Processor for a payment, tills and imports included, ms | | 1.70, 1.67, 1.68 | 2.05, 2.06, 1.95 |
+| A node's memory, MiB | 2,048 | 1,385, 1,403, 1,470 | 1,472, 1,468, 1,488 |
+| Withheld | | 3, 1, 3 | 9, 13, 1 |
+
+Two things tilt the comparison. Today's drill draws account numbers at random, as real regions do, and that of 82d4b407 counts them from one, which favours the earlier release.
+But the host disturbed that release's first two runs. In the third pair, the import was under 5 s shorter.
+
+These are its six runs, in order, on one 32-core AMD EPYC machine that had 40 GiB of its memory touched first.
 Each commit ran its own drill, with no warm-up. No run had an election, and none was left out.
 
 | Commit | Seed | The load's own lateness at p99, ms | The backup's lag at p99, ms | Cores that a node used, of two |
@@ -23,9 +75,31 @@ The drill of fac72900 draws account numbers, and the earlier one does not. That 
 **The members' wait and the import both miss their targets,** though the nodes had about a third of their cores to spare. In all six runs the first two fifths of the drive took over half of the import.
 We traced no run. The likely limit is [the pacer](yielding.md#the-constants), whose constants had not been run at full size before.
 
+### What was last known at fac72900
+
+The last known figures are of other commits, and most are from one or two short or scaled-down runs. A target needs three at full size, so none counts as met.
+† marks a run from which the host withheld over 20 core-seconds.
+
+| Drill | Target | Last known | Commit |
+|---|---|---|---|
+| `flood --phones` | As above | [**258 ms**, tills **143 ms**, and **91 s**](where-the-time-goes.md#at-974c922c). Four slow seconds are untraced | 974c922c |
+| `flood --phones --down 2` | Under 300 ms in every window; 150 s | [**309 ms**](one-handshake.md#the-last-runs), with `--down-for 20s --days 6`. No whole flood was timed | Before f32dca04 |
+| `flood --phones --fail KIND` | Under 300 ms, for every kind | [141† to **1,709† ms**](one-handshake.md#each-kind-of-failure), with `--days 4`. Three kinds of six missed | Before f32dca04 |
+| `steady --phones --freeze 5 --stall 10s` | Recovery in 3 s; all answered in 15 s | [1.4 and 11.6 s](one-handshake.md#the-last-runs). An earlier run† **broke the promise about reads** | Before f32dca04 |
+| `market --phones` | 1.5 s for each burst | [**3.36 s**†](one-handshake.md#the-last-runs) | Before f32dca04 |
+| `overload --phones`, at half scale | Goodput of 80% of the peak; reads answered; recovery in 3 s | [81% and **20 s**†](one-handshake.md#the-last-runs). Two earlier runs† **broke the promise about reads** | Before f32dca04 |
+| `peak --phones` | 8,000 a second, under 300 ms | [p99 of 209 and 140 ms](front-at-its-limit.md#every-run) at that rate | Before 1b317f92 |
+| `flood --phones --steal 0.2` | Under 300 ms | No whole flood was timed. With `--down 2` too, [**11.6 s**](one-handshake.md#what-stands-in-the-way), and four went unanswered | Before f32dca04 |
+| `flood --phones --rate 7000` | 300 ms; 180 s | [156 ms, and **240 s** by scaling up four days](where-the-time-goes.md), in a run that was not checked | Before a020b533 |
+| `steady --phones` | 1.0 ms of processor for a payment | [**1.19 ms**](front-at-its-limit.md#every-run) | Before 1b317f92 |
+| `flood`, with the Go client | 20 s | [**30.2 s**](where-the-time-goes.md), in a run that was not checked | 9bd19451 |
+| `peak` | 60,000 a second | [p99 of 103 ms](front-at-its-limit.md#every-run) at that rate | Before 1b317f92 |
+| `peak --batch 256` | 100,000 a second | [**96,400** paid](front-at-its-limit.md#every-run), with some unanswered | Before 1b317f92 |
+| `aged --payments 100000000`, on capped disks | A blackout of 10 s | [**39 s**](scale-runs.md#a-hundred-million-payments), before starts were made cheaper | Before 82d4b407 |
+
 ## What the fixes of 0.3.0 cost
 
-[The manual](../docs/performance.md) has the figures. Each row had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
+Each row had one machine, on which 5bbbacc2 ran first and then in turn. No memory was touched beforehand, and the first pair of floods was the slowest.
 
 | Drill | Seeds of 5bbbacc2 | Commit, and its seeds |
 |---|---|---|
@@ -33,7 +107,17 @@ We traced no run. The likely limit is [the pacer](yielding.md#the-constants), wh
 | The same, on another machine | 348714817485, 341216582223, 624942283516 | 950f2ead: 635639267248, 417996030964, 620277846836 |
 | `steady` | 359871471456, 868859650004, 992495249967 | 1a26dbce: 732479069275, 930093746932, 957599579001 |
 
-The manual has the floods of 950f2ead. Those of 2cc492d9 were faster, and we did not trace which of the fixes between them costs the time:
+go run ./cmd/drill steady
+
+The Go client keeps a few connections open, and makes 4,000 payments a second for a minute.
+
+| | 1a26dbce | 5bbbacc2 |
+|---|---|---|
+| A payment's median wait, ms | 12.4, 12.1, 12.5 | 12.3, 11.7, 11.7 |
+| p99 in the worst ten seconds, ms | 25, 23, 28 | 29, 23, 22 |
+| Withheld | 1, 1, 1 | 2, 2, 0 |
+
+[A later section](#the-runs-of-4e1fa479) has the floods of 950f2ead. Those of 2cc492d9 were faster, and we did not trace which of the fixes between them costs the time:
 
 | | Target | 2cc492d9 | 5bbbacc2 |
 |---|---|---|---|

@@ -216,3 +216,40 @@ The median was then 10 s, and it was back at 150 ms within two seconds of the ho
 
 The profile is flat. Handshakes take 25%, writes to sockets 10%, applying imports 10%, feeds 6% with their writes, and saving volumes and compacting 4% each.
 An import leaves about 200 bytes of garbage at a node, which brings a collection every six seconds. No one place makes over an eighth of that, so we did not pool any.
+
+## At d1332de5
+
+The first of [the release's three floods](published-figures.md#the-runs-of-release-04), with two core-seconds withheld. None of the three had the spike.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 82.4 | 1.18 | 1547 | 39.3 | 6.9 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 4.13 | 4.13 | 5 | 274 | 0 | 5 / 78 / 1 / 16 |
+| second drive | 61.96 | 61.96 | 3 | 2283 | 23210573 | 0 / 72 / 4 / 24 |
+| first drive | 81.17 | 81.17 | 4 | 769 | 6368062 | 1 / 73 / 4 / 23 |
+| spares | 81.61 | 81.63 | 3 | 23 | 121040 | 25 / 75 / 0 / 0 |
+| outcomes | 82.41 | 82.42 | 4 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 54 | 15 | 31 | 12 | 18 | 7 | 2 | 1 | 3 |
+| 2 | 52 | 14 | 34 | 11 | 18 | 7 | 2 | 1 | 2 |
+| 3 | 53 | 15 | 33 | 12 | 18 | 7 | 1 | 1 | 2 |
+| 4, leader | 60 | 16 | 24 | 14 | 19 | 8 | 4 | 7 | 3 |
+| 5 | 52 | 14 | 33 | 11 | 18 | 7 | 1 | 1 | 2 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 42.7 | 106.5 |
+| Of that: dial, handshake and scan | 13.1 | 48.7 |
+| Tap to receipt | 29.7 | 57.9 |
+| At the node: from the order to its answer | 25.3 | 62.4 |
+| Of that: proposed until committed | 14.3 | 42.4 |
+| Committed until applied | 1.1 | 8.7 |
+| Applied until seconded | 0.8 | 9.5 |
+| One write of the log | 1.6 | 8.4 |
+| Applying one bulk entry | 4.4 | 12.3 |
+| A goroutine's wait for a thread | 0.0 | 9.3 |
