@@ -31,6 +31,8 @@ func (n *Network) proxyTo(from *Region, to *Node, at home.Addresses) error {
 	case from != to.Region:
 		out, back := pathsBetween(n.linkPaths, from, to.Region)
 		return n.route(from.Nodes, at.Link, out, back)
+	case n.settings.LinksOnly:
+		return nil
 	}
 	for _, peer := range from.Nodes {
 		if peer != to {
@@ -71,9 +73,17 @@ func (n *Network) proxied() *Network {
 	return n
 }
 
+// withinRegions returns the paths between the nodes of each region.
+func (n *Network) withinRegions() map[[2]*Node]*path {
+	if n.settings.LinksOnly {
+		panic("localnet: a network planned as LinksOnly cannot be cut within a region")
+	}
+	return n.proxied().peerPaths
+}
+
 // CutNodes loses all that one node sends to another of its region.
 func (n *Network) CutNodes(from, to *Node) {
-	if path := n.proxied().peerPaths[[2]*Node{from, to}]; path != nil {
+	if path := n.withinRegions()[[2]*Node{from, to}]; path != nil {
 		path.cut.Store(true)
 	}
 }
@@ -89,7 +99,7 @@ func (n *Network) Isolate(node *Node) {
 // Delay holds up all that a node sends to the others of its region, until it is
 // called again with zero.
 func (n *Network) Delay(from *Node, by time.Duration) {
-	for ends, path := range n.proxied().peerPaths {
+	for ends, path := range n.withinRegions() {
 		if ends[0] == from {
 			path.delay.Store(int64(by))
 		}
@@ -98,14 +108,14 @@ func (n *Network) Delay(from *Node, by time.Duration) {
 
 // HealNodes undoes every cut within a region.
 func (n *Network) HealNodes() {
-	for _, path := range n.proxied().peerPaths {
+	for _, path := range n.withinRegions() {
 		path.heal()
 	}
 }
 
 // HealNodesOf undoes the cuts within one region.
 func (n *Network) HealNodesOf(region *Region) {
-	for ends, path := range n.proxied().peerPaths {
+	for ends, path := range n.withinRegions() {
 		if ends[0].Region == region {
 			path.heal()
 		}

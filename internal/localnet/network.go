@@ -37,6 +37,7 @@ const (
 
 type settings struct {
 	Proxied   bool          `json:"proxied"`
+	LinksOnly bool          `json:"links_only,omitempty"`
 	SlowSyncs bool          `json:"slow_syncs,omitempty"`
 	StickSync time.Duration `json:"stick_sync,omitempty"`
 	Absent    []string      `json:"absent,omitempty"`

@@ -35,6 +35,9 @@ type Plan struct {
 	// Proxied passes all traffic between nodes through the process that starts
 	// them, so that it can be cut.
 	Proxied bool
+	// LinksOnly leaves out the traffic within regions, which then cannot be cut. For forty
+	// regions that takes half of the 20,000 files that a process may open.
+	LinksOnly bool
 	// SlowSyncs passes every sync through that process too, so that they can be delayed.
 	SlowSyncs bool
 	// Sticks gives each node a second device for its mark. It is a directory of the home,
@@ -122,7 +125,7 @@ type layout struct {
 }
 
 func (l *layout) create() (*Network, error) {
-	l.settings.Proxied = l.Proxied
+	l.settings.Proxied, l.settings.LinksOnly = l.Proxied, l.LinksOnly
 	l.settings.SlowSyncs = l.SlowSyncs || l.StickSync > 0
 	l.settings.StickSync = l.StickSync
 	l.charter = charter.Charter{

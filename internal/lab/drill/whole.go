@@ -42,7 +42,7 @@ func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 	if d.Rest > 0 {
 		relayAfter = 0 // It also paces greetings, so a rest is measured at its default.
 	}
-	err := d.Start(ctx, localnet.Plan{Regions: localnet.Regions(regions), Proxied: true, Tune: func(_ string, _ int, config *home.Config) {
+	err := d.Start(ctx, localnet.Plan{Regions: localnet.Regions(regions), Proxied: true, LinksOnly: true, Tune: func(_ string, _ int, config *home.Config) {
 		config.Small, config.LinkBitsPerSecond, config.RelayAfterSeconds = true, satelliteBits, relayAfter
 	}})
 	if err != nil {
