@@ -9,6 +9,9 @@
 It is what is left of [two silent nodes](two-silent-nodes-leave-no-slack.md). At 4,000 phones a second on nodes of two cores, the worst ten seconds after two nodes fail have a p99 of about 300 ms on a quiet host, and of about 10 s on a disturbed one.
 [Performance](../../docs/performance.md) has the release's runs. The test is of the door's model, which shows the miss but not its size.
 
+One whole flood on a quiet host had no second over 273 ms until about when the two booted, and then seconds of up to 8.6 s. **That is not traced.**
+A booting node's port is closed, and a wallet that meets two such while another dial waits takes them for a crush, which would fit. So would [the flood's own spike](../where-the-time-goes.md#the-spike-after-a-minute), which comes at that time too.
+
 ## What caused it
 
 Two fifths of the members who have scanned need a second handshake to pay, so for four seconds the three nodes need nearly all of their six cores. Any deficit becomes a queue, and a phone that is then refused stands back for six seconds.
