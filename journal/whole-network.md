@@ -74,19 +74,33 @@ In the second, all 80 drives were loaded, but the first voyage took until second
 Each node had two cores of a machine of eight, and 4,000 phones a second came from eleven or thirteen others. The page cache was emptied as the drives came.
 Eighteen seconds later the leader and a follower fell silent, lost the unsynced writes of their logs and marks, and started a minute after. Their stores kept theirs, since the disk that can drop writes was too small for them.
 
-| | [First](scale/old-two-down-1.json), 93a40cb4 |
-|---|---|
-| Payments before the flood | 50 million, 9.6 GB |
-| Unanswered | **180,316** of 1,169,602 |
-| Worst ten seconds | **[Never answered](scale/old-two-down-1-seconds.csv)** |
-| Drain | **305 s**, the last 16 with few phones |
-| Broken promises; `supply_difference` | **Reads**; 0 |
-| The load's lag at p99 | 17 ms |
+| | [First](scale/old-two-down-1.json), 93a40cb4 | [Second](scale/old-two-down-2.json), b96cbdbb |
+|---|---|---|
+| Payments before the flood | 50 million, 9.6 GB | 20 million, 4.1 GB |
+| Unanswered | **180,316** of 1,169,602 | **11,996** of 1,009,594 |
+| Worst ten seconds | **[Never answered](scale/old-two-down-1-seconds.csv)** | **[Never answered](scale/old-two-down-2-seconds.csv)** |
+| Drain | **305 s**, the last 16 with few phones | **274 s**, the last 26 with few phones |
+| Broken promises; `supply_difference` | **Reads**; 0 | **Reads**; 0 |
+| The load's lag at p99 | 17 ms | 35 ms |
+
+**The answer is no.** On these machines the phones alone took 1.2 of each node's two cores, so three nodes have too little.
 
 **In the first run our own pinning took nearly a third of each node.** We gave it the last two cores, where the machines also take their network's interrupts, and a full node got 1.4.
 That may explain the 1.3 to 1.5 cores of [an earlier run](scale.md#two-down-with-a-last-resort). The region was still failing 65 s after both nodes were ready again. We then moved the nodes to other cores, and in 25 s it had recovered.
 
-Imports went on at 80,000 to 90,000 a second throughout, while a third of the members went unanswered. That is the trickle that [the open bug](bugs/two-silent-nodes-on-a-busy-host-keep-members-waiting.md) names.
+In the second, the three that were left got 1.4 to 1.8 cores, and paid 3,500 to 4,000 a second. One machine lost half of its time to its host, and so did the one that we put in its place during the fill.
+We chose that node as the follower to lose power, which flatters the result. It had caught up only just before, and did not again until the load was ending.
+
+Forty seconds after the two had started, we let every node use four cores, and then cut the leader's power and that follower's again. A node counts its cores as it starts, so the three still used under two.
+But they no longer waited behind the machine's other work, and **nobody went unanswered in that minute.** So a restart with four cores is still untried, and the second drain is not that of two cores.
+
+| In the second run, the median second's | p50 | p99 | Seconds in which somebody went unanswered |
+|---|---|---|---|
+| Before the first cut | 75 ms | 242 ms | 0 of 17 |
+| Two down, held to two cores | 431 ms | **Never answered** | **61** of 64 |
+| Two down, free among four | 169 ms | **625 ms** | 0 of 64 |
+
+In both runs imports went on at 80,000 to 95,000 a second while members went unanswered. That is the trickle that [the open bug](bugs/two-silent-nodes-on-a-busy-host-keep-members-waiting.md) names.
 
 We began a fill of 100 million and gave it up. With phones half of its payments are sales, whose lookups took a quarter of apply, and it ran at 66,000 to 93,000 a second. So no run here passed the 64 million after which an id costs a read.
 
@@ -109,19 +123,21 @@ One start before the first run made no payment, since we had left too little tim
 
 ## On one machine
 
-Eight busy threads ran `drill network --phones`, with 200 nodes. None of three runs reached its check.
+Eight busy threads ran `drill network --phones`, with 200 nodes. Only the last of five runs reached its check.
 
 | Phones a second | What happened |
 |---|---|
 | 1,000 | The machine was full, and leaders fell over each other. We stopped it |
 | 150 | The drill stopped the forty loads in turn, and waited for each one's members. Our time limit ended it. It now stops them together |
-| 150, with that fix | It passed the last window, and then the drill ran out of its 20,000 files |
+| 150, with that fix, twice | The drill ran out of its 20,000 files, and never settled. Half were proxies within regions, which this scenario never cuts. It now leaves those out |
+| 150, with both fixes | Every promise held, and the supply was exact. The machine was crowded, so its worst window of 4.3 s says little |
 
-The scripts for many machines were first tried in network namespaces, with 3 regions, 1 and 12, and kept every promise.
+The scripts for many machines were first tried in network namespaces, with 3 regions, 1 and 12, and kept every promise. Those 12 stood in for a local run of `network --regions`.
 
 ## What was not done
 
 No product code changed for these runs. These remain:
 
 - Let a new leader take over its region's links more cheaply, or let a region with many links hand over less readily.
+- Have imports yield further while members go unanswered.
 - Give the load machines that nobody shares, and the nodes real network cards. Until then 60,000 phones a second are neither shown nor refuted.
