@@ -119,7 +119,7 @@ The machines' kernel cannot delay packets, and their network can only between ei
 In the first run 607 credits took over 10 s, and 567 of those came from the capital or went to it. Its host withheld three cores of eight, and its leader [handed over](slow-leaders.md) twice in the minute.
 **Each change of leader ends all of a region's links, and the capital took some 20 s to open its 199 again.** A hand-over does not weigh that.
 
-One start before the first run made no payment, since we had left too little time to open the accounts.
+Two more starts made no payment, since we had left too little time to open the accounts.
 
 ## On one machine
 
