@@ -107,17 +107,23 @@ We began a fill of 100 million and gave it up. With phones half of its payments 
 ## Two hundred regions
 
 `network --regions 200` ran at its full size, 3,000 payments a second among 1.8 million accounts, with real TCP through each region's dish. The capital's five nodes shared one machine of eight cores, and twenty more had ten regions each.
-The machines' kernel cannot delay packets, and their network can only between eight sites. So each machine now plays its own dishes, in `drill sky`. No machine's `sky_late_share` passed 0.002.
+The machines' kernel cannot delay packets, and their network can only between eight sites. So each machine now plays its own dishes, in `drill sky`.
 
-| | [First](scale/regions-200-1.json), 68409d96 |
-|---|---|
-| Promises; `supply_difference`; unanswered | All kept; 0; 0 |
-| Credits timed | 3,774 |
-| Median, p90 and `credit_p99_s` | 3.6, 14.2 and **42.8 s** |
-| `settle_s`, after a split of 20 s | 166 |
+| | [First](scale/regions-200-1.json), 68409d96 | [Second](scale/regions-200-2.json), 93040c8d, with a fifth of the accounts |
+|---|---|---|
+| Broken promises; `supply_difference` | None; 0 | **Reads**, 1,096 times; 0 |
+| Payments that the load never sent | 0 | **6,298** |
+| The load's lag at p99 | 166 ms | **8.3 s** |
+| Credits timed | 3,774 | 4,076 |
+| Median, p90 and `credit_p99_s` | 3.6, 14.2 and **42.8 s** | 6.8, 15.1 and **27.3 s** |
+| `settle_s`, after a split of 20 s | 166 | 192 |
+| The highest `sky_late_share` | 0.002 | 0.083 |
 
 In the first run 607 credits took over 10 s, and 567 of those came from the capital or went to it. Its host withheld three cores of eight, and its leader [handed over](slow-leaders.md) twice in the minute.
 **Each change of leader ends all of a region's links, and the capital took some 20 s to open its 199 again.** A hand-over does not weigh that.
+
+In the second we gave the capital the quietest machine, and it kept its leader. But other hosts withheld up to half of their time, and **the load was starved, so its figures do not count.**
+The unanswered reads that the checker lists were the capital's. We did not trace them, or the slow settling of both runs. Credits to or from a thin terminal missed 10 s 102 times in the first run, and 173 in the second: over 1% by themselves.
 
 Two more starts made no payment, since we had left too little time to open the accounts.
 
