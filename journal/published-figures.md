@@ -27,6 +27,17 @@ Each commit ran its own drill. Unless its row says otherwise, a run kept every p
 | C | 82d4b407 | `flood --phones` | 526406793703 | (2) | 3.3 | 54, 183, 229 | 100.5 | 1,467 | Tills 119; 2.01 ms |
 | C | d1332de5 | `flood --phones --down 2` | 197301284086 | 2 (2) | 3.3 | 48, 225, 1,822 | 150.0 | 1,440 | Tills 198; caught up in 31 s |
 | C | d1332de5 | `flood --phones --down 2 --down-for 20s --days 6` | 189555795870 | 1 (1) | 3.4 | 49, 235, 271 | 49.0 | 1,398 | Tills 219; caught up in 11 s |
+| D | d1332de5 | `peak --phones --rate 8000` | 366903799411 | 218 (270) | 21.9 | 105, never, never | | 1,412 | **Not held.** 6,853 paid a second; 66,224 payments and 65,834 reads unanswered |
+| D | d1332de5 | `steady --phones --for 30s` | 893391773850 | 6 (8) | 3.6 | 35, 67, 72 | | 1,097 | 1.15 ms a payment |
+| D | d1332de5 | `flood --phones --steal 0.2 --days 4` | 195335807550 | 2 (2) | 3.2 | 71, 182, 218 | 39.9 | 1,251 | Tills 144 |
+| D | d1332de5 | `steady --phones --freeze 5 --stall 10s --for 32s` | 478476616410 | 6 (6) | 3.9 | 92, 11,523, 11,609 | | 1,181 | Recovery 1.5 s; the stalled answered in 13.9 |
+| D | d1332de5 | `peak --rate 60000` | 778484975915 | 1 (1) | 5.7 | 43, 84, 93 | | 1,158 | Held; 59,953 paid a second |
+| D | d1332de5 | `peak --batch 256 --rate 100000` | 668067345104 | 1 (1) | 2.9 | 97, 1,022, never | | 1,385 | **Not held.** 99,343 paid a second; 35,328 unanswered, the worst from 4 to 10 s |
+| D | d1332de5 | `flood --phones --days 3 --old`, from 82d4b407 | 945859092670 | 11 (12) | 3.2 | 78, 9,087, 15,985 | 49.0 | 1,403 | **9 payments and 41 reads unanswered.** Most seconds from 14 to 38 s had a p99 over 6 s |
+| D | d1332de5 | `market --phones` | 817133577736 | 4 (5) | 30.5 | 175, 632, 679 | | 1,197 | Slowest burst 1.79 s; gaps of 67 to 77 ms |
+| D | d1332de5 | `flood --phones --rate 7000 --days 4` | 286901848999 | 1 (1) | 3.2 | 46, 109, 125 | 52.2 | 1,369 | Tills 73 |
+| D | d1332de5 | `flood --phones --days 4 --fail deaf` | 821198322894 | 0 (13) | 3.1 | 42, 173, 181 | 30.2 | 1,382 | Tills 138 |
+| D | d1332de5 | `flood --phones --days 4 --fail kill` | 655116208692 | (302) | | | 61.7 | | Stopped before its check, and the machine given up |
 
 Machine A then ran `bench/nginx.sh` at 29e335b0, with conda-forge's nginx 1.31.1 and nothing withheld. Its three rounds gave nginx 697, 638 and 646 µs, and our server 608, 498 and 512.
 
@@ -36,6 +47,11 @@ The three floods of d1332de5 had `--where`, and a script that read every node's 
 Their drains differ by 18 s on one quiet machine, and we do not know why.
 
 **With two nodes down, the whole flood missed in one spot.** No second's p99 passed 273 ms, except between 72 and 76 s, where it reached 8,640. That is about when the two nodes boot. The run was not sampled, and the short one showed nothing at their return.
+
+Machine D ran `bench/postgres/run.sh` after the flood at 7,000 a second, with PostgreSQL 15 and nothing withheld. Each run lasts four seconds, and its balances added up.
+With 32 and 64 clients it made 6,658 and 6,801 payments a second, at a p99 of 9 and 28 ms. With one and two importers it took 49,469 and 66,257 imports a second, beside 3,778 and 3,870 payments at 116 and 119 ms. Alone it imported 149,334.
+
+Time ran out before `make bench-postgres` as a whole, the flood of 78f19c6, `overload`, five kinds of `--fail`, `--days 90` and any repeats. A peak was offered its target with `--rate`, and not searched for.
 
 ## The runs of fac72900
 
