@@ -38,6 +38,7 @@ Each commit ran its own drill. Unless its row says otherwise, a run kept every p
 | D | d1332de5 | `flood --phones --rate 7000 --days 4` | 286901848999 | 1 (1) | 3.2 | 46, 109, 125 | 52.2 | 1,369 | Tills 73 |
 | D | d1332de5 | `flood --phones --days 4 --fail deaf` | 821198322894 | 0 (13) | 3.1 | 42, 173, 181 | 30.2 | 1,382 | Tills 138 |
 | D | d1332de5 | `flood --phones --days 4 --fail kill` | 655116208692 | (302) | | | 61.7 | | Stopped before its check, and the machine given up |
+| E | d1332de5 | `peak --phones --rate 8000` | 448365046739 | 3 (3) | 3.0 | 47, 114, 134 | | 1,423 | Held; 7,971 paid a second; tills 70; 0.99 ms a payment |
 
 Machine A then ran `bench/nginx.sh` at 29e335b0, with conda-forge's nginx 1.31.1 and nothing withheld. Its three rounds gave nginx 697, 638 and 646 µs, and our server 608, 498 and 512.
 
