@@ -76,3 +76,15 @@ scripts work; the figures to quote are in [performance](../docs/performance.md).
 | Imports/s beside payments | 322,685, p99 63 ms | 50,419, with payments falling behind; 120,984 alone | 6.4, 2.7 |
 
 We had expected about ten times on each.
+
+## At release 0.4
+
+`make bench-postgres RUNS=1 FROM=60000` ran 0b17f574 and PostgreSQL 15 in turn, on an otherwise idle 32-core Xeon virtual machine with an fsync of 0.15 ms. The host withheld two core-seconds in all.
+Islandline held the rate that it was given, so its peak was not searched for. Its three runs kept every promise, on seeds 303164179447, 978850782192 and 791575455994.
+
+| | Islandline | PostgreSQL |
+|---|---|---|
+| Payments a second, and their p99 in ms | 59,669; 94 | 5,394; 5.8 |
+| The same, to one account | 59,753; 89 | 5,592; 5.7, with that account split. 1,422 with one row |
+| Imports a second beside 4,000 payments, and the payments' p99 | 950,269; 37 | 32,776; 189 |
+| Imports a second alone | | 120,699 |

@@ -9,8 +9,10 @@
 It is what is left of [two silent nodes](two-silent-nodes-leave-no-slack.md). At 4,000 phones a second on nodes of two cores, the worst ten seconds after two nodes fail have a p99 of about 300 ms on a quiet host, and of about 10 s on a disturbed one.
 [Performance](../../docs/performance.md) has the release's runs. The test is of the door's model, which shows the miss but not its size.
 
-One whole flood on a quiet host had no second over 273 ms until about when the two booted, and then seconds of up to 8.6 s. **That is not traced.**
-A booting node's port is closed, and a wallet that meets two such while another dial waits takes them for a crush, which would fit. So would [the flood's own spike](../where-the-time-goes.md#the-spike-after-a-minute), which comes at that time too.
+**The two nodes' return is slow too, even on a quiet host.** In both whole floods with `--down 2`, about three seconds at their boot had a p99 of up to 8.6 s.
+The second ran 0b17f574 on a 32-core Xeon, with seed 906942974956. Its seconds had 193 to 325 ms while the two were down, and then 6.1, 8.6 and 4.9 s. Later its host withheld 124 core-seconds, its worst window was 3,471 ms, and it drained in 186 s.
+
+A booting node's port is closed. A wallet that meets two such while another dial waits takes them for a crush, and stands back for 3 to 9 s. That fits both runs, but we traced no single phone, and tried no fix.
 
 ## What caused it
 
