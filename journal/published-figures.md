@@ -54,6 +54,9 @@ With 32 and 64 clients it made 6,658 and 6,801 payments a second, at a p99 of 9 
 
 Time ran out before `make bench-postgres` as a whole, the flood of 78f19c6, `overload`, five kinds of `--fail`, `--days 90` and any repeats. A peak was offered its target with `--rate`, and not searched for.
 
+On a 32-core Xeon, 0b17f574 then ran [the comparison with PostgreSQL](postgres.md#at-release-04), [a second flood with two down](bugs/two-silent-nodes-on-a-busy-host-keep-members-waiting.md), and `peak --batch 256 --from 100000 --for 30s`.
+That had seed 792494036249, and 12 core-seconds withheld. It left some unanswered at 100,000, 90,000, 81,000 and 72,900 a second, and held 65,610 with a p99 of 233 ms. We did not trace why it is so far below the EPYC's.
+
 ## The runs of fac72900
 
 go run ./cmd/drill flood --phones --lines 0
