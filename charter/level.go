@@ -18,12 +18,13 @@ const (
 	Level2
 	Level3
 	Level4
+	Level5
 
 	// Floor is the lowest that this program runs. Books that have not applied the switch to it are left to release 0.3.
 	Floor = Level3
 
 	// NewestLevel is the highest that this program knows. A new network starts there.
-	NewestLevel = Level4
+	NewestLevel = Level5
 )
 
 // NetworkLevel returns the level of whatever crosses between regions.
@@ -130,11 +131,13 @@ func (c *Charter) CheckActivation(a Activation, level Level) error {
 	isOf := func(level Level) bool {
 		return node != nil && node.CheckpointKey.Verify(c.activationText(a, level), a.Signature[:])
 	}
-	switch {
-	case isOf(level):
+	if isOf(level) {
 		return nil
-	case level > Level2 && isOf(level-1):
-		return fmt.Errorf("%w: that is the word of %s for level %d, and not %d", ErrNotActivated, region.Name, level-1, level)
+	}
+	for older := Level2; older < level; older++ {
+		if isOf(older) {
+			return fmt.Errorf("%w: that is the word of %s for level %d, and not %d", ErrNotActivated, region.Name, older, level)
+		}
 	}
 	return fmt.Errorf("no node of %s signed that activation of level %d", region.Name, level)
 }

@@ -39,6 +39,7 @@ func (d *deep) forbid(r *ruling, broke bool, why string) {
 func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	d.past3 = d.past3 || d.isAtActivation3()
 	d.past4 = d.past4 || d.levels.Activation4.Taken && d.history == d.levels.History4
+	d.past5 = d.past5 || d.levels.Activation5.Taken && d.history == d.levels.History5
 	d.ids.add(d.nameOf(signed, receipt))
 	d.disown(d.strangers(signed, receipt), d.adoptionBy(signed, receipt))
 	d.explaining = d.explaining || d.past4 // The lines before this order's may be older.

@@ -8,6 +8,7 @@ const (
 	StoreLevel2 = 13
 	StoreLevel3 = 14
 	StoreLevel4 = 15
+	StoreLevel5 = 16
 
-	StoreNewest = StoreLevel4
+	StoreNewest = StoreLevel5
 )

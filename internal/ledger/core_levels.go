@@ -31,6 +31,9 @@ type Levels struct {
 
 	Activation4, Switch4 Step
 	History4             certificate.Hash // as History3
+
+	Activation5, Switch5 Step
+	History5             certificate.Hash // likewise
 }
 
 // A Step is the place in a region's history at which its rules changed.
@@ -54,6 +57,11 @@ func (v *Levels) code(c *coder) {
 		v.Switch4.code(c)
 		c.fixed(v.History4[:])
 	}
+	if c.more(v.Activation5.Taken) {
+		v.Activation5.code(c)
+		v.Switch5.code(c)
+		c.fixed(v.History5[:])
+	}
 }
 
 func (s *Step) code(c *coder) {
@@ -65,6 +73,8 @@ func (s *Step) code(c *coder) {
 // stepsTo returns where the steps to a level are kept. Level 2 kept no history.
 func (v *Levels) stepsTo(level charter.Level) (activation, switched *Step, history *certificate.Hash) {
 	switch level {
+	case charter.Level5:
+		return &v.Activation5, &v.Switch5, &v.History5
 	case charter.Level4:
 		return &v.Activation4, &v.Switch4, &v.History4
 	case charter.Level3:
@@ -73,24 +83,24 @@ func (v *Levels) stepsTo(level charter.Level) (activation, switched *Step, histo
 	return &v.Activation, &v.Switch, new(certificate.Hash)
 }
 
-// levelAfter returns the level to which the steps to levels 2, 3 and 4 have led.
-func levelAfter(second, third, fourth *Step) charter.Level {
-	switch {
-	case fourth.Taken:
-		return charter.Level4
-	case third.Taken:
-		return charter.Level3
-	case second.Taken:
-		return charter.Level2
+// levelAfter returns the level to which the steps have led. The first is that to level 2.
+func levelAfter(steps ...*Step) charter.Level {
+	level := charter.Level1
+	for _, step := range steps {
+		if step.Taken {
+			level++
+		}
 	}
-	return charter.Level1
+	return level
 }
 
 func (v *Levels) region() charter.Level {
-	return levelAfter(&v.Activation, &v.Activation3, &v.Activation4)
+	return levelAfter(&v.Activation, &v.Activation3, &v.Activation4, &v.Activation5)
 }
 
-func (v *Levels) network() charter.Level { return levelAfter(&v.Switch, &v.Switch3, &v.Switch4) }
+func (v *Levels) network() charter.Level {
+	return levelAfter(&v.Switch, &v.Switch3, &v.Switch4, &v.Switch5)
+}
 
 // Level returns the level that the region has activated, whose local rules are in force.
 func (l *Ledger) Level() charter.Level { return l.levels.region() }

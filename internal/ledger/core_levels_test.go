@@ -26,14 +26,14 @@ func TestALedgerTakesTheSwitchOnlyOnceActivatedWhateverItsFoundingLevel(t *testi
 		stands(charter.Floor, charter.Floor)
 		r.Activate()
 		stands(charter.NewestLevel, charter.Floor)
-		activation := r.View.Levels().Activation4
+		activation := r.View.Levels().Activation5
 		n.Now++
 		r.Activate()
 		if _, err := r.ApplyNotice(n.Now, amendment); err != nil {
 			t.Fatalf("the ledger has not switched: %v", err)
 		}
 		stands(charter.NewestLevel, charter.NewestLevel)
-		if levels := r.View.Levels(); levels.Activation4 != activation || levels.Switch4.Time != n.Now {
+		if levels := r.View.Levels(); levels.Activation5 != activation || levels.Switch5.Time != n.Now {
 			t.Errorf("the levels are %+v, and the first activation was %+v", levels, activation)
 		}
 	}

@@ -13,6 +13,7 @@ var activationPrefixes = [charter.NewestLevel + 1]string{
 	charter.Level2: newerPrefix + ": level 2\n",
 	charter.Level3: newerPrefix + ": level 3\n",
 	charter.Level4: newerPrefix + ": level 4\n",
+	charter.Level5: newerPrefix + ": level 5\n",
 }
 
 // ProposeActivation returns a proposal that activates a level. Another proposal may

@@ -11,7 +11,7 @@ import (
 )
 
 // Release is the number of the release that this source is, or leads to.
-const Release = "0.4.0"
+const Release = "0.5.0"
 
 // Build names this build. Two programs of one name were made from the same source:
 // the name ends in the commit, or else, if the source was not just a commit, in a hash of the program.

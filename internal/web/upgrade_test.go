@@ -134,9 +134,9 @@ func TestAWalletOfTheLastReleaseGoesOnThroughAnUpgrade(t *testing.T) {
 	console := w.console(t, "skerry-operator")
 	console.see("Node 1 "+version.Release, "Nodes 2, 3, 4, 5 0.3.0", "Region's level 3")
 	w.restart(t, w.skerry.Nodes[1:], w.holm.Nodes)
-	console.see("Nodes 1, 2, 3, 4, 5", "up to level 4", "Region's level 3")
+	console.see("Nodes 1, 2, 3, 4, 5", "up to level 5", "Region's level 3")
 	must(w.skerry.Client().As(w.skerry.Operator).Activate(t.Context()))(t)
-	console.see("Region's level 4", "Network's level 3")
+	console.see("Region's level 5", "Network's level 3")
 
 	ada.takeTodaysPages(ada.origin, "/wallet")
 	ada.await(`return document.querySelector(".history")`) // That release's pages lack this.

@@ -8,6 +8,10 @@ import (
 )
 
 func TestAnUpgradeFromTheLastReleaseKeepsEveryPromise(t *testing.T) {
+	rehearse(t, "upgrade", Options{Scale: 0.03, For: 12 * time.Second, Old: releasetest.ProgramOf(t, 4)}, "replicas_differed", "credited_from_old_cargo", "credited_by_drive")
+}
+
+func TestAnUpgradeFromLevel3KeepsEveryPromise(t *testing.T) {
 	rehearse(t, "upgrade", Options{Scale: 0.03, For: 12 * time.Second, Old: releasetest.ProgramOf(t, 3)}, "replicas_differed", "credited_from_old_cargo", "credited_by_drive")
 }
 
@@ -18,5 +22,5 @@ func TestAnUpgradeFromLevel1KeepsEveryPromise(t *testing.T) {
 }
 
 func TestAnUpgradeInAFloodKeepsEveryPromise(t *testing.T) {
-	rehearse(t, "flood", Options{Scale: 0.005, Old: releasetest.ProgramOf(t, 3)}, "replicas_differed", "activated_at_percent")
+	rehearse(t, "flood", Options{Scale: 0.005, Old: releasetest.ProgramOf(t, 4)}, "replicas_differed", "activated_at_percent")
 }

@@ -25,6 +25,7 @@ var commits = map[int]string{
 	1: "e1dfa2241a8680648d9e62d1bb5021bcf66754e9",
 	2: "5bbbacc2cb201858818e8b6abcc3fbaa9adeb8c0",
 	3: "82d4b40721e5e478a090cfc509a7369c7a7b3283",
+	4: "fb153be66c5160ccf7b95220a8e2c983d54325b7",
 }
 
 // Program is ProgramOf for level 1.

@@ -6,9 +6,14 @@ import (
 )
 
 // NewAtLevel3 is New for a network that has yet to activate level 4.
-func NewAtLevel3(regions int) *Network {
+func NewAtLevel3(regions int) *Network { return newAt(charter.Level3, regions) }
+
+// NewAtLevel4 is New for a network that has yet to activate level 5.
+func NewAtLevel4(regions int) *Network { return newAt(charter.Level4, regions) }
+
+func newAt(level charter.Level, regions int) *Network {
 	founders := chartertest.New("ledger", regions)
-	founders.Charter.Level = charter.Level3
+	founders.Charter.Level = level
 	founders.Charter.NumberedInOrder = charter.MaxAccounts
 	return Found(founders)
 }
