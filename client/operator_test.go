@@ -45,3 +45,18 @@ func TestABackupIsAskedOfEachNodeUntilOneCanGiveIt(t *testing.T) {
 		t.Errorf("with no sound node: %v", err)
 	}
 }
+
+func TestABackupGoesOnAtAnotherNodeIfOneLacksAVolume(t *testing.T) {
+	lacking := inTurn(says(client.Busy, client.CodeUnavailable))
+	sound := inTurn(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "a backup") })
+	for place := range 30 { // The first node is drawn by lot.
+		nodes := []http.HandlerFunc{lacking, lacking, lacking}
+		nodes[place%3] = sound
+		if err := closed(script(t, nodes...).Backup(t.Context())); err != nil {
+			t.Fatalf("with the sound node in place %d: %v", place%3, err)
+		}
+	}
+	if err := closed(script(t, lacking, lacking).Backup(t.Context())); client.CodeOf(err) != client.CodeUnavailable {
+		t.Errorf("with no sound node: %v", err)
+	}
+}

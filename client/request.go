@@ -124,24 +124,24 @@ func (c *Client) stream(ctx context.Context, r *request, body io.Reader) (io.Rea
 	return c.open(ctx, n, n.wires.single, r, body)
 }
 
-// download streams the answer to a short request. A node that says busy may lack part of the
-// answer, so each of the others is then asked in its turn.
+// download streams the answer to a short request. A node that is busy or unavailable may lack part
+// of the answer, so each of the others is then asked in its turn.
 func (c *Client) download(ctx context.Context, r *request) (io.ReadCloser, error) {
 	unasked := *c
-	var busy error
+	var passedOn error
 	for unasked.allowed != 0 {
 		n, err := unasked.findNode(ctx)
 		if err != nil {
-			return nil, cmp.Or(busy, err)
+			return nil, cmp.Or(passedOn, err)
 		}
 		answer, err := c.downloadFrom(ctx, n, r)
-		if CodeOf(err) != CodeBusy || c.once {
+		if code := CodeOf(err); code != CodeBusy && code != CodeUnavailable || c.once {
 			return answer, err
 		}
-		busy = err
+		passedOn = err
 		unasked.allowed &^= n.alone()
 	}
-	return nil, busy
+	return nil, passedOn
 }
 
 // downloadFrom sends the request again if the region's time jumped just as the pass was signed.

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"sync"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
@@ -31,7 +30,7 @@ func (n *Node) Backup(ctx context.Context, to io.Writer) error {
 // BackupIncrement is Backup without the files that its reader holds. It also goes without the
 // volumes that no node in reach has, and says so: one that is lost for good must not end all backups.
 func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Held) error {
-	lost, err := n.lostVolumes(held)
+	lost, err := n.lostVolumes(ctx, held)
 	if err != nil {
 		return err
 	}
@@ -45,50 +44,6 @@ func (n *Node) BackupIncrement(ctx context.Context, to io.Writer, held store.Hel
 		return err
 	}
 	return errors.Join(snapshot.WriteIncrement(n.copyPace.writer(ctx, to), held, lost), snapshot.Close())
-}
-
-// lostVolumes returns those that are not held, and of which a majority, this node included, has no sound copy.
-// It leaves out any that a peer does have, since that peer can make a better backup.
-func (n *Node) lostVolumes(held store.Held) (store.Held, error) {
-	return n.volumesThatNoneHas(held, store.Holdings.HasSound)
-}
-
-// lostForGood is lostVolumes, less those that are only in an archive out of reach. No rule may go without those.
-func (n *Node) lostForGood() (store.Held, error) {
-	return n.volumesThatNoneHas(nil, func(h store.Holdings, number uint64) bool { return !h.Lacks(number) })
-}
-
-func (n *Node) volumesThatNoneHas(held store.Held, has func(store.Holdings, uint64) bool) (store.Held, error) {
-	labels := n.Store.Volumes()
-	own, err := n.Store.Holdings()
-	if err != nil {
-		return nil, err
-	}
-	inventories := sync.OnceValue(n.peerInventories)
-	lost := store.Held{}
-	for _, label := range labels {
-		if held[label.Root] || has(own, label.Number) {
-			continue
-		}
-		elsewhere := slices.ContainsFunc(inventories(), func(inventory *replica.Inventory) bool { return has(inventory.Holdings, label.Number) })
-		if !elsewhere && len(inventories()) >= charter.RegionSize/2 {
-			lost[label.Root] = true
-		}
-	}
-	return lost, nil
-}
-
-// peerInventories returns those of the peers that answer.
-func (n *Node) peerInventories() (inventories []*replica.Inventory) {
-	for _, peer := range n.runner.Status().Peers {
-		if !peer.Heard {
-			continue
-		}
-		if inventory := n.liveRegion().Inventory(peer.ID); inventory != nil {
-			inventories = append(inventories, inventory)
-		}
-	}
-	return inventories
 }
 
 // readyToBackUp sees that the backup will be current, one that a restore takes, and whole but for the files held.

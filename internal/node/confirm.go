@@ -19,7 +19,7 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 			return nil, err
 		}
 		confirmation, proofs, refused := n.Confirmation(page)
-		if (errors.Is(refused, volume.ErrOutOfReach) || n.isBeyondRepair(refused)) && n.lacksOnlyWhatIsLost() {
+		if (errors.Is(refused, volume.ErrOutOfReach) || n.isBeyondRepair(ctx, refused)) && n.lacksOnlyWhatIsLost(ctx) {
 			page.Partial = true
 			confirmation, proofs, refused = n.Confirmation(page)
 		}
@@ -39,21 +39,21 @@ func (n *Node) Confirm(ctx context.Context, page ledger.Page) (sealed []byte, er
 }
 
 // lacksOnlyWhatIsLost reports whether no node in reach could make a fuller page.
-func (n *Node) lacksOnlyWhatIsLost() bool {
+func (n *Node) lacksOnlyWhatIsLost(ctx context.Context) bool {
 	missing, err := n.Store.MissingVolumes()
 	if err != nil {
 		return false
 	}
-	lost, err := n.lostForGood()
+	lost, err := n.lostForGood(ctx)
 	return err == nil && !slices.ContainsFunc(missing, func(label volume.Label) bool { return !lost[label.Root] })
 }
 
 // isBeyondRepair reports whether an error is of damage to a closed volume of which no node in reach has a sound copy.
-func (n *Node) isBeyondRepair(err error) bool {
+func (n *Node) isBeyondRepair(ctx context.Context, err error) bool {
 	damaged, is := errors.AsType[volume.Damaged](err)
 	if !is {
 		return false
 	}
-	lost, _ := n.lostForGood()
+	lost, _ := n.lostForGood(ctx)
 	return slices.ContainsFunc(n.Store.Volumes(), func(label volume.Label) bool { return label.Number == damaged.Volume && lost[label.Root] })
 }

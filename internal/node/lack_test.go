@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,6 +86,27 @@ func TestANodeThatLacksAVolumeWhichItsPeersHaveSendsABackupToThem(t *testing.T) 
 	region.LoseVolumes(1)
 	var sent bytes.Buffer
 	if err := bare.BackupIncrement(nodetest.Patience(t), &sent, nil); !errors.Is(err, replica.ErrBusy) || sent.Len() > 0 {
+		t.Errorf("it sent %d bytes, and returned %v", sent.Len(), err)
+	}
+}
+
+func TestAVolumeIsNotCalledLostWhileItsOnlyHolderIsBrieflyAway(t *testing.T) {
+	region := withTinyVolumes(village(t))
+	region.Submit(pay(region, 1, 2, 300))
+	awaitSeal(t, region)
+	const holder = 5
+	for id := range region.Nodes {
+		if id != holder {
+			region.LoseVolumes(id)
+		}
+	}
+	region.Stop(holder)
+	region.Submit(pay(region, 1, 2, 1)) // The four have a leader.
+
+	brief, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	var sent bytes.Buffer
+	if err := region.Nodes[1].BackupIncrement(brief, &sent, nil); !errors.Is(err, replica.ErrBusy) || sent.Len() > 0 {
 		t.Errorf("it sent %d bytes, and returned %v", sent.Len(), err)
 	}
 }

@@ -86,7 +86,7 @@ type ingressHost struct{ *Node }
 
 func (h ingressHost) RegionRoom() consensus.Room { return h.regionRoom() }
 
-func (h ingressHost) IsOfLostHistory(err error) bool {
+func (h ingressHost) IsOfLostHistory(ctx context.Context, err error) bool {
 	absent, isAbsent := errors.AsType[volume.OutOfReach](err)
-	return isAbsent && !absent.Archived && h.lacksOnlyWhatIsLost() || h.isBeyondRepair(err)
+	return isAbsent && !absent.Archived && h.lacksOnlyWhatIsLost(ctx) || h.isBeyondRepair(ctx, err)
 }

@@ -234,6 +234,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
+- [A volume was called lost while the one node that had it was slow](a-slow-node-had-its-volume-called-lost.md)
 - [With the archive unplugged, an old retry blamed a slow region](an-old-retry-blamed-a-slow-region.md)
 - [A drive that two regions shared passed its check with volumes missing](a-shared-drive-hid-missing-volumes.md)
 - [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
@@ -589,6 +590,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [A backup failed at one corrupt volume, though other nodes had it](a-backup-failed-at-one-corrupt-volume.md)
+- [A backup failed at one node that lacked a volume](a-backup-failed-at-a-node-that-lacked-a-volume.md)
 - [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
 - [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
 - [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)

@@ -31,7 +31,7 @@ type Host interface {
 	// RegionRoom is the last known level of free space on the region's disks. It must not wait.
 	RegionRoom() consensus.Room
 	// IsOfLostHistory reports whether a read failed for a volume of which no node in reach has a sound copy.
-	IsOfLostHistory(error) bool
+	IsOfLostHistory(context.Context, error) bool
 }
 
 // Config is what all the pipelines of a node share.
