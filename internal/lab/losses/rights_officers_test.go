@@ -122,7 +122,7 @@ var officerLegacies = []legacy{
 			return order.Open{Members: []order.Member{{Key: s.Secret("newcomer").Key(), Name: "eve"}}}
 		})},
 	{name: "claimed-account", kind: order.KindClaim, office: registrar, nature: deed, uses: belongsToNewcomer,
-		ready: func(s *scene) { s.openUnclaimed(); s.printLetter(s.Regions[home].Treasurer) },
+		ready: (*scene).printFirstLetter,
 		make:  officialAct((*scene).claim)},
 	{name: "recovered-account", kind: order.KindRecover, office: registrar, nature: deed, uses: belongsToNewcomer,
 		make: func(s *scene, by *charter.Secret) {
@@ -168,12 +168,16 @@ var suspends = uses{"counts beside a second": func(s *scene) bool {
 	return slices.Contains(s.region(home).Suspended(), s.Regions[home].Operator.Key())
 }}
 
-var enrols = uses{"opens an account": func(s *scene) bool {
+var enrols = uses{"opens an account": (*scene).enrol}
+
+func (s *scene) enrol() bool { return s.submit(s.signEnrolment()) }
+
+func (s *scene) signEnrolment() *order.Signed {
 	invitation := s.Secret("invitation")
 	enrolment := s.region(home).Sign(charter.Treasury, order.Enrol{Key: s.Secret("newcomer").Key()}, invitation).Order
 	enrolment.ID = order.EnrolID(invitation.Key())
-	return s.submit(must(enrolment.Sign(invitation)))
-}}
+	return must(enrolment.Sign(invitation))
+}
 
 var belongsToNewcomer = uses{"is the newcomer's": func(s *scene) bool {
 	return len(s.region(home).View.AccountsOf(s.Secret("newcomer").Key(), 1)) == 1
@@ -231,10 +235,14 @@ func treasuryAllows(approved bool) func(*scene, *charter.Secret) {
 
 func (s *scene) propose(by *charter.Secret) {
 	s.announce(s.region(home), s.SetTreasuryLimit(lowLimit))
+	demand(s.submit(s.signProposal(by)), "the scene cannot be set", "propose")
+}
+
+func (s *scene) signProposal(by *charter.Secret) *order.Signed {
 	draft := s.region(home).Sign(charter.Treasury, order.Pay{To: s.landlord().Address, Amount: overLimit}, by).Order
 	draft.ID, draft.NotAfter = draft.ID.AsDraft(order.KindPay), s.Now+aWhile
 	s.paper = must(draft.Sign(by))
-	s.does(treasuryOf(home), order.Propose{Title: "roof", Orders: s.paper.Append(nil)}, by)
+	return s.region(home).Sign(charter.Treasury, order.Propose{Title: "roof", Orders: s.paper.Append(nil)}, by)
 }
 
 func (s *scene) beginHandover(by *charter.Secret) {
