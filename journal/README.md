@@ -217,6 +217,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Hunting tests that fail now and then](flaky-tests.md) | What failed under contention, why, and one failure that was not traced |
 | [The signing adversary](adversary.md) | A liar with valid keys, the cure, and what outlived it |
 | [The exhaustive search](exhaustive-search.md) | Every order of a few messages, on the real ledger |
+| [Judges of every pair](judges-of-every-pair.md) | Each lasting right against each loss of a key, and each order and import against a fire |
 | [The search over losses](loss-search.md) | A judge of recovery that shares no rule with it, and what it found |
 | [What is fuzzed](fuzzing.md) | Each decoder that faces a member, a peer or a drive |
 | [Planted bugs](planted-bugs.md) | Whether the tests can fail |

@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A fire undoes what was confirmed](a-fire-undoes-what-was-confirmed.md)
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 
 **Limits**
@@ -765,6 +766,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
