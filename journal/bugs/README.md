@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 189 | 1 | 6 |
-| Wrong answers | 340 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 170 | 6 | 0 |
-| Security | 105 | 3 | 2 |
+| Money or keys lost, doubled or taken | 189 | 2 | 6 |
+| Wrong answers | 341 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 171 | 6 | 0 |
+| Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -32,7 +32,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Fixed**
 
-- [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
@@ -45,20 +44,17 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A day's wait freed a restored region while its old machines still paid](a-days-wait-freed-a-region-whose-old-machines-still-paid.md)
 - [A first restore never charged what a purse had taken home](a-first-restore-never-charged-what-went-home.md)
 - [A phone's first visit after a migration paid a sale twice](a-first-visit-after-a-migration-paid-a-sale-twice.md)
-- [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
-- [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
-- [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
-- [A return missed what a replaced purse had repaid](a-return-missed-what-a-replaced-purse-had-repaid.md)
-- [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Below level 3, a first visit after a migration names no sale](a-first-visit-at-level-2-names-no-sale.md)
 - [A first wallet's second payment of a sale was never given back](a-first-wallets-second-payment-was-never-given-back.md)
 - [A follower went on under a bare mount point](a-follower-went-on-under-a-bare-mount-point.md)
 - [A follower with two rotten files vouched for a rollback](a-follower-with-two-rotten-files-vouched-for-a-rollback.md)
+- [A follower's bare state passes as a nightly backup](a-followers-bare-state-passes-as-a-nightly.md)
 - [A follower's base stayed without history](a-followers-base-stayed-without-history.md)
 - [A forged load hid a purse that its home later forgot](a-forged-load-hid-a-forgotten-purse.md)
 - [A forged load that went home is kept, if level 1 corrected it](a-forged-load-that-level-1-corrected-is-kept.md)
 - [A forged load that level 1 could not take back was kept, if the purse's region had been restored](a-forged-load-that-level-1-spared-outlived-a-restore.md)
 - [The purse of a forgotten account cannot be recalled or recovered](a-forgotten-accounts-purse-cannot-be-recovered.md)
+- [A forgotten payment abroad is paid again if it is signed afresh under its old id](a-forgotten-export-signed-afresh-is-paid-again.md)
 - [A forgotten daily limit could not be set again behind the fence](a-forgotten-limit-could-not-be-set-behind-the-fence.md)
 - [A refund that home forgets is not collected from a purse that has gone home](a-forgotten-refund-is-not-collected-from-a-purse-that-went-home.md)
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
@@ -76,9 +72,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A payment whose memo ended in brackets held no row](a-memo-in-brackets-held-no-row.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
+- [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
 - [A proposal that had been paid was called lapsed after a restore](a-paid-proposal-was-called-lapsed.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
+- [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
 - [A payment was made beside its own proposal](a-payment-was-made-beside-its-own-proposal.md)
 - [A payroll whose period is corrected is paid again](a-payroll-whose-period-is-corrected-is-paid-again.md)
@@ -104,6 +102,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund that was retried in a new purse paid another buyer](a-retried-refund-paid-another-buyer.md)
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 - [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
+- [A return missed what a replaced purse had repaid](a-return-missed-what-a-replaced-purse-had-repaid.md)
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A roll funded again what a forgotten account had spent abroad](a-roll-funded-a-forgotten-account-again.md)
@@ -159,6 +158,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old payroll whose memos end in brackets was paid again](an-old-payroll-with-bracketed-memos-was-paid-again.md)
 - [A payroll of the last release with no mark was paid again once corrected](an-old-payroll-with-no-mark-was-paid-again.md)
 - [A payroll that the last release saved under `--id` was paid after its run](an-old-saved-payroll-can-be-paid-after-its-run.md)
+- [A refund that gave no time outlived a rollback](an-undated-refund-outlives-a-rollback.md)
 - [Another phone paid again what a first visit after a migration had paid](another-phone-paid-a-first-visits-sale-again.md)
 - [`backup make` passed a rollback that forgot only an amendment](backup-make-passed-a-rollback-of-an-amendment.md)
 - [A cure for stolen keys freezes the purse of a forgotten account](cure-freezes-a-forgotten-accounts-purse.md)
@@ -230,19 +230,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Limits**
 
-- [After a hidden blackout, a draft or an order with no era is taken though overdue](a-hidden-blackout-spares-what-names-no-era.md)
 - [A fault that changes nothing written can still give a wrong answer](a-fault-that-changes-no-write-is-seconded.md)
+- [After a hidden blackout, a draft or an order with no era is taken though overdue](a-hidden-blackout-spares-what-names-no-era.md)
 
 **Fixed**
 
-- [A volume was called lost while the one node that had it was slow](a-slow-node-had-its-volume-called-lost.md)
-- [With the archive unplugged, an old retry blamed a slow region](an-old-retry-blamed-a-slow-region.md)
-- [A drive that two regions shared passed its check with volumes missing](a-shared-drive-hid-missing-volumes.md)
-- [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
-- [A rule read rows that awaited the flush, and replicas differed](a-rule-read-rows-that-awaited-the-flush.md)
-- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
-- [Partial and cancelled returns were called whole](partial-and-cancelled-returns-were-called-whole.md)
-- [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
@@ -256,7 +248,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
-- [One slow clock of three hid a blackout, and a late order was taken](a-slow-clock-hides-a-blackout.md)
 - [The wallet showed a purse whose homecoming a correction had booked](a-corrected-homecoming-showed-twice.md)
 - [A payroll whose amounts were corrected was paid twice](a-corrected-payroll-was-paid-twice.md)
 - [A closed sale that a correction brought back was in two closings](a-corrected-sale-was-in-two-closings.md)
@@ -319,6 +310,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall misses a purse that a rollback past the switch forgot](a-recall-after-a-rollback-past-the-switch-misses-the-purse.md)
 - [A recall that more than 64 loads had overtaken sent nothing](a-recall-behind-many-loads-sends-nothing.md)
 - [A recall was dropped after a rollback and a cure](a-recall-can-be-dropped-after-a-rollback-and-a-cure.md)
+- [A recall that is obeyed again after a restore takes a later gift home](a-recall-obeyed-again-takes-a-later-gift.md)
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
@@ -341,13 +333,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
-- [A report's postings gave a purse's load to a treasury](postings-gave-a-load-to-a-treasury.md)
-- [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
 - [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
 - [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
+- [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
@@ -364,6 +355,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
+- [A rule read rows that awaited the flush, and replicas differed](a-rule-read-rows-that-awaited-the-flush.md)
 - [A running gateway called a forgotten payment paid](a-running-gateway-called-a-forgotten-payment-paid.md)
 - [A sale that was unloaded again after a rollback was in two closings](a-sale-unloaded-again-was-in-two-closings.md)
 - [A sale was in no closing: the evening before the first, or after lost lines](a-sale-was-in-no-closing.md)
@@ -377,6 +369,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second request left a recalled purse abroad](a-second-request-left-a-recalled-purse-abroad.md)
 - [A second restore, from a newer backup, revoked a key that the first had forgotten](a-second-restore-revokes-a-key-that-the-first-forgot.md)
 - [A second till's first closing counted yesterday's sales again](a-second-till-closed-yesterdays-sales.md)
+- [A drive that two regions shared passed its check with volumes missing](a-shared-drive-hid-missing-volumes.md)
+- [One slow clock of three hid a blackout, and a late order was taken](a-slow-clock-hides-a-blackout.md)
+- [A volume was called lost while the one node that had it was slow](a-slow-node-had-its-volume-called-lost.md)
 - [A standing row that was once paid by itself was left out of later weeks](a-standing-row-was-left-out-of-later-weeks.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
@@ -421,6 +416,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An old recall emptied a purse after its home was restored](an-old-recall-emptied-a-purse-after-a-restore.md)
 - [An old recall took a later load after a cure](an-old-recall-took-a-later-load-after-a-cure.md)
 - [An export passed a damaged cancel that a relay's older program had loaded](an-old-relays-damaged-cancel-is-passed.md)
+- [With the archive unplugged, an old retry blamed a slow region](an-old-retry-blamed-a-slow-region.md)
 - [An old store with no log was refused, but rewritten](an-old-store-with-no-log-was-rewritten.md)
 - [An older region took new cargo for a forgery](an-older-region-took-new-cargo-for-a-forgery.md)
 - [An older statement freed an export from its damaged cancel](an-older-statement-freed-an-export-from-its-damaged-cancel.md)
@@ -483,6 +479,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An order was paid again after the cure for a fork](order-paid-again-after-a-fork.md)
 - [Paid named the buyer who had been refunded](paid-named-the-refunded-buyer.md)
 - [On a phone, Paid was above the screen](paid-was-above-the-screen.md)
+- [Partial and cancelled returns were called whole](partial-and-cancelled-returns-were-called-whole.md)
 - [Past sales showed only the refunds of the chosen days](past-sales-showed-old-refunds.md)
 - [Past sales showed one day's totals under other dates](past-sales-stood-under-other-dates.md)
 - [A repeated payment was made twice while the first was being sent](pay-paid-twice-beside-resend.md)
@@ -491,6 +488,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
 - [Phones were filed as member numbers, and not found by their last digits](phones-were-misfiled-and-not-found.md)
+- [A report's postings gave a purse's load to a treasury](postings-gave-a-load-to-a-treasury.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
 - [`recover` advised a history that lacked copied payments](recover-advised-a-history-that-lacked-payments.md)
 - [`recover` failed on a ruling that it had just booked](recover-failed-on-a-ruling-that-it-had-booked.md)
@@ -503,6 +501,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
 - [Repeats of a PIN's change locked the phone](repeats-of-a-pins-change-locked-the-phone.md)
 - [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
+- [`resend` could undo a later order that was given from another machine](resend-undoes-an-order-from-another-machine.md)
 - [A wallet said "Already paid" of money that was on its way, or had come back](returned-payment-was-called-paid.md)
 - [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
 - [Rows that a cap held were called on their way](rows-that-a-cap-held-were-called-on-their-way.md)
@@ -518,6 +517,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
 - [`status` never counted down the wait of an idle restored region](status-never-counted-down-a-restored-regions-wait.md)
 - [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
+- [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
 - [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
 - [After a mend, submit called an amendment applied that never was](submit-called-a-void-amendment-applied.md)
 - [Submitting an applied order said that nothing had changed](submit-said-nothing-changed.md)
@@ -581,26 +581,20 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A credit stays pending if both regions lost its slice](a-credit-stays-pending-if-both-regions-lost-its-slice.md)
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
-- [A credit stays pending if both regions lost its slice](a-credit-stays-pending-if-both-regions-lost-its-slice.md)
 
 **Fixed**
 
-- [A backup failed at one corrupt volume, though other nodes had it](a-backup-failed-at-one-corrupt-volume.md)
-- [A backup failed at one node that lacked a volume](a-backup-failed-at-a-node-that-lacked-a-volume.md)
-- [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
-- [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
-- [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
-- [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
-- [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
-- [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
-- [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
+- [A backup failed at one node that lacked a volume](a-backup-failed-at-a-node-that-lacked-a-volume.md)
+- [A backup failed at one corrupt volume, though other nodes had it](a-backup-failed-at-one-corrupt-volume.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
+- [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
 - [After a blackout that wiped the clocks, a phone with no signal could not pay by code](a-blackout-stops-phones-with-no-signal.md)
 - [A few seconds of failed reads condemned five sound stores](a-brief-read-error-condemned-five-sound-stores.md)
 - [A disk that was briefly full refused every later snapshot](a-briefly-full-disk-refused-every-snapshot.md)
@@ -627,6 +621,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
+- [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
 - [A load from a follower left relayed cargo behind](a-load-from-a-follower-left-relayed-cargo-behind.md)
 - [A long purse could keep a confirmation from being made](a-long-purse-kept-a-confirmation-from-being-made.md)
@@ -644,6 +639,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
+- [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
 - [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
@@ -651,6 +647,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay that was off between short windows starved a source](a-relay-that-was-off-between-windows-starved-a-source.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
+- [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
 - [A second key's copy pushed cargo that fitted its quota off a relay](a-second-copy-pushed-cargo-off-a-relay.md)
@@ -658,6 +655,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A follower that was steadily behind stopped exports](a-slow-follower-stopped-exports.md)
 - [A slow line stopped feeds and statements](a-slow-line-stopped-feeds-and-statements.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
+- [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
@@ -667,11 +665,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
 - [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
 - [Two alarms stopped the restarts of an upgrade](alarms-stopped-a-rolling-upgrade.md)
+- [A region with archived volumes could not confirm its trade](an-archive-kept-a-region-from-confirming.md)
 - [An authority that was no certificate could be signed](an-authority-that-was-no-certificate-was-signed.md)
 - [An emptied node never healed on a slow link](an-emptied-node-never-healed-on-a-slow-link.md)
 - [An emptied node never returned, since each change of leader wasted its copy](an-emptied-node-never-returned.md)
 - [An emptied node never started if `relay_through` named a region that had joined later](an-emptied-node-refused-its-own-hub.md)
 - [An excuse never reached a voter that was being replaced](an-excuse-never-reached-a-voter-that-was-being-replaced.md)
+- [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [An interrupted import could not be repeated once the node had started](an-interrupted-import-could-not-be-repeated.md)
 - [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
@@ -766,15 +766,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 
 **Limits**
 
-- [A thief who keeps changing a limit can hold off a lower one](a-thief-can-hold-off-a-lower-limit.md)
 - [A dismissal goes back with every disk](a-dismissal-goes-back-with-every-disk.md)
+- [A thief who keeps changing a limit can hold off a lower one](a-thief-can-hold-off-a-lower-limit.md)
 
 **Fixed**
 
@@ -789,12 +789,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
-- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
-- [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
-- [A suspended operator's follower came back](a-suspended-operators-follower-came-back.md)
-- [A suspended treasurer's standing allowances went on](a-suspended-treasurers-allowances-went-on.md)
-- [A treasurer passed his daily limit by a standing allowance](a-treasurer-passed-his-limit-by-an-allowance.md)
-- [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
@@ -806,6 +800,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After a mend, a backup could bring any earlier past of the charter](a-mend-excuses-any-earlier-route.md)
 - [A parcel of a format to come jammed a relay](a-parcel-of-a-format-to-come-jammed-a-relay.md)
 - [Below level 3, a plain phone's key has every right](a-plain-phones-key-has-every-right-at-level-2.md)
+- [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A purse of level 1 keeps its old rules for as long as it lies idle](a-purse-of-level-1-keeps-its-old-rules.md)
 - [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
@@ -814,6 +809,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A registrar's retry dropped her saved lowering](a-registrars-retry-dropped-her-saved-lowering.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
 - [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
+- [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 - [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
 - [A restore forgets a cap, if no statement brings it back before the region reopens](a-restore-forgets-a-cap-that-nobody-heard-of.md)
@@ -826,6 +822,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
 - [A stranger's recovery copy was read in place of a sound file](a-strangers-recovery-copy-was-read-for-a-file.md)
+- [A suspended operator's follower came back](a-suspended-operators-follower-came-back.md)
+- [A suspended treasurer's standing allowances went on](a-suspended-treasurers-allowances-went-on.md)
 - [A stranger's swollen certificates could take gigabytes at the peer and link ports](a-swollen-certificate-took-gigabytes-at-the-peer-and-link-ports.md)
 - [A thief barred a member from a purse that she had yet to load](a-thief-barred-a-member-from-a-purse-to-come.md)
 - [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
@@ -834,10 +832,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief's request to end the daily limit outlasted the recovery](a-thiefs-raise-outlasted-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
+- [A treasurer passed his daily limit by a standing allowance](a-treasurer-passed-his-limit-by-an-allowance.md)
 - [A treasurer could read another region's treasury](a-treasurer-read-another-regions-treasury.md)
 - [An accomplice with forged money can get his region's large exports refused](accomplice-fills-an-honest-regions-share.md)
 - [With a few payments, an accomplice stopped all his region's exports](an-accomplice-stopped-his-regions-small-payments.md)
 - [An officer's key could be the follower's](an-officers-key-could-be-the-followers.md)
+- [An officer's pass went in a hedge's URL](an-officers-pass-went-in-a-hedges-url.md)
 - [An old thaw ended a freeze that named a replaced purse](an-old-thaw-ends-a-freeze-of-a-replaced-purse.md)
 - [An operator's key could hold an office](an-operators-key-could-hold-an-office.md)
 - [Clearing a site's data lifted the PIN](cleared-site-data-lifted-the-pin.md)
