@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // An AccountID numbers an account within its region. It is given in one of two ways.
@@ -97,7 +99,7 @@ func (c *Charter) AppendAddress(to []byte, address Address) []byte {
 
 // ParseAddress reads an address, and catches a typo before money moves.
 func (c *Charter) ParseAddress(text string) (Address, error) {
-	written := strings.ToLower(strings.TrimSpace(text))
+	written := plain.Words(text)
 	name, rest, _ := strings.Cut(written, "-")
 	number, check, complete := strings.Cut(rest, "-")
 	account, err := strconv.ParseUint(number, 10, 32)

@@ -6,7 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
+
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // An Amount counts the currency's minor units.
@@ -53,45 +54,20 @@ var amountForms = []*regexp.Regexp{
 var (
 	// thousandOrFraction matches 1,250 and 1.250, which differ a thousandfold between countries.
 	thousandOrFraction = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-	notDigit           = regexp.MustCompile(`\D`)
 	// Arabic's two separators look much alike, so they are trusted no more than a point and a comma.
 	localSeparators = strings.NewReplacer("\u066b", ".", "\u066c", ",", "\u060c", ",", "．", ".", "，", ",")
 )
 
-// LatinDigits rewrites one script's digits as 0 to 9. It leaves a text that mixes two as it is, and
-// returns false: an Arabic zero between Latin digits looks like a decimal point.
-func LatinDigits(text string) (string, bool) {
-	zeros := map[rune]bool{}
-	latin := strings.Map(func(r rune) rune {
-		if !unicode.IsDigit(r) {
-			return r
-		}
-		first := r // Each script's run from zero to nine, though two scripts' may adjoin.
-		for unicode.IsDigit(first - 1) {
-			first--
-		}
-		value := (r - first) % 10
-		zeros[r-value] = true
-		return '0' + value
-	}, text)
-	if len(zeros) > 1 {
-		return text, false
-	}
-	return latin, true
-}
-
 // trim drops spaces, and the invisible marks around a sum that is copied from right-to-left text.
 func trim(text string) string {
-	return strings.TrimFunc(text, func(r rune) bool {
-		return unicode.IsSpace(r) || strings.ContainsRune("\u061c\u200e\u200f\u2066\u2067\u2068\u2069", r)
-	})
+	return strings.TrimFunc(text, func(r rune) bool { return plain.Visible(string(r)) == "" })
 }
 
 // Parse reads an amount as people type it: "12.40", "12,4", ".50", "1,000.00", "1 000,00" or
 // "12 ksd", in any script's digits. It never rounds, and refuses what can mean two things. The pages follow the
 // same rule, and testdata/amounts.json holds both to it.
 func (c Currency) Parse(text string) (Amount, error) {
-	number, ok := LatinDigits(c.withoutCode(text))
+	number, ok := plain.Digits(c.withoutCode(text))
 	if !ok {
 		return 0, fmt.Errorf("%q mixes two kinds of digits", text)
 	}
@@ -141,7 +117,14 @@ func splitNumber(number string) (whole, fraction string, ok bool) {
 	return "", "", false
 }
 
-func digitsOf(number string) string { return notDigit.ReplaceAllString(number, "") }
+func digitsOf(number string) string {
+	return strings.Map(func(r rune) rune {
+		if r < '0' || r > '9' {
+			return -1
+		}
+		return r
+	}, number)
+}
 
 // A Time is milliseconds since 1970, as some clock had it. Zero is "none".
 type Time int64

@@ -32,6 +32,8 @@ type RollPlan struct {
 	States   []RollTally    `json:"states"`
 	Faults   []string       `json:"faults"`
 	Warnings []string       `json:"warnings" doc:"They hold up no other row"`
+	Cards    int            `json:"cards,omitempty" doc:"How many open accounts' cards the step open would file. No other step waits for that"`
+	LeftOut  []string       `json:"left_out,omitempty" doc:"The rows that this step passes over, since an earlier one is still to come"`
 
 	Overdrawn []string       `json:"overdrawn" doc:"The rows whose balances are below zero. Their accounts open with nothing"`
 	Owed      charter.Amount `json:"owed" doc:"By those rows"`

@@ -82,7 +82,7 @@ func (s *memberAPI) previewCollection(ctx context.Context, w http.ResponseWriter
 	} else if err != nil {
 		return err
 	}
-	return writeJSON(w, plan)
+	return streamJSON(w, plan)
 }
 
 func (s *memberAPI) planCollection(ctx context.Context, payee charter.AccountID, content []byte, query url.Values) (CollectionPlan, error) {

@@ -127,7 +127,7 @@ func (s *officerAPI) previewPayroll(ctx context.Context, w http.ResponseWriter, 
 	if err := cmp.Or(err, s.stillInOffice(ctx)); err != nil {
 		return err
 	}
-	return writeJSON(w, plan)
+	return streamJSON(w, plan)
 }
 
 func (s *officerAPI) planPayroll(ctx context.Context, content []byte, query url.Values) (out PayrollPlan, err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -104,6 +105,40 @@ func (b rollBooks) Treasury(ctx context.Context) (charter.Amount, error) {
 	return account.Balance, err
 }
 
+func (b rollBooks) PaidAlone(ctx context.Context, account charter.AccountID) (alone bool, err error) {
+	payee := charter.Address{Region: b.node.Region(), Account: account}
+	err = b.peek(ctx, func(view *store.View) error {
+		alone = true
+		for paid := range view.RunPayments(charter.Treasury, view.Run(charter.Treasury, roll.Run), payee, 0) {
+			if paid.To != payee {
+				break
+			}
+			alone = alone && !view.RunOrder(charter.Treasury, paid.Order).ID.IsDraft()
+		}
+		return nil
+	})
+	return alone, err
+}
+
+func (b rollBooks) FromTreasury(ctx context.Context, account charter.AccountID) (received charter.Amount, isWhole bool, err error) {
+	treasury := charter.Address{Region: b.node.Region(), Account: charter.Treasury}
+	for last, isShort := uint64(math.MaxUint64), false; last > 0 && !isShort && err == nil; isWhole = !isShort {
+		err = b.peek(ctx, func(view *store.View) error {
+			var lines []ledger.Posting
+			last = min(last, view.Postings(account))
+			lines, isShort = view.InReach(account, last, int(min(last, lookupsInATurn)))
+			for _, line := range lines {
+				if line.Kind == ledger.Received && line.Counterparty == treasury {
+					received += line.Amount
+				}
+			}
+			last -= min(last, lookupsInATurn)
+			return nil
+		})
+	}
+	return received, isWhole, err
+}
+
 func (b rollBooks) Waiting(ctx context.Context) (waiting []*order.Signed, err error) {
 	var recent []ledger.Proposal
 	err = b.readProposals(ctx, func(_ *store.View, all []ledger.Proposal) error { recent = all; return nil })
@@ -151,6 +186,7 @@ func (b rollBooks) accountsFrom(view *store.View, from int) (some []roll.Account
 		if run != 0 && roll.IsPlaceholder(account.FirstKey) {
 			account.Paid = view.RunSum(charter.Treasury, run, charter.Address{Region: region.ID, Account: held.ID})
 		}
+		account.HasHistory = view.Postings(held.ID) > 0
 		if held.Unclaimed() {
 			account.Letter = view.Letter(held.ID)
 			account.LetterStands = view.Stands(account.Letter, region)

@@ -15,7 +15,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/members"
 	"kestrelsound.coop/islandline/internal/office/outbox"
 	"kestrelsound.coop/islandline/internal/office/tables"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -180,7 +180,7 @@ func (c handOverCommand) Run(s *session) error {
 		return failure.Newf("%s awaits another %s, by the registrar %.16s, to the key %s. Nothing was changed.", account, waiting.Errand, waiting.By, waiting.Key).
 			Hinting("sign only for a key that you have seen on the phone yourself, with --heir only for an inheritance. If that key is another, draft a recovery with \"islandline account recover\"")
 	}
-	if c.Heir != "" && sheet.PlainWords(c.Heir) != sheet.PlainWords(waiting.Text) {
+	if c.Heir != "" && plain.Words(c.Heir) != plain.Words(waiting.Text) {
 		return failure.Newf("%s is to go to %q, by the first registrar's note, and not to %q. Nothing was changed.", account, waiting.Text, c.Heir).
 			Hinting("if that is the same heir, write the name as the note has it")
 	}

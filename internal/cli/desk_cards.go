@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/outbox"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -41,10 +43,10 @@ func (c cardCommand) Run(s *session) error {
 	}
 	member := found.Members[0]
 	if c.Number != nil {
-		member.Number = *c.Number
+		member.Number = plain.Visible(*c.Number)
 	}
 	if c.Phone != nil {
-		member.Phone = *c.Phone
+		member.Phone = membersearch.PlainPhone(*c.Phone)
 	}
 	if err := membersearch.CheckCard(member.Number, member.Phone); err != nil {
 		return failure.Usagef("%v. Nothing was changed.", err)
@@ -68,6 +70,7 @@ func (c cardCommand) fileAll(s *session) error {
 	lineOf := map[charter.AccountID]int{}
 	for _, row := range rows {
 		address, err := s.keys.ParseAddress(row.Cells[0])
+		number, phone := row.Cells[1], membersearch.PlainPhone(row.Cells[2])
 		switch {
 		case err != nil:
 		case address.Region != by.Region.ID || address.Account == charter.Treasury:
@@ -75,13 +78,13 @@ func (c cardCommand) fileAll(s *session) error {
 		case lineOf[address.Account] != 0:
 			err = fmt.Errorf("line %d has the same address", lineOf[address.Account])
 		default:
-			err = membersearch.CheckCard(row.Cells[1], row.Cells[2])
+			err = cmp.Or(membersearch.CheckCard(number, phone), membersearch.CheckNewNumber(number))
 		}
 		if err != nil {
 			return failure.Usagef("%s, line %d: %v. Nothing was changed.", c.File, row.Line, err)
 		}
 		lineOf[address.Account] = row.Line
-		cards = append(cards, order.Card{Account: address.Account, Number: row.Cells[1], Phone: row.Cells[2]})
+		cards = append(cards, order.Card{Account: address.Account, Number: number, Phone: phone})
 	}
 	for batch := range slices.Chunk(cards, membersearch.CardsAtOnce) {
 		if _, err := by.Send(s.Patience(), charter.Treasury, order.NewID(), order.FileCards{Cards: batch}); err != nil {

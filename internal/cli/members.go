@@ -48,7 +48,18 @@ func (f rollStepFlags) confirm(s *session, m *members.Mover, question string, ar
 }
 
 func reportRoll(s *session, m *members.Mover, outcome string) error {
-	return s.report(m.Plan, "%s%s", m.Describe(members.MostRemarks), outcome)
+	return endStep(s, m, m.Plan, "%s%s", m.Describe(members.MostRemarks), outcome)
+}
+
+// endStep reports what a step has done, and then fails if it left out a row.
+func endStep(s *session, m *members.Mover, result any, format string, args ...any) error {
+	if named, is := result.(fields); is && len(m.Plan.LeftOut) > 0 {
+		named["left_out"] = m.Plan.LeftOut
+	}
+	if err := s.report(result, "%s%s", fmt.Sprintf(format, args...), m.DescribeLeftOut()); err != nil || len(m.Plan.LeftOut) == 0 {
+		return err
+	}
+	return failure.Status(failure.Failed)
 }
 
 type previewRollCommand struct {
@@ -103,7 +114,7 @@ func (c fundRollCommand) Run(s *session) error {
 	if err := m.Fund(due); err != nil {
 		return err
 	}
-	return s.report(fields{"total": total}, `Proposed %s. Within 7 days, another treasurer or a registrar runs "islandline members approve" on her own copy of the file.`, s.Money(total))
+	return endStep(s, m, fields{"total": total}, `Proposed %s. Within 7 days, another treasurer or a registrar runs "islandline members approve" on her own copy of the file.`, s.Money(total))
 }
 
 type approveRollCommand rollStepFlags
@@ -125,7 +136,7 @@ func (c approveRollCommand) Run(s *session) error {
 	if err := m.Approve(drafts); err != nil {
 		return err
 	}
-	return s.report(fields{"total": total}, `Paid %s. Next, a treasurer runs "islandline members letters".`, s.Money(total))
+	return endStep(s, m, fields{"total": total}, `Paid %s. Next, a treasurer runs "islandline members letters".`, s.Money(total))
 }
 
 type rollLettersCommand struct {
@@ -147,7 +158,7 @@ func (c rollLettersCommand) Run(s *session) error {
 		return err
 	}
 	copies := len(m.Plan.Letters) - fresh
-	return s.report(fields{"letters": fresh, "copies": copies},
+	return endStep(s, m, fields{"letters": fresh, "copies": copies},
 		"Wrote %s to %s, and copies of %d that you gave before. Print them from a browser, and then delete the folder: it has the secrets.",
 		describe.Count(fresh, "new letter"), c.Out, copies)
 }

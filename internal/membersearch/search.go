@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // A Match says how well a member fits a query. A greater one is better.
@@ -35,7 +37,9 @@ type Query struct {
 
 // ParseQuery pays no heed to case, accents, punctuation, or the order of words.
 func ParseQuery(text string) (*Query, error) {
-	q := &Query{words: strings.Fields(string(appendFolded(nil, text))), number: NumberKey(text)}
+	q := &Query{number: NumberKey(text)}
+	text = plain.Text(text)
+	q.words = strings.Fields(string(appendFolded(nil, text)))
 	if len(q.words) == 0 {
 		return nil, errors.New("a search needs a name, a member number, a phone number or an address")
 	}
@@ -49,6 +53,9 @@ func ParseQuery(text string) (*Query, error) {
 
 // MatchCard judges a member number and a phone. Like MatchName, it allocates nothing for one of a usual length.
 func (q *Query) MatchCard(number, phone []byte) Match {
+	if !plain.IsASCII(number) {
+		number = []byte(NumberKey(string(number)))
+	}
 	if q.scratch = appendNumberKey(q.scratch[:0], string(number)); string(q.scratch) == q.number {
 		return Wholly
 	}
@@ -73,6 +80,9 @@ func (q *Query) matchPhone(phone string) Match {
 
 // MatchName judges an account's name.
 func (q *Query) MatchName(name string) Match {
+	if !plain.IsASCII(name) {
+		name = plain.Text(name)
+	}
 	q.scratch = appendFolded(q.scratch[:0], name)
 	letters := 0
 	for _, word := range q.words {
@@ -104,14 +114,18 @@ func isUnspaced(word string) bool {
 
 // NameKey is the same for one name in any order of its words, and with any case, accents or punctuation.
 func NameKey(name string) string {
-	return strings.Join(slices.Sorted(strings.FieldsSeq(string(appendFolded(nil, name)))), " ")
+	return strings.Join(slices.Sorted(strings.FieldsSeq(string(appendFolded(nil, plain.Text(name))))), " ")
 }
 
 // NumberKey is the same for every way of writing one member number: "M-0042" and "m42".
-func NumberKey(number string) string { return string(appendNumberKey(nil, number)) }
+// Accounts are opened under it, so it must never change for a number that has a Latin digit.
+func NumberKey(number string) string {
+	number, _ = plain.Digits(number)
+	return string(appendNumberKey(nil, number))
+}
 
 // PhoneKey is equal for two ways of writing one phone number.
-func PhoneKey(phone string) string { return string(appendDigits(nil, phone)) }
+func PhoneKey(phone string) string { return string(appendDigits(nil, plain.Text(phone))) }
 
 // appendNumberKey keeps a break between digits, since 1-23 is not 12-3.
 func appendNumberKey(to []byte, number string) []byte {

@@ -65,3 +65,20 @@ func TestAPhoneIsNoMemberNumber(t *testing.T) {
 		t.Error("it was taken for one")
 	}
 }
+
+func TestACardIsFoundFromAnyKeyboard(t *testing.T) {
+	for _, c := range [][2]string{{"٤١", "41"}, {"41", "٠٤١"}, {"\u202a٩٠٠١٢٣\u202c", "7"}} {
+		if q, _ := ParseQuery(c[0]); q.MatchCard([]byte(c[1]), []byte("07700900123")) == None {
+			t.Errorf("%+q does not find the card of %+q", c[0], c[1])
+		}
+	}
+}
+
+// These are release 0.4's, which opened accounts under them.
+func TestTheKeyOfANumberThatARollTookNeverChanges(t *testing.T) {
+	for number, want := range map[string]string{"41.0": "41-0", "A1-٤١": "a1٤١", "1４": "14", "\u202a7\u202c": "7", "1–2": "1-2", "1²": "12", "\u1100\u1161 1": "\u1100\u11611"} {
+		if got := NumberKey(number); got != want {
+			t.Errorf("%+q has the key %+q, want %+q", number, got, want)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // No word of a heading is weighed to find the amounts: "Net" and "Net YTD" are told apart only by a person.
@@ -21,8 +23,8 @@ func (t Table) amountHeading() string {
 }
 
 func (t Table) headsAmounts(cell string) bool {
-	isAlias := t.AmountHeading == "" && slices.Contains(t.Columns[t.amountColumn()].Aliases, PlainWords(cell))
-	return isAlias || cell != "" && PlainWords(cell) == PlainWords(t.amountHeading())
+	isAlias := t.AmountHeading == "" && slices.Contains(t.Columns[t.amountColumn()].Aliases, plain.Words(cell))
+	return isAlias || cell != "" && plain.Words(cell) == plain.Words(t.amountHeading())
 }
 
 // checkNoOtherHeading is for a file whose amounts have no heading that is believed. They must then have none at all.

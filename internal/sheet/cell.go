@@ -18,9 +18,11 @@ func Defuse(memo string) string {
 	return strings.Join(cells, ";")
 }
 
+const month = `jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?`
+
 // A spreadsheet makes 7 of "007", a date of "1/2" or "March 3", and a truth value of "True".
 var (
-	looksLikeValue    = regexp.MustCompile(`(?i)^([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*)+$`)
+	looksLikeValue    = regexp.MustCompile(`(?i)^([\s\d.,:/%$€£()+-]|e|[ap]m|` + month + `)+$`)
 	looksLikeConstant = regexp.MustCompile(`(?i)^\s*(true|false|#n/a|#[a-z/0]+[!?])\s*$`)
 )
 

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 const (
@@ -32,11 +33,9 @@ func (t Table) checkAmountIsClear(header Row, records []Row, places []int) error
 	case header.Cells == nil:
 		return t.checkNoRivalFigures(records, places)
 	case slices.ContainsFunc(places[len(t.Columns):], func(unused int) bool { return unused < places[amount] }):
-		if err := cmp.Or(checkRowsFillHeader(header, records), checkRowsAreNotShifted(records, places[amount], places[amount+1])); err != nil {
-			return err
-		}
+		return cmp.Or(checkRowsFillHeader(header, records), checkRowsAreNotShifted(records, places[amount], places[amount+1]))
 	}
-	return checkAmountsBeginInPlace(header, records, places[amount])
+	return nil
 }
 
 // checkNoRivalFigures is for a file with no header, in which hours may stand where the amount should, and a total beside them.
@@ -59,9 +58,9 @@ func (t Table) checkNoRivalFigures(records []Row, places []int) error {
 // checkRowsFillHeader is for figures that are passed over. A comma within one would move another into the amount's place.
 func checkRowsFillHeader(header Row, records []Row) error {
 	for _, record := range records {
-		if len(record.Cells) != len(header.Cells) && slices.Contains(record.afterComma, true) {
+		if record.width != header.width && slices.Contains(record.afterComma, true) {
 			return fmt.Errorf("line %d: it has %d cells and the header has %d, so its amount may be out of place. A cell with a comma in it needs quotes",
-				record.Line, len(record.Cells), len(header.Cells))
+				record.Line, record.width, header.width)
 		}
 	}
 	return nil
@@ -131,17 +130,15 @@ var splitAmount = regexp.MustCompile(`^` + currency + `?\pZ?(\p{Nd}{1,3},\p{Nd}{
 
 var numberingWords = strings.Fields("number num no nr id code")
 
-// checkAmountsBeginInPlace fails if a row may have left out the cell before its amount, and a comma in that has filled it.
-func checkAmountsBeginInPlace(header Row, records []Row, at int) error {
-	if slices.ContainsFunc(wordsOf(header.cell(at-1)), func(word string) bool { return slices.Contains(numberingWords, word) }) {
+// checkAmountBeginsInPlace fails if a row may have left out the cell before its amount, and a comma in that has filled it.
+func (r Row) checkAmountBeginsInPlace(header Row, at int) error {
+	before, heading := r.cell(at-1), header.cell(at-1)
+	if header.Cells == nil || before == "" || r.cell(at) == "" || !r.afterComma[at-1] || !r.afterComma[at] || !strings.ContainsFunc(before, unicode.IsDigit) {
 		return nil
 	}
-	for _, record := range records {
-		before := record.cell(at - 1)
-		if both := before + "," + record.cell(at); isFigure(before) && splitAmount.MatchString(both) && record.afterComma[at-1] && record.afterComma[at] {
-			return fmt.Errorf("line %d: %q may be one amount with a comma in it. Leave the comma out, or if %q is no part of it, add \"number\" to the heading %q",
-				record.Line, both, before, header.cell(at-1))
-		}
+	both := before + "," + r.cell(at)
+	if !isFigure(before) || !splitAmount.MatchString(both) || slices.ContainsFunc(wordsOf(heading), func(word string) bool { return slices.Contains(numberingWords, word) }) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%q may be one amount with a comma in it. Leave the comma out, or if %q is no part of it, add \"number\" to the heading %q", both, before, heading)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -38,17 +37,17 @@ func (t Table) ReadHeaded(content []byte, take func(row Row, fault error)) (titl
 		return nil, fmt.Errorf("there are no rows of %s", t.describe())
 	}
 	for i, record := range records {
-		if t.StandsAlone != nil && len(record.Cells) == len(records[at].Cells) {
+		if t.StandsAlone != nil && record.width == records[at].width {
 			t.markLoneCells(record, places)
 		}
 		record.runsOn = record.runsOn && t.takesInARow(record, separator)
-		cells, fault := t.pick(record, places)
+		cells, fault := t.pick(records[at], record, places)
 		// Sorting a sheet can leave rows above its header.
 		if i == at || i < at && (!t.Names(record.cell(places[0])) || record.cell(places[1]) == "") {
 			titles = append(titles, record)
 			continue
 		}
-		if fault = cmp.Or(fault, record.checkFormulas()); fault != nil {
+		if fault != nil {
 			cells = []string{record.cell(places[0])}
 		}
 		take(Row{Line: record.Line, Cells: cells}, fault)
@@ -60,6 +59,15 @@ func (t Table) ReadHeaded(content []byte, take func(row Row, fault error)) (titl
 func (t Table) takesInARow(record Row, separator rune) bool {
 	return slices.ContainsFunc(record.Cells, func(cell string) bool {
 		return slices.ContainsFunc(strings.Split(cell, "\n"), func(line string) bool { return strings.Count(line, string(separator)) >= t.Required })
+	})
+}
+
+// Heads reports whether one of the lines that [Table.ReadHeaded] returned is a header that names a column.
+func (t Table) Heads(titles []Row, name string) bool {
+	at := slices.IndexFunc(titles, t.headsAllRequired)
+	return at >= 0 && slices.ContainsFunc(titles[at].Cells, func(cell string) bool {
+		column := t.headed(cell)
+		return column >= 0 && t.Columns[column].Name == name
 	})
 }
 
@@ -75,20 +83,12 @@ func (t Table) headsAllRequired(record Row) bool {
 	return true
 }
 
-var formulaError = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?]|#+)$`)
-
-func (r Row) checkFormulas() error {
-	if at := slices.IndexFunc(r.Cells, formulaError.MatchString); at >= 0 {
-		return fmt.Errorf("%.20q, in column %d, is a spreadsheet's error", r.Cells[at], at+1)
-	}
-	return nil
-}
-
-// markLoneCells treats as quoted each cell that follows an amount and cannot be its rest.
+// markLoneCells treats as quoted each cell that is beside an amount and cannot be a part of it.
 func (t Table) markLoneCells(record Row, places []int) {
-	for i, column := range t.Columns {
-		if next := places[i] + 1; column.IsAmount && next < len(record.Cells) && t.StandsAlone(record.Cells[next]) {
-			record.afterComma[next] = false
+	at := places[t.amountColumn()]
+	for _, beside := range []int{at - 1, at + 1} {
+		if cell := record.cell(beside); cell != "" && t.StandsAlone(cell) {
+			record.afterComma[beside] = false
 		}
 	}
 }

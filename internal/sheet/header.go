@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // A Column is known in a header by its name, or by one of its other words.
@@ -17,6 +19,8 @@ type Column struct {
 	Aliases []string
 	// Headed is set if the column is read only from a file whose header names it.
 	Headed bool
+	// IsCode is set if its cells are numbers or addresses, which no apostrophe begins.
+	IsCode bool
 	// Outranks is set if its word decides wherever it stands in a heading, as in "phone number".
 	Outranks bool
 }
@@ -24,7 +28,7 @@ type Column struct {
 // Amounts returns the table of address, amount and memo.
 func Amounts(isAddress func(cell string) bool) Table {
 	return Table{Required: 2, Names: isAddress, Columns: []Column{
-		{Name: "address", Words: []string{"account", "payee", "recipient"}},
+		{Name: "address", Words: []string{"account", "payee", "recipient"}, IsCode: true},
 		{Name: "amount", Words: []string{"sum", "pay", "wage", "wages", "salary", "correction"}, IsAmount: true},
 		{Name: "memo", Words: []string{"note", "notes", "description", "reference", "comment", "reason", "details"}},
 	}}
@@ -82,7 +86,7 @@ func (t Table) mayNameSomebody(record Row) bool {
 }
 
 func wordsOf(heading string) []string {
-	return strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) })
+	return strings.FieldsFunc(plain.Words(heading), func(r rune) bool { return !unicode.IsLetter(r) })
 }
 
 func (c Column) isCalled(word string) bool { return c.Name == word || slices.Contains(c.Words, word) }

@@ -2,14 +2,13 @@
 package sheet
 
 import (
-	"encoding/csv"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // A Table describes a kind of file that people save from a spreadsheet or type.
@@ -23,7 +22,7 @@ type Table struct {
 	// AmountHeading is the heading of the amounts, if a person has named it. Other columns are then passed over.
 	// Otherwise only the amount column's own name is believed, since any other word may change what its figures are.
 	AmountHeading string
-	// StandsAlone, if set, reports whether a cell cannot be the rest of an amount, though it begins with a digit.
+	// StandsAlone, if set, reports whether a cell cannot be a part of an amount, though it begins with a digit.
 	// Only [Table.ReadHeaded] asks, and only of a row that has as many cells as the header.
 	StandsAlone func(cell string) bool
 }
@@ -32,6 +31,8 @@ type Table struct {
 type Row struct {
 	Line  int
 	Cells []string
+	// width counts the cells that it was written with, though Cells leaves out the empty ones at its end.
+	width int
 	// afterComma is set for each cell that is unquoted and follows a comma, and so may be the rest of a number.
 	afterComma []bool
 	// runsOn is set if a cell in quotes takes in some of the next line.
@@ -52,15 +53,16 @@ func filled(cell string) bool { return cell != "" }
 
 // Parse returns the lines that it took for titles, and at least one row, each with a cell for every column.
 func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
-	text, err := DecodeText(content)
+	decoded, err := DecodeText(content)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := checkComments(string(text)); err != nil {
+	text := string(decoded)
+	if err := checkComments(text); err != nil {
 		return nil, nil, err
 	}
-	separator := t.separatorOf(string(text))
-	records, err := splitRecords(string(text), separator, '#', math.MaxInt)
+	separator := t.separatorOf(text)
+	records, err := splitRecords(text, separator, '#', math.MaxInt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -69,12 +71,12 @@ func (t Table) Parse(content []byte) (titles, rows []Row, err error) {
 		return nil, nil, err
 	}
 	if places[0] > 0 {
-		if err := t.checkNoCommentIsARow(string(text), separator); err != nil {
+		if err := t.checkNoCommentIsARow(text, separator); err != nil {
 			return nil, nil, err
 		}
 	}
 	for _, record := range records[first:] {
-		cells, err := t.pick(record, places)
+		cells, err := t.pick(header, record, places)
 		if err != nil {
 			return nil, nil, fmt.Errorf("line %d: %w", record.Line, err)
 		}
@@ -118,9 +120,11 @@ func (t Table) separatorOf(text string) rune {
 var comment = regexp.MustCompile(`^#([ \t].*|[,;]*)$`)
 
 func checkComments(text string) error {
-	for i, line := range strings.Split(text, "\n") {
+	number := 0
+	for line := range strings.SplitSeq(text, "\n") {
+		number++
 		if strings.HasPrefix(line, "#") && !comment.MatchString(line) {
-			return fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", i+1, line)
+			return fmt.Errorf("line %d: %.20q may be a spreadsheet's error. Mend the row, or if it is a comment, put a space after the #", number, line)
 		}
 	}
 	return nil
@@ -129,54 +133,38 @@ func checkComments(text string) error {
 // checkNoCommentIsARow is for a file whose rows begin with free text, which may be "# 42 Ann Berg".
 func (t Table) checkNoCommentIsARow(text string, separator rune) error {
 	namesSomebody := func(cell string) bool { return t.isName(strings.Trim(cell, `" `)) }
-	for i, line := range strings.Split(text, "\n") {
+	number := 0
+	for line := range strings.SplitSeq(text, "\n") {
+		number++
 		if strings.HasPrefix(line, "#") && slices.ContainsFunc(strings.Split(line, string(separator))[1:], namesSomebody) {
-			return fmt.Errorf("line %d: %.20q may be a row or a comment. Delete the # if it is a row, and otherwise the line", i+1, line)
+			return fmt.Errorf("line %d: %.20q may be a row or a comment. Delete the # if it is a row, and otherwise the line", number, line)
 		}
 	}
 	return nil
 }
 
-// splitRecords returns the records that hold anything, up to a limit, or those before an error.
-func splitRecords(text string, separator, comment rune, limit int) (records []Row, err error) {
-	lines := strings.Split(text, "\n")
-	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.Comment, reader.FieldsPerRecord = separator, comment, -1
-	reader.TrimLeadingSpace = separator != '\t'
-	for len(records) < limit {
-		cells, err := reader.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return records, fmt.Errorf("line %d: a quotation mark is not closed, or is inside a cell and not doubled", bad.StartLine)
-		} else if err != nil {
-			break
-		}
-		record := Row{Cells: cells}
-		record.Line, _ = reader.FieldPos(0)
-		for i := range cells {
-			record.runsOn = record.runsOn || strings.Contains(strings.TrimRightFunc(cells[i], unicode.IsSpace), "\n")
-			cells[i] = strings.TrimSpace(cells[i])
-			line, column := reader.FieldPos(i)
-			record.afterComma = append(record.afterComma, separator == ',' && !strings.HasPrefix(lines[line-1][min(column-1, len(lines[line-1])):], `"`))
-		}
-		if slices.ContainsFunc(cells, filled) {
-			records = append(records, record)
-		}
-	}
-	return records, nil
-}
+var formulaError = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?]|#+)$`)
 
 // pick returns a record's cells in the table's order, given the place of each column, and then those of any that are passed over.
-func (t Table) pick(record Row, places []int) (cells []string, err error) {
+// Every row of every kind of file passes through it.
+func (t Table) pick(header, record Row, places []int) (cells []string, err error) {
 	if record.runsOn {
 		return nil, errors.New("a quotation mark opens a cell that takes in the next line. If it is a ditto mark, write the words out; otherwise put the cell on one line")
 	}
+	cells = make([]string, 0, len(t.Columns))
 	for i, column := range t.Columns {
 		cell := record.cell(places[i])
+		if column.IsCode {
+			cell = strings.TrimPrefix(cell, "'") // See [TextCell].
+		}
 		if cell == "" && i < t.Required {
 			return nil, fmt.Errorf("it has no %s; a row is %s, with commas, semicolons or tabs between", column.Name, t.describe())
 		}
+		if strings.HasPrefix(cell, "#") && formulaError.MatchString(cell) {
+			return nil, fmt.Errorf("%.20q, in column %d, is a spreadsheet's error", cell, places[i]+1)
+		}
 		if column.IsAmount {
-			if err := record.checkAmountIsWhole(places[i]); err != nil {
+			if err := cmp.Or(record.checkAmountIsWhole(places[i]), record.checkAmountBeginsInPlace(header, places[i])); err != nil {
 				return nil, err
 			}
 		}

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
-	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 var lineEnding = regexp.MustCompile(`\r+\n|\r`)
@@ -20,7 +18,11 @@ func DecodeText(content []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text = lineEnding.ReplaceAll(text, []byte("\n"))
+	if bytes.Count(text, []byte("\r")) == bytes.Count(text, []byte("\r\n")) { // The usual case, in a twentieth of the time.
+		text = bytes.ReplaceAll(text, []byte("\r"), nil)
+	} else {
+		text = lineEnding.ReplaceAll(text, []byte("\n"))
+	}
 	number := 0
 	for line := range bytes.Lines(text) {
 		number++
@@ -29,9 +31,4 @@ func DecodeText(content []byte) ([]byte, error) {
 		}
 	}
 	return text, nil
-}
-
-// PlainWords returns what stays of a text when it is typed or saved again.
-func PlainWords(text string) string {
-	return strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(text), " ")))
 }

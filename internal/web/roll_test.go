@@ -42,7 +42,7 @@ func TestMembersAreBroughtInAndOneClaimsHerAccountDuringASplit(t *testing.T) {
 	funded := grouped("%d members, %s", *rollSize+1, cents(*rollSize+12_50))
 	w.measure(first, "a roll's preview", func() {
 		first.previewRoll(file)
-		first.see("To be opened or updated "+all, "L-6, Per, owes 4.00 KSD")
+		first.see("To be opened "+all, "L-6, Per, owes 4.00 KSD")
 	})
 	first.cutShort("Open ")
 	w.measure(first, "opening the rest", func() {

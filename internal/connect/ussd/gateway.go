@@ -31,6 +31,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/language"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -135,7 +136,7 @@ func (c *call) read(typed string) {
 		return
 	}
 	for input := range strings.SplitSeq(typed, "*") {
-		input, _ = charter.LatinDigits(input)
+		input, _ = plain.Digits(input)
 		if c.turns++; input != more || !c.hasPages() {
 			c.inputs, c.turns = append(c.inputs, input), 0
 		}

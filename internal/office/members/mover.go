@@ -105,6 +105,26 @@ func (m *Mover) Describe(mostRemarks int) string {
 	for _, tally := range tallies {
 		p.Line("%s:\t%s\t%22s", tally.Words, describe.Count(tally.Members, "member"), m.Money(tally.Total))
 	}
+	if m.Plan.Cards > 0 {
+		p.Line("Cards to be filed:\t%s", describe.Count(m.Plan.Cards, "member"))
+	}
+	return p.String()
+}
+
+// DescribeLeftOut names the rows that the step has passed over, if there are any.
+func (m *Mover) DescribeLeftOut() string {
+	left := m.Plan.LeftOut
+	if len(left) == 0 {
+		return ""
+	}
+	var p describe.Page
+	p.Line("\nThis left out %s. Go through the steps again, from the first.", describe.Count(len(left), "row"))
+	for _, remark := range left[:min(len(left), MostRemarks)] {
+		p.Line("  %s", describe.OneLine(remark))
+	}
+	if len(left) > MostRemarks {
+		p.Line("  and %d more, which --json lists", len(left)-MostRemarks)
+	}
 	return p.String()
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/tables"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/internal/sheet"
 )
 
@@ -23,8 +25,8 @@ import (
 const phonesAtOnce = 32
 
 // phonesTable passes over the other columns that "members list" writes.
-var phonesTable = sheet.Table{Required: 2, Names: func(cell string) bool { return strings.ContainsAny(cell, "0123456789") }, Columns: []sheet.Column{
-	membersearch.PhoneColumn, {Name: "address", Words: []string{"account"}}, membersearch.NumberColumn, {Name: "name"}, {Name: "state"},
+var phonesTable = sheet.Table{Required: 2, Names: func(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) }, Columns: []sheet.Column{
+	membersearch.PhoneColumn, {Name: "address", Words: []string{"account"}, IsCode: true}, membersearch.NumberColumn, {Name: "name"}, {Name: "state"},
 }}
 
 // A Phone is one row of a file of plain phones.
@@ -95,6 +97,6 @@ func readPhone(o *office.Office, gateway *ussd.Gateway, row sheet.Row) (phone Ph
 	} else if phone.Address.Account == charter.Treasury {
 		return phone, errors.New("a treasury takes no phone")
 	}
-	phone.Number, err = gateway.CheckLink(o.Ctx, strings.TrimPrefix(row.Cells[0], "'"), phone.Address) // See [sheet.TextCell].
+	phone.Number, err = gateway.CheckLink(o.Ctx, plain.Text(row.Cells[0]), phone.Address)
 	return phone, err
 }

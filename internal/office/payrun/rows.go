@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/internal/sheet/payroll"
 )
 
@@ -88,7 +88,7 @@ func (r *Run) digestOfDue() *describe.Page {
 
 // nameOn never lets the file's name for a payee pass for the account's.
 func nameOn(row payroll.Row) string {
-	if row.Listed == "" || sheet.PlainWords(row.Listed) == sheet.PlainWords(row.Name) {
+	if row.Listed == "" || plain.Words(row.Listed) == plain.Words(row.Name) {
 		return describe.OneLine(row.Name)
 	}
 	return fmt.Sprintf("%s (listed as %s)", describe.OneLine(row.Name), describe.OneLine(row.Listed))

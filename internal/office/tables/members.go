@@ -7,7 +7,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/office/failure"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -66,7 +66,7 @@ func (a *OpenedAccount) FindAmong(accounts []client.Member) (other *client.Membe
 }
 
 func (a *OpenedAccount) isNamed(name string) bool {
-	return sheet.PlainWords(name) == sheet.PlainWords(a.Name)
+	return plain.Words(name) == plain.Words(a.Name)
 }
 
 // MayBeNamed allows for "Berg, Åse" in the place of "Ase Berg".

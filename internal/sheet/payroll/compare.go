@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -18,18 +20,22 @@ var (
 
 // fold returns a memo or a run's name as it is compared. Runs are stored under what it returns, so it must never change.
 func fold(text string) string {
-	words := sheet.PlainWords(unseen.ReplaceAllString(text, ""))
+	words := strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(unseen.ReplaceAllString(text, "")), " ")))
 	return strings.TrimSpace(punctuation.ReplaceAllString(words, " $3"))
 }
 
 // wordOfAName matches what is left of a name without its marks and spaces.
 var wordOfAName = regexp.MustCompile(`[\pL\pM\pN]+`)
 
-// areAlike reports whether two runs' folded names may have been typed alike but for marks and spaces, as "pay-out" and "payout" are.
+// areAlike reports whether two runs' folded names may have been typed alike but for marks, spaces and the keyboard, as "pay-out" and "payout" are.
 // So may "week 1 12" and "week 11 2", which is why they stay two runs.
 func areAlike(a, b string) bool {
 	isNamed := func(run string) bool { return run != "" && !strings.HasPrefix(run, singleMark) }
-	return isNamed(a) && isNamed(b) && (spells(a, b) || spells(b, a))
+	if !isNamed(a) || !isNamed(b) {
+		return false
+	}
+	a, b = fold(plain.Text(a)), fold(plain.Text(b))
+	return spells(a, b) || spells(b, a)
 }
 
 // spells allows for the zeros that folding takes from the front of a number: "2031 5" spells "203105".

@@ -8,7 +8,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// Run names the payroll that pays the opening balances. Each row states that its payee has had nothing from it, so the
+// Run names the payroll that pays the opening balances. Each row states what its payee has had from it, so the
 // ledger funds an account once, whatever any plan has read. No name that a clerk gives a payroll begins with "#".
 const Run = "#opening balances"
 
@@ -19,6 +19,10 @@ type Books interface {
 	Waiting(context.Context) ([]*order.Signed, error)
 	// Accounts visits the members' accounts, oldest first.
 	Accounts(context.Context, func(Account)) error
+	// PaidAlone reports whether none of what the [Run] has paid an account was proposed to a second officer.
+	PaidAlone(context.Context, charter.AccountID) (bool, error)
+	// FromTreasury adds up what the treasury has paid an account, in the run or outside it, and says whether all her history was in reach.
+	FromTreasury(context.Context, charter.AccountID) (received charter.Amount, isWhole bool, err error)
 	// Treasury returns its balance, which only a treasurer may ask for.
 	Treasury(context.Context) (charter.Amount, error)
 }
@@ -39,11 +43,13 @@ type Account struct {
 	FirstKey            charter.Key
 	Name, Number, Phone string
 	Claimed, Closed     bool
+	HasHistory          bool
 	Paid                charter.Amount // by the [Run]
 	Letter              ledger.Letter
 	LetterStands        bool
 
-	proposed charter.Amount
+	proposed  charter.Amount
+	paidAlone bool
 }
 
 // A register is what the ledger has of the members who were brought in.

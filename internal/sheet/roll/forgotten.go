@@ -50,7 +50,7 @@ func (p *planner) deductSpent() (unowned []charter.AccountID) {
 // doubtOfBalances says why no balance can be paid yet, or nothing if they can, or if none is left to pay.
 func (p *planner) doubtOfBalances(unowned []charter.AccountID) string {
 	isUnpaid := func(member *row) bool {
-		return member.balance != 0 && (member.account == nil || member.account.Paid == 0 && !member.account.Closed)
+		return member.isDue() && (member.account == nil || !member.account.Closed)
 	}
 	switch {
 	case !slices.ContainsFunc(p.rows, isUnpaid):

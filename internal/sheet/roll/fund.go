@@ -16,7 +16,7 @@ var rowsInADraft = (order.MaxProposalBytes - 512) / order.RunRow{Memo: memo}.Siz
 
 // payment finds an account by its placeholder, and never by a name or a card, which one registrar could put on an account of her own.
 func (p *planner) payment(member *row) order.RunRow {
-	return order.RunRow{To: charter.Address{Region: p.region.ID, Account: member.account.ID}, Amount: member.balance, Memo: memo}
+	return order.RunRow{To: charter.Address{Region: p.region.ID, Account: member.account.ID}, Before: member.account.Paid, Amount: member.balance - member.account.Paid, Memo: memo}
 }
 
 // fund plans the drafts that pay what has been neither paid nor proposed.
@@ -27,9 +27,15 @@ func (p *planner) fund(ctx context.Context, books Books) error {
 		switch member.state() {
 		case opened:
 			due = append(due, p.payment(member))
-			total += member.balance
+			total += p.payment(member).Amount
 		case proposed:
-			total += member.balance
+			if total += p.payment(member).Amount; member.account.proposed != p.payment(member).Amount {
+				p.plan.LeftOut = append(p.plan.LeftOut, fmt.Sprintf("line %d: %s, %s, is left out until the proposal of another sum is declined", member.line, member.number, member.name))
+			}
+		case unopened:
+			if member.isDue() {
+				p.leaveOut(member)
+			}
 		}
 	}
 	if balance, err := books.Treasury(ctx); err != nil {
@@ -62,10 +68,13 @@ func (p *planner) judgeDrafts() (agreed []*order.Signed) {
 	return agreed
 }
 
-// agrees need not ask whether the row has been paid: it then states the wrong sum, and the ledger refuses it.
+// agrees lets a row have been paid since its draft was read: it then states the wrong sum, and the ledger refuses it.
 func (p *planner) agrees(row order.RunRow) bool {
 	member := p.memberOf(p.byID[row.To.Account])
-	return member != nil && !member.account.Closed && row == p.payment(member)
+	if member == nil || member.account.Closed {
+		return false
+	}
+	return member.isDue() && row == p.payment(member) || row == order.RunRow{To: p.payment(member).To, Amount: member.balance, Memo: memo}
 }
 
 func (p *planner) approve(agreed []*order.Signed, by charter.Key) {
@@ -73,9 +82,18 @@ func (p *planner) approve(agreed []*order.Signed, by charter.Key) {
 		p.plan.Obstacle = "what was proposed does not agree with this file"
 		return
 	}
+	offered := map[charter.AccountID]bool{}
 	for _, draft := range slices.Backward(agreed) { // The oldest comes last.
 		if draft.Signers[0].Key != by {
 			p.plan.Drafts = append(p.plan.Drafts, draft.Bytes())
+			for _, row := range draft.Body.(order.PayRun).Rows {
+				offered[row.To.Account] = true
+			}
+		}
+	}
+	for _, member := range p.rows {
+		if member.isDue() && member.state() != closed && (member.account == nil || !offered[member.account.ID]) {
+			p.leaveOut(member)
 		}
 	}
 	if len(p.plan.Drafts) == 0 && len(agreed) > 0 {

@@ -37,6 +37,8 @@ func (p *planner) writeAll(by charter.Key) {
 			copies = append(copies, letter)
 		case state == written:
 			others++
+		case state < ready:
+			p.leaveOut(member)
 		}
 	}
 	if p.plan.Letters = append(p.plan.Letters, copies...); len(p.plan.Letters) == 0 && others > 0 {

@@ -2,6 +2,7 @@ package roll
 
 import (
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/order"
@@ -15,8 +16,8 @@ func (p *planner) open() {
 	for _, member := range p.rows {
 		if member.account == nil {
 			members = append(members, order.Member{Key: member.key, Name: member.name})
-		} else if member.needsCard() {
-			cards = append(cards, order.Card{Account: member.account.ID, Number: member.number, Phone: member.phone})
+		} else if card, isNew := p.cardOf(member); isNew {
+			cards = append(cards, card)
 		}
 	}
 	for some := range slices.Chunk(members, order.MaxList) {
@@ -27,6 +28,37 @@ func (p *planner) open() {
 	}
 	for _, spare := range p.spares {
 		p.addPart(order.Close{Account: spare.ID})
+	}
+}
+
+// cardOf lets the file decide a card until the member claims the account. After that the desk does.
+// A copy that has lost something to a spreadsheet, such as a leading zero or the column of phones, takes nothing from the card.
+func (p *planner) cardOf(member *row) (card order.Card, isNew bool) {
+	account := member.account
+	if account == nil || account.Claimed || account.Closed {
+		return card, false
+	}
+	filed := order.Card{Account: account.ID, Number: account.Number, Phone: account.Phone}
+	card = filed
+	if card.Number != member.number && membersearch.NumberKey(card.Number) != membersearch.NumberKey(member.number) {
+		card.Number = member.number
+	}
+	if p.hasPhones && card.Phone != member.phone &&
+		(membersearch.PhoneKey(card.Phone) != membersearch.PhoneKey(member.phone) || hasPrefix(member.phone) && !hasPrefix(card.Phone)) {
+		card.Phone = member.phone
+	}
+	return card, card != filed
+}
+
+// hasPrefix reports whether a phone begins with what a spreadsheet drops from a number.
+func hasPrefix(phone string) bool { return strings.IndexAny(strings.TrimPrefix(phone, "("), "+0") == 0 }
+
+func (p *planner) judgeCard(member *row) {
+	if card, isNew := p.cardOf(member); isNew && member.fault == nil {
+		p.plan.Cards++
+		if filed := member.account.Phone; filed != "" && filed != card.Phone {
+			p.warn("line %d: the card has the phone %q, which becomes %q if this file is opened", member.line, filed, card.Phone)
+		}
 	}
 }
 

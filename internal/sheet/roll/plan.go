@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
-	"kestrelsound.coop/islandline/internal/membersearch"
-	"kestrelsound.coop/islandline/internal/sheet"
+	"kestrelsound.coop/islandline/internal/plain"
 )
 
 // A Request asks for the plan of one step.
@@ -33,7 +33,7 @@ const (
 
 var tallies = [...]client.RollTally{
 	faulty:   {State: "faulty", Words: "Faulty"},
-	unopened: {State: "new", Words: "To be opened or updated"},
+	unopened: {State: "new", Words: "To be opened"},
 	opened:   {State: "opened", Words: "To be funded"},
 	proposed: {State: "proposed", Words: "Awaiting approval"},
 	ready:    {State: "ready", Words: "To be sent a letter"},
@@ -46,13 +46,13 @@ func (r *row) state() state {
 	switch account := r.account; {
 	case r.fault != nil:
 		return faulty
-	case account == nil || r.needsCard():
+	case account == nil:
 		return unopened
 	case account.Closed:
 		return closed
-	case account.Paid == 0 && account.proposed != 0:
+	case account.proposed != 0 && (account.Paid == 0 || r.isDue()):
 		return proposed
-	case account.Paid == 0 && r.balance != 0:
+	case r.isDue():
 		return opened
 	case account.Claimed:
 		return claimed
@@ -60,14 +60,6 @@ func (r *row) state() state {
 		return written
 	}
 	return ready
-}
-
-// needsCard lets the file decide a card until the member claims the account. After that the desk does.
-// Two copies of a file may write one number differently, since a spreadsheet drops leading zeros.
-func (r *row) needsCard() bool {
-	account := r.account
-	return account != nil && !account.Claimed && !account.Closed &&
-		(membersearch.NumberKey(account.Number) != membersearch.NumberKey(r.number) || account.Phone != r.phone)
 }
 
 // A planner is a roll, set against the ledger.
@@ -88,7 +80,13 @@ func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.R
 		return client.RollPlan{}, err
 	}
 	p.matchAccounts()
-	doubt := p.doubtOfBalances(p.deductSpent())
+	unowned := p.deductSpent()
+	for _, member := range p.rows {
+		if err := p.lookUpPayments(ctx, books, member); err != nil {
+			return client.RollPlan{}, err
+		}
+	}
+	doubt := p.doubtOfBalances(unowned)
 	p.judgeRows()
 	agreed := p.judgeDrafts()
 	switch {
@@ -125,7 +123,7 @@ func (p *planner) list() {
 	}
 }
 
-func sameName(a, b string) bool { return a == b || sheet.PlainWords(a) == sheet.PlainWords(b) }
+func sameName(a, b string) bool { return a == b || plain.Words(a) == plain.Words(b) }
 
 // matchAccounts gives each row the account that was funded, or else its oldest that is open.
 //
@@ -145,7 +143,9 @@ func (p *planner) matchAccounts() {
 		member := p.rowOf[account.FirstKey]
 		withdrawn := account.Closed && account.Paid == 0
 		switch {
-		case withdrawn && (member == nil || member.account != nil || !sameName(member.name, account.Name)):
+		case withdrawn && member == nil:
+		case withdrawn && (member.account != nil || member.replaces(account)):
+			member.withdrawn = append(member.withdrawn, account)
 		case member == nil:
 			p.plan.Faults = append(p.plan.Faults, fmt.Sprintf("no row has the number under which %q was brought in, as %s. The file must list every such member, under that number%s",
 				account.Name, p.address(account.ID), orClose(account)))
@@ -155,6 +155,13 @@ func (p *planner) matchAccounts() {
 			p.spares = append(p.spares, account)
 		}
 	}
+}
+
+// replaces reports whether a row asks for a new account in the place of one that was closed before it was funded.
+// Capitals count, since they may be what was corrected. But a member who held her account and has left is not brought back by them.
+func (r *row) replaces(closed *Account) bool {
+	isRenamed := !sameName(r.name, closed.Name) || !closed.Claimed && plain.Text(r.name) != plain.Text(closed.Name)
+	return isRenamed || r.answered(isOwed)
 }
 
 func orClose(account *Account) string {
@@ -174,6 +181,7 @@ func (p *planner) judgeRows() {
 		if member.owed > 0 {
 			p.plan.Overdrawn = append(p.plan.Overdrawn, fmt.Sprintf("line %d: %s, %s, owes %s", member.line, member.number, member.name, p.money(member.owed)))
 		}
+		p.judgeCard(member)
 		tally := &counted[member.state()]
 		tally.Members++
 		tally.Total += member.balance
@@ -193,11 +201,18 @@ func (p *planner) judgeRow(member *row) {
 		}
 	case !sameName(member.name, account.Name):
 		member.blame("this number was brought in as %q, %s, and an account's name never changes. Write that name%s", account.Name, p.address(account.ID), orClose(account))
+	case account.Closed && account.Paid == 0 && member.isDue():
+		member.blame(`%s was closed before it was funded. Delete the row, or to open a new account for its %s, write %q beside it in a column headed "answer"`, p.address(account.ID), p.money(member.balance), isOwed)
+	case member.isDue() && account.paidAlone && !account.Closed:
+		p.warn("line %d: a treasurer alone has paid %s %s in the name of the opening balances, so only the rest is due", member.line, p.address(account.ID), p.money(account.Paid))
 	case account.Paid != 0 && account.Paid != member.balance:
 		p.warn("line %d: %s was funded with %s, and is not funded again. The file has %s", member.line, p.address(account.ID), p.money(account.Paid), p.money(member.balance))
-	case account.Closed && account.Paid != member.balance:
-		p.warn("line %d: %s was closed before it was funded, so its %s is not paid", member.line, p.address(account.ID), p.money(member.balance))
 	}
+}
+
+// leaveOut names a row that a step passes over, since an earlier step is still to come for it.
+func (p *planner) leaveOut(member *row) {
+	p.plan.LeftOut = append(p.plan.LeftOut, fmt.Sprintf("line %d: %s, %s, is left out, and is still %s", member.line, member.number, member.name, strings.ToLower(tallies[member.state()].Words)))
 }
 
 func (p *planner) warn(format string, args ...any) {

@@ -15,11 +15,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
+	"unicode"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/membersearch"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/internal/sheet"
 	"kestrelsound.coop/islandline/order"
 )
@@ -42,10 +43,12 @@ type Roll struct {
 	network *charter.Charter
 	region  *charter.Region
 	titles  []sheet.Row
-	rows    []*row
-	rowOf   map[charter.Key]*row
-	total   charter.Amount // of the balances above zero
-	owed    charter.Amount // and of those below
+	// hasPhones is set if the file has that column. One that has not leaves the cards' phones alone.
+	hasPhones bool
+	rows      []*row
+	rowOf     map[charter.Key]*row
+	total     charter.Amount // of the balances above zero
+	owed      charter.Amount // and of those below
 
 	hadAccount map[charter.AccountID]*row // by the column "forgotten"
 }
@@ -55,12 +58,14 @@ type row struct {
 	number, name, phone, post string
 	key                       charter.Key
 	balance, owed             charter.Amount
+	answers                   []string
 	fault                     error
 
-	account *Account // nil until one is opened
+	account   *Account   // nil until one is opened
+	withdrawn []*Account // her earlier ones, which were closed before they were funded
 }
 
-func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }
+func hasDigit(cell string) bool { return strings.ContainsFunc(cell, unicode.IsDigit) }
 
 // table believes few headings of the balances, since "Loan balance" is another sum.
 func (r *Roll) table() sheet.Table {
@@ -74,8 +79,9 @@ func (r *Roll) table() sheet.Table {
 		{Name: "name", Words: []string{"member"}},
 		{Name: "balance", Aliases: aliases, IsAmount: true},
 		membersearch.PhoneColumn,
-		{Name: "address", Words: []string{"post", "postal"}},
+		{Name: "address", Words: []string{"post", "postal"}, Outranks: true},
 		{Name: "forgotten", Headed: true, Outranks: true},
+		{Name: "answer", Headed: true, Outranks: true},
 	}}
 }
 
@@ -89,8 +95,15 @@ func Read(content []byte, network *charter.Charter, region *charter.Region) (r *
 	}
 	r = &Roll{network: network, region: region, rowOf: map[charter.Key]*row{}, hadAccount: map[charter.AccountID]*row{}}
 	r.titles, err = r.table().ReadHeaded(content, r.add)
-	r.findTotals()
+	r.hasPhones = r.table().Heads(r.titles, membersearch.PhoneColumn.Name)
 	r.findNamesakes()
+	// These come last, since a plan may drop them and must not thereby hide another fault.
+	r.findTotals()
+	for _, member := range r.rows {
+		if err := membersearch.CheckNewNumber(member.number); err != nil && member.fault == nil {
+			member.fault = newNumberError{err}
+		}
+	}
 	return r, err
 }
 
@@ -98,9 +111,10 @@ func (r *Roll) add(record sheet.Row, fault error) {
 	member := &row{line: record.Line, number: record.Cells[0], key: Placeholder(record.Cells[0]), fault: fault}
 	r.rows = append(r.rows, member)
 	if fault == nil {
-		member.name, member.phone, member.post = strings.Join(strings.Fields(record.Cells[1]), " "), record.Cells[3], record.Cells[4]
-		member.fault = cmp.Or(r.addBalance(member, record.Cells[2]), membersearch.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
+		member.name, member.phone, member.post = strings.Join(strings.Fields(record.Cells[1]), " "), membersearch.PlainPhone(record.Cells[3]), record.Cells[4]
+		member.fault = cmp.Or(r.addBalance(member, plain.Text(record.Cells[2])), membersearch.CheckCard(member.number, member.phone), order.CheckText("name", member.name))
 		r.addForgotten(member, record.Cells[5])
+		member.addAnswers(record.Cells[6])
 	}
 	if !hasDigit(member.number) {
 		member.blame("%q is no member number, since it has no digit. If it is a line of totals, delete it", member.number)
@@ -111,8 +125,8 @@ func (r *Roll) add(record sheet.Row, fault error) {
 	}
 }
 
-// belowZero matches how books write a debt: -3.00, 3.00-, (3.00) and 3.00 DR.
-var belowZero = regexp.MustCompile(`^(?:(\pL*\pZ?)[-−](.*\d.*)|(.*\d.*?)\pZ?(?:[-−]|(?i:dr))|\((.*\d.*)\))$`)
+// belowZero matches how books write a debt: -3.00, 3.00-, (3.00) and 3.00 DR. The dash of 300,- stands for its decimals.
+var belowZero = regexp.MustCompile(`^(?:(\pL* ?)-(.*\d.*)|(.*\d(?: ?\pL+)??) ?(?:-|(?i:dr))|\((.*\d.*)\))$`)
 
 // addBalance opens an overdrawn account with nothing, since no balance in the ledger is below zero.
 func (r *Roll) addBalance(member *row, cell string) error {
@@ -142,31 +156,14 @@ func (r *Roll) addBalance(member *row, cell string) error {
 var (
 	phoneStart  = regexp.MustCompile(`^(\d[ ()-]*){6}`)
 	streetStart = regexp.MustCompile(`^\d+\pL? \pL\S* \pL`) // One word alone could be a currency.
-	totalsLabel = regexp.MustCompile(`(?i)^\PL*(grand |sub-? ?)?totals?\PL*$`)
 )
 
-// isPhoneOrStreet lets those follow a whole balance, which a spreadsheet saves with no decimals.
+// isPhoneOrStreet lets those stand beside a whole balance, which a spreadsheet saves with no decimals.
 func (r *Roll) isPhoneOrStreet(cell string) bool {
-	return phoneStart.MatchString(cell) && len(membersearch.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
-}
-
-// findTotals catches a line of totals that has a count or a year where the member number belongs.
-// In any language, a last line gives itself away by the count and the sum of those above it.
-func (r *Roll) findTotals() {
-	for above, member := range r.rows {
-		sumsUp := above > 1 && above == len(r.rows)-1 && r.isSumOfOthers(member) &&
-			strings.TrimFunc(member.number, func(c rune) bool { return c < '0' || c > '9' }) == strconv.Itoa(above)
-		if totalsLabel.MatchString(member.name) || totalsLabel.MatchString(member.number) {
-			member.blame("it seems to be a line of totals. Delete it, or if it is a member, write the name in full")
-		} else if sumsUp {
-			member.blame("it seems to be a line of totals. Delete it, or if it is a member, move it up")
-		}
+	if cell = plain.Text(cell); cell == "" || !unicode.IsDigit(rune(cell[0])) {
+		return false
 	}
-}
-
-func (r *Roll) isSumOfOthers(member *row) bool {
-	others := r.total - member.balance
-	return member.balance > 0 && (member.balance == others || member.balance == others-r.owed)
+	return phoneStart.MatchString(cell) && len(membersearch.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
 }
 
 // findNamesakes catches a member who is listed under two numbers.
@@ -176,7 +173,7 @@ func (r *Roll) findNamesakes() {
 		if member.phone == "" {
 			continue
 		}
-		person := [2]string{sheet.PlainWords(member.name), membersearch.PhoneKey(member.phone)}
+		person := [2]string{plain.Words(member.name), membersearch.PhoneKey(member.phone)}
 		if earlier, found := lineOf[person]; found {
 			member.blame("line %d has the same name and phone. If they are two people, leave one's phone out", earlier)
 		}
@@ -186,5 +183,7 @@ func (r *Roll) findNamesakes() {
 
 // blame keeps a row's first fault.
 func (r *row) blame(format string, args ...any) {
-	r.fault = cmp.Or(r.fault, fmt.Errorf(format, args...))
+	if r.fault == nil {
+		r.fault = fmt.Errorf(format, args...)
+	}
 }

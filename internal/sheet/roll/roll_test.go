@@ -123,3 +123,27 @@ func TestALettersSecretGivesItsKeyOnlyWithItsAccount(t *testing.T) {
 		t.Error("another letter has the same secret")
 	}
 }
+
+func TestARowIsReadRightlyOrRefusedAsPeopleSaveIt(t *testing.T) {
+	for file, want := range map[string]string{
+		"number,name,address,balance\n1,Ann,1,250.00":                       "may be one amount",
+		"number,name,address number,balance\n1,Ann,1,250.00":                `1 "" 25000 0`,
+		"number,name,phone,balance\n1,Ann,5551234,50":                       `1 "5551234" 5000 0`,
+		"number;name;balance\n1;Ann;1 250,-":                                "is not an amount",
+		"number;name;balance\n1;Ann;300.–":                                  "is not an amount",
+		"number;name;balance\n1;Ann;300 KSD-":                               `1 "" 0 30000`,
+		"number;name;balance\n41.0;Ann;3":                                   "gained decimals",
+		"number;name;balance;phone\n41.1;Ann;3.0;7700900123.0":              `41.1 "7700900123" 300 0`,
+		"number;name;balance;phone\n٤١;سلمى;-٣٠٫٥٠;٠٧٧٠٠٩٠٠١٢٣":             `٤١ "07700900123" 0 3050`,
+		"number,name,balance,phone\n1,Ann,\u202a3\u202c,\u202d555123\u202c": `1 "555123" 300 0`,
+	} {
+		member := read(t, file).rows[0]
+		got := fmt.Sprintf("%s %q %d %d", member.number, member.phone, member.balance, member.owed)
+		if member.fault != nil {
+			got = member.fault.Error()
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%+q gives %s", file, got)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import { count, sentence } from "/lib/words.js";
 /** @typedef {{ number: string, name: string, phone?: string, address?: string, state: string }} Row */
 /**
  * @typedef {{ titles: string[], members: number, total: number, states: Tally[], faults: string[], warnings: string[], overdrawn: string[], owed: number, obstacle?: string,
+ *   cards?: number, left_out?: string[],
  *   generation: number, parts?: string[], drafts?: string[], letter?: string[], letters?: import("/console/roll-letters.js").Letter[], rows?: Row[] }} Plan
  */
 
@@ -37,6 +38,8 @@ class Run {
     this.network = network;
     this.keys = keys;
     this.content = content;
+    /** @type {string[]} the rows that the latest plan passes over */
+    this.leftOut = [];
   }
 
   /** @param {string} step @returns {Promise<Plan>} */
@@ -44,6 +47,7 @@ class Run {
     show(this.progress, "Checking the rows…");
     const plan = await this.network.here.askInTurn(`/v1/rolls?${new URLSearchParams({ step, number })}`, { key, body: this.content, within: patience }).finally(() => show(this.progress));
     if (plan.obstacle) throw new Error(sentence(plan.obstacle));
+    this.leftOut = plan.left_out ?? [];
     return plan;
   }
 
@@ -114,25 +118,32 @@ export function roll(app, _, signal) {
   }
   /** @param {Run} run @param {string} [success] */
   async function draw(run, success) {
+    const leftOut = leftOutNote(run);
     const plan = await run.plan("preview");
     const among = (/** @type {string} */ wanted) => (plan.faults.length ? undefined : plan.states.find(({ state }) => state === wanted));
     /** @param {string} state @param {unknown} key @param {string} label @param {string} consent @param {() => Promise<string>} act */
     function step(state, key, label, consent, act) {
       const tally = among(state);
-      return tally && key && h("section.card", consentForm(async () => draw(run, await act()), { consent, signal }, h("button", `${label} ${describe(tally)}`)));
+      return tally && key && stepForm(`${label} ${describe(tally)}`, consent, act);
+    }
+    /** @param {string} label @param {string} consent @param {() => Promise<string>} act */
+    function stepForm(label, consent, act) {
+      return h("section.card", consentForm(async () => draw(run, await act()), { consent, signal }, h("button", label)));
     }
     /** @param {Record<string, string>} fields */
     async function write({ number }) {
       printed.replaceChildren();
       const officer = app.keys.treasurer ?? app.keys.registrar;
-      show(printed, letters(app.network, officer, await run.plan("letters", officer, number.trim())));
+      const written = await run.plan("letters", officer, number.trim());
+      show(printed, h("div.unprinted", leftOutNote(run)), letters(app.network, officer, written));
     }
     review.replaceChildren(); // An earlier drawing's forms hold its file.
     show(
       review,
-      h("div", { role: "status" }, success && note("good", success)),
+      h("div", { role: "status" }, success && note("good", success), leftOut),
       summary(plan),
-      step("new", app.keys.registrar, "Open", `These are the members of ${app.network.here.title}`, () => run.open()),
+      step("new", app.keys.registrar, "Open", `These are the members of ${app.network.here.title}`, () => run.open()) ??
+        (plan.cards && !plan.faults.length && app.keys.registrar ? stepForm(`File ${plural(plan.cards, "card")}`, "This file has their true numbers and phones", () => run.open()) : null),
       step("opened", app.keys.treasurer, "Propose", "The total agrees with the old books", () => run.fund()),
       step("proposed", app.keys.approver, "Approve", "This is my own copy of the file, and its total agrees with the old books", () => run.approve()),
       (among("ready") || among("written")) &&
@@ -148,6 +159,13 @@ export function roll(app, _, signal) {
 const numberField = () => field("Member number (optional)", { name: "number", class: "code" }, "Give one to replace a lost letter, which then stops working.");
 
 const describe = (/** @type {{ members: number, total: number }} */ { members, total }) => `${plural(members, "member")}, ${money.format(total)}`;
+
+/** @param {Run} run */
+function leftOutNote({ leftOut }) {
+  if (leftOut.length === 0) return null;
+  const lines = leftOut.slice(0, mostRemarks).map((text) => h("li", sentence(text)));
+  return [note("bad", `This left out ${plural(leftOut.length, "row")}. Go through the steps again, from the first.`), h("ul", lines)];
+}
 
 /** @param {Plan} plan */
 function summary(plan) {
