@@ -3,7 +3,7 @@
 // Each folder of testdata was made by the release whose commit it names, and is never made again to let a change pass:
 //
 //	logs.gob.zst  logs of many regions, with the answer and the digest after each entry; only from the floor on
-//	books.gob.zst stories that began at level 1 or 2: a backup made at the switch to level 3, and the log from there
+//	books.gob.zst stories that began at level 1 or 2: a backup made at the switch to level 3, and the log from there; only of level 3
 //	network.zip   two stopped regions' data directories, a backup and a drive
 //
 // A failure here means that a change of rule, row or answer is not gated on its level.
@@ -27,7 +27,6 @@ import (
 	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
-	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -45,7 +44,7 @@ type Log struct {
 // An Entry is a [consensus.Entry] with at most one proposal, or else a restore from a backup made just then.
 type Entry struct {
 	Time, Elapsed, Outage, TakenBack int64
-	SetBacks                         uint64
+	SetBacks, Restarts               uint64
 	Proposal                         []byte
 	Restore                          bool
 }
@@ -104,32 +103,12 @@ func (log *Log) Replay(ctx context.Context) (result Result, err error) {
 	return result, err
 }
 
-// From returns the log from the moment at which its network reaches a level, and the charter then.
-// If that moment never comes, it returns no log and the last charter.
-func (log *Log) From(level charter.Level) (rest *Log, inForce *charter.Charter, err error) {
-	err = log.open(func(_ *charter.Charter, local *replica.Replica) error {
-		for i, entry := range log.Entries {
-			if _, err := entry.apply(local); err != nil {
-				return err
-			}
-			if inForce = local.Charter(); inForce.NetworkLevel() >= level {
-				var backup bytes.Buffer
-				err := node.WriteBackup(local.Store, &backup)
-				rest = &Log{Name: log.Name, Founding: log.Founding, Region: log.Region, Backup: backup.Bytes(), Entries: log.Entries[i+1:]}
-				return err
-			}
-		}
-		return nil
-	})
-	return rest, inForce, err
-}
-
 func (e Entry) apply(local *replica.Replica) (answer string, err error) {
 	index := local.Store.Applied().Index + 1
 	if e.Restore {
 		return "restored", local.Store.Apply(store.Position{Index: index}, (*ledger.Ledger).PutUpFence)
 	}
-	entry := consensus.Entry{Index: index, Time: e.Time, Elapsed: e.Elapsed, Outage: e.Outage, SetBacks: e.SetBacks, TakenBack: e.TakenBack}
+	entry := consensus.Entry{Index: index, Time: e.Time, Elapsed: e.Elapsed, Outage: e.Outage, SetBacks: e.SetBacks, Restarts: e.Restarts, TakenBack: e.TakenBack}
 	if e.Proposal != nil {
 		entry.Proposals = [][]byte{e.Proposal}
 	}

@@ -4,7 +4,9 @@
 /^func (l \*Ledger) ApplySlice(/a l.recordProposal(now, 2, behindLength(raw))
 /^func (l \*Ledger) ApplyNotice(/a l.recordProposal(now, 3, raw)
 /^func (l \*Ledger) MakeStatement(/a l.recordProposal(now, 4)
-/^func (l \*Ledger) Release(now charter.Time, lost/a l.recordProposal(now, 5, releasePayload(lost))
+/^func (l \*Ledger) ReleaseFrom(/a l.recordProposal(now, 5, l.releasePayload(sources, lost))
+/^func (l \*Ledger) SwapIn(/a l.recordProposal(now, 26, swapPayload(dead, spare, lineage))
+/^func (l \*Ledger) ReplaceFollower(/a l.recordProposal(l.now, 21, followersPayload(was, next))
 /^func (l \*Ledger) Reconsider(/a l.recordProposal(l.now, 5, []byte{2})
 /^func (l \*Ledger) NoteCancels(/a l.recordProposal(l.now, 16, raw)
 /^func (l \*Ledger) Activate(/a l.recordProposal(now, 0, levelPayload(level))
@@ -24,5 +26,3 @@
 # The simulation's replicas record what consensus gives them.
 /^type Replica struct {/a recording ledger.Recording
 /^func (r \*Replica) Apply(/a r.record(run)
-# Every secret is kept.
-/^func SecretFromSeed(/s/{ return/{ recordSeed(seed); return/

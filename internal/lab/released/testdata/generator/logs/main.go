@@ -28,11 +28,9 @@ type candidate struct {
 	cost int
 }
 
-// main keeps the stories that begin at level 3 as logs, or else the older ones as books.
 func main() {
-	fixture, recordings, to := os.Args[1], os.Args[2], os.Args[3]
+	recordings, to := os.Args[1], os.Args[2]
 	covdata := strings.TrimSpace(string(must(exec.Command("go", "tool", "-n", "covdata").Output())))
-	known := readSecrets(recordings)
 	var candidates []*candidate
 	var readers sync.WaitGroup
 	turns := make(chan bool, runtime.NumCPU())
@@ -41,17 +39,12 @@ func main() {
 		for _, recorded := range read(file) {
 			founding, err := charter.Read(recorded.Founding)
 			name := sha256.Sum256(must(json.Marshal(recorded.Entries)))
-			if err != nil || len(recorded.Entries) == 0 || seen[name] || (founding.NetworkLevel() < charter.Level3) != (fixture == "books") {
+			if err != nil || len(recorded.Entries) == 0 || seen[name] || founding.NetworkLevel() < charter.Floor {
 				continue
 			}
 			seen[name] = true
-			c, isSound := &candidate{Log: recorded}, true
-			if fixture == "books" {
-				c.Log, isSound = known.fromSwitch(recorded)
-				c.does = append(c.does, unique.Make(fmt.Sprint(c.Name, c.Region))) // Every story is kept.
-				c.cost = len(c.Backup)
-			}
-			if !isSound || !c.replay() {
+			c := &candidate{Log: recorded}
+			if !c.replay() {
 				unsound++
 				continue
 			}
@@ -73,7 +66,7 @@ func main() {
 		}
 	}
 	chosen, done := choose(candidates)
-	log.Printf("kept %d of %d %s, which do %d things; %d more were left out", len(chosen), len(candidates), fixture, done, unsound)
+	log.Printf("kept %d of %d logs, which do %d things; %d more were left out", len(chosen), len(candidates), done, unsound)
 	file := must(os.Create(to))
 	check(released.WriteLogs(file, chosen))
 	check(file.Close())

@@ -20,12 +20,12 @@ import (
 	"kestrelsound.coop/islandline/cargo"
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/charter/chartertest"
-	"kestrelsound.coop/islandline/internal/audit"
 	"kestrelsound.coop/islandline/internal/backup"
 	"kestrelsound.coop/islandline/internal/lab/released"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
+	"kestrelsound.coop/islandline/internal/recovery"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/order"
 )
@@ -141,7 +141,7 @@ func (s *story) tell() {
 	s.Settle()
 
 	fence := s.restore(before.Bytes())
-	due := audit.Corrections(s.Ports[0].Node.Charter(), 1, s.confirmations()).Corrections
+	due := recovery.Corrections(s.Ports[0].Node.Charter(), 1, s.confirmations()).Corrections
 	if len(due) != 4 {
 		s.Fatalf("the corrections are %+v", due)
 	}
@@ -207,8 +207,8 @@ func TestMakeTheStoppedNetwork(t *testing.T) {
 }
 
 // confirmations returns each region's whole confirmation to the other.
-func (s *story) confirmations() *audit.Confirmations {
-	var held audit.Confirmations
+func (s *story) confirmations() *recovery.Confirmations {
+	var held recovery.Confirmations
 	for i, port := range s.Ports {
 		for _, outward := range []bool{true, false} {
 			for page := (ledger.Page{Peer: charter.RegionID(2 - i), Outward: outward}); ; {

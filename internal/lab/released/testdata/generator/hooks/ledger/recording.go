@@ -17,7 +17,7 @@ import (
 // A Recorded is a released.Entry.
 type Recorded struct {
 	Time, Elapsed, Outage, TakenBack int64
-	SetBacks                         uint64
+	SetBacks, Restarts               uint64
 	Proposal                         []byte
 	Restore                          bool
 }
@@ -96,11 +96,12 @@ func (l *Ledger) recording() *Recording {
 // recordProposal records a call of an entry point as the proposal that would cause it.
 func (l *Ledger) recordProposal(now charter.Time, kind byte, payload ...[]byte) {
 	proposal := append([]byte{kind}, slices.Concat(payload...)...)
-	if len(l.exhibits.postings)+len(l.exhibits.archived) > 0 {
-		proposal = append(wire.AppendBytes([]byte{9}, l.exhibits.Bytes()), proposal...)
+	if shown := l.exchange.exhibits; len(shown.postings)+len(shown.tries)+len(shown.archived) > 0 {
+		proposal = append(wire.AppendBytes([]byte{9}, shown.Bytes()), proposal...)
 	}
 	l.recording().Add(Recorded{
 		Time: int64(now), Elapsed: l.elapsed, TakenBack: int64(l.takenBack), SetBacks: uint64(max(l.era, 1) - 1), Proposal: proposal,
+		Restarts: uint64(l.era - l.draftEra),
 	})
 }
 
@@ -117,13 +118,28 @@ func notesPayload(was, next FollowerNote) []byte {
 
 func behindLength(raw []byte) []byte { return wire.AppendBytes(nil, raw) }
 
-func releasePayload(lost []uint64) (payload []byte) {
-	if len(lost) > 0 {
-		payload = []byte{1}
+func (l *Ledger) releasePayload(sources Sources, lost []uint64) []byte {
+	var listed []byte
+	for _, region := range l.charter.Regions {
+		if sources(region.ID) {
+			listed = binary.BigEndian.AppendUint16(listed, uint16(region.ID))
+		}
 	}
-	for _, number := range lost {
-		payload = binary.AppendUvarint(payload, number)
+	switch count := len(listed) / 2; {
+	case count < len(l.charter.Regions):
+		return wire.AppendUvarints(append(wire.AppendUvarints([]byte{3}, uint64(count)), listed...), lost...)
+	case len(lost) > 0:
+		return wire.AppendUvarints([]byte{1}, lost...)
 	}
+	return nil
+}
+
+func swapPayload(dead, spare charter.NodeID, lineage uint64) []byte {
+	return wire.AppendUvarints(nil, uint64(dead), uint64(spare), lineage)
+}
+
+func followersPayload(was, next Follower) []byte {
+	payload, _ := json.Marshal([2]Follower{was, next})
 	return payload
 }
 

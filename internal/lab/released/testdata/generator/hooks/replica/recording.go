@@ -11,7 +11,7 @@ func (r *Replica) record(run consensus.Run) {
 		r.recording.Begin(r.Charter(), r.region)
 	}
 	for _, e := range run.Entries {
-		entry := ledger.Recorded{Time: e.Time, Elapsed: e.Elapsed, Outage: e.Outage, TakenBack: e.TakenBack, SetBacks: e.SetBacks}
+		entry := ledger.Recorded{Time: e.Time, Elapsed: e.Elapsed, Outage: e.Outage, TakenBack: e.TakenBack, SetBacks: e.SetBacks, Restarts: e.Restarts}
 		if e.Outage > 0 {
 			r.recording.Add(entry)
 		}
