@@ -68,6 +68,9 @@ const (
 
 	// GateTopUpsCount counts one treasurer's standing allowance against the treasury's limit as it is drawn.
 	GateTopUpsCount = Level4
+
+	// GateProposalsStayVoid keeps a treasurer's proposals void when she is reinstated.
+	GateProposalsStayVoid = Level5
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

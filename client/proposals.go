@@ -31,6 +31,9 @@ const (
 	ProposalUnknown  = "unknown" // It pays another region, and a restore may have forgotten its approval.
 )
 
+// NotItsTurn is the one obstacle that ends as the proposals before it are approved.
+const NotItsTurn = "an earlier proposal of the same payroll must be approved first"
+
 // A ProposedOrder is one order of a proposal.
 type ProposedOrder struct {
 	Order    []byte            `json:"order" doc:"As signed. To approve it, add a signature and send it. To decline it, send it as it is"`

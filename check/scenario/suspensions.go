@@ -68,6 +68,7 @@ func suspensions(t *trial) {
 	for _, registrar := range []*charter.Secret{r.Registrar, r.SecondRegistrar} {
 		v.Insist(v.SignAs(treasury.Address, order.NewID(), 0, late, registrar))
 	}
+	runToAnAnswer(t.Office(), approve...)
 	t.killSome(r)
 	t.treasurerPays(r, fence, "after the trustees had reinstated her, and two late requests had come")
 	t.finish()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -24,10 +25,21 @@ func (s *officerAPI) readProposals(ctx context.Context, read func(*store.View, [
 	return s.read(ctx, func(view *store.View) error {
 		var recent []ledger.Proposal
 		if s.node.Charter().TreasuryLimit != 0 { // Otherwise to decline an order would pay it.
-			recent = view.Proposals(s.regionIn(view.View).Treasurers, s.node.Now())
+			recent = view.Proposals(s.everTreasurers(view), s.node.Now())
 		}
 		return read(view, recent)
 	})
+}
+
+// everTreasurers has those too who no longer serve, since what they proposed may have been paid.
+func (s *officerAPI) everTreasurers(view *store.View) (keys []charter.Key) {
+	for past := range s.charterOf(view.View).History() {
+		if region := past.Region(s.node.Region()); region != nil {
+			keys = append(keys, region.Treasurers...)
+		}
+	}
+	slices.SortFunc(keys, func(a, b charter.Key) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(keys)
 }
 
 type proposalsQuery struct {
@@ -55,9 +67,12 @@ func (s *officerAPI) getProposal(ctx context.Context, in *proposalPath) (out cli
 	err = s.readProposals(ctx, func(view *store.View, recent []ledger.Proposal) error {
 		at := slices.IndexFunc(recent, func(p ledger.Proposal) bool { return p.Number == in.Number })
 		if at < 0 {
-			return refuse(client.CodeNotFound, "no proposal of the last seven days has the number %d, unless its treasurer is suspended or has left office", in.Number)
+			return refuse(client.CodeNotFound, "no proposal of the last seven days has the number %d", in.Number)
 		}
 		out = s.proposal(view, recent[at], true)
+		if out.State == client.ProposalWaiting {
+			out.Obstacle = s.obstacleToApproval(view, recent, at, out.Waiting)
+		}
 		return nil
 	})
 	return out, err
@@ -77,7 +92,7 @@ func (s *officerAPI) proposal(view *store.View, p ledger.Proposal, inFull bool) 
 		return decided && receipt.Refusal == ledger.NeedsApproval
 	})
 	for i, draft := range drafts {
-		state, refusal := s.stateOfDraft(view, draft)
+		state, refusal := s.stateOfDraft(view, p, draft)
 		if state == client.ProposalWaiting && isDeclined {
 			state = client.ProposalDeclined
 		}
@@ -97,33 +112,10 @@ func (s *officerAPI) proposal(view *store.View, p ledger.Proposal, inFull bool) 
 			})
 		}
 	}
-	if inFull && out.State == client.ProposalWaiting {
-		out.Obstacle = s.obstacleToApproval(view, out.Waiting, drafts[0].Body)
-	}
 	return out
 }
 
-func (s *officerAPI) obstacleToApproval(view *store.View, waiting charter.Amount, first order.Body) string {
-	if run, is := first.(order.PayRun); is {
-		if _, early := view.CompareRun(charter.Treasury, run); early {
-			return "an earlier proposal of the same payroll must be approved first"
-		}
-	}
-	for _, row := range order.PaymentsOf(first, s.node.Region()) {
-		if isClosed(view, row.To) {
-			return "the account " + s.format(row.To) + " is closed, so it should be declined, and proposed again without that payee"
-		}
-	}
-	if pay, is := first.(order.Pay); is && pay.DeliverBy != 0 && pay.DeliverBy < s.node.Now() && pay.To.Region != s.node.Region() {
-		return "its time for delivery has passed, so it could only come back, and should be declined"
-	}
-	if waiting > view.Balance(charter.Treasury) && first.Kind() != order.KindStanding {
-		return "the treasury's balance is too small" // A registrar may not be told it.
-	}
-	return ""
-}
-
-func (s *officerAPI) stateOfDraft(view *store.View, draft *order.Signed) (state, refusal string) {
+func (s *officerAPI) stateOfDraft(view *store.View, p ledger.Proposal, draft *order.Signed) (state, refusal string) {
 	receipt, taken, decided := view.Answered(draft)
 	switch {
 	case decided && receipt.Refusal == ledger.Accepted:
@@ -134,6 +126,8 @@ func (s *officerAPI) stateOfDraft(view *store.View, draft *order.Signed) (state,
 		return client.ProposalRefused, receipt.Refusal.Error()
 	case draft.Generation < s.node.Charter().RestoredGeneration(draft.Region) && paysAbroad(view, draft):
 		return client.ProposalUnknown, ""
+	case p.Void, !slices.Contains(s.regionIn(view.View).Treasurers, p.By):
+		return client.ProposalLapsed, ""
 	case taken, s.node.Now() > draft.NotAfter, s.node.EraEnded(&draft.Order):
 		return client.ProposalLapsed, ""
 	case view.UsedByTreasury(draft.ID.AsPayroll()): // At level 2, the same file was run in the moment that it was proposed.

@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
@@ -157,5 +159,78 @@ func TestAProposedAllowanceLapsesOnceAnotherOrderHasOvertakenIt(t *testing.T) {
 	r.decree(terms, r.officers.Treasurer)
 	if after := r.newestProposal(t).State; before != client.ProposalWaiting || after != client.ProposalLapsed {
 		t.Errorf("it was %s, and is %s", before, after)
+	}
+}
+
+func (r *region) proposePayment(t *testing.T, amount charter.Amount) order.Order {
+	unsigned := order.Order{
+		Network: r.Network.Charter.Network, Region: r.ID, ID: order.NewDraftID(order.KindPay), Body: order.Pay{To: r.at(bob), Amount: amount},
+		NotAfter: must(r.client.Time(r.ctx))(t).Time + charter.Time(order.ProposalLife.Milliseconds()),
+	}
+	r.decree(order.Propose{Orders: must(unsigned.Sign(r.officers.Treasurer))(t).Bytes()}, r.officers.Treasurer)
+	return unsigned
+}
+
+// proposeTwo leaves a proposal that was paid, and a newer one that waits.
+func (r *region) proposeTwo(t *testing.T) {
+	paid := r.proposePayment(t, 1)
+	must(r.client.Submit(r.ctx, must(paid.Sign(r.officers.Treasurer, r.officers.Registrars[0]))(t)))(t)
+	r.proposePayment(t, 2)
+}
+
+func (r *region) wantProposals(t *testing.T, want ...string) {
+	t.Helper()
+	var got []string
+	for _, proposal := range must(r.client.As(r.officers.Registrars[0]).Proposals(r.ctx, 0))(t).Proposals {
+		got = append(got, proposal.State)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the proposals are %q, want %q", got, want)
+	}
+}
+
+func TestASuspendedTreasurersProposalsStayListedAndVoid(t *testing.T) {
+	r := startLimited(t)
+	r.proposeTwo(t)
+	r.decree(order.Suspend{Officer: r.officers.Treasurer.Key()}, r.officers.Registrars...)
+	r.wantProposals(t, client.ProposalLapsed, client.ProposalApproved)
+	r.decree(order.Reinstate{Officer: r.officers.Treasurer.Key(), Number: 1}, r.Network.Trustees[:2]...)
+	r.proposePayment(t, 3)
+	r.wantProposals(t, client.ProposalWaiting, client.ProposalLapsed, client.ProposalApproved)
+}
+
+func TestADismissedTreasurersProposalsStayListedAndVoid(t *testing.T) {
+	r := startLimited(t)
+	r.proposeTwo(t)
+	held := r.Any().Charter()
+	entry := *held.Region(r.ID)
+	entry.Treasurers = []charter.Key{charter.SecretFromSeed([32]byte{9}).Key()}
+	must(0, r.client.PostNotice(r.ctx, r.Network.Sign(held.Next(charter.Amendment{Region: &entry}).Draft())))(t)
+	r.wantProposals(t, client.ProposalLapsed, client.ProposalApproved)
+}
+
+func TestAPayrollsFirstProposalWaitsUntilTheTreasuryCanPayThemAll(t *testing.T) {
+	r := startLimited(t)
+	treasurer := r.client.As(r.officers.Treasurer)
+	r.proposeWages(t, 0, 0)
+	first := r.newestProposal(t).Number
+	r.proposeWages(t, 1, 10)
+	_, last := r.proposeWages(t, 2, 20)
+	obstacle := func() string { return must(treasurer.Proposal(r.ctx, first))(t).Obstacle }
+	spendDownTo := func(left charter.Amount) {
+		balance := must(treasurer.Account(r.ctx, charter.Treasury))(t).Balance
+		r.decree(order.Pay{To: r.at(bob), Amount: balance - left}, r.officers.Treasurer, r.officers.Registrars[0])
+	}
+	if spendDownTo(30); obstacle() != "" {
+		t.Errorf("with enough for all three, the obstacle is %q", obstacle())
+	}
+	if spendDownTo(29); !strings.Contains(obstacle(), "too small for all") {
+		t.Errorf("with enough for two of three, the obstacle is %q", obstacle())
+	}
+	if _, err := r.client.Submit(r.ctx, must(last.Sign(r.officers.Treasurer))(t)); client.CodeOf(err) != client.CodeNeedsApproval {
+		t.Fatalf("declining the last gave %v", err)
+	}
+	if obstacle() != "" {
+		t.Errorf("with the last declined, the obstacle is %q", obstacle())
 	}
 }

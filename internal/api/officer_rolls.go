@@ -144,12 +144,12 @@ func (b rollBooks) Waiting(ctx context.Context) (waiting []*order.Signed, err er
 	err = b.readProposals(ctx, func(_ *store.View, all []ledger.Proposal) error { recent = all; return nil })
 	for i := 0; i < len(recent) && err == nil; i++ {
 		err = b.peek(ctx, func(view *store.View) error {
-			drafts, _ := view.Proposed(recent[i]).Drafts(b.node.Charter().Network, b.node.Region())
+			drafts := b.draftsOf(view, recent[i])
 			if len(drafts) != 1 || drafts[0].Signers[0].Key != recent[i].By {
 				return nil
 			}
 			if run, is := drafts[0].Body.(order.PayRun); is && run.Run == roll.Run {
-				if state, _ := b.stateOfDraft(view, drafts[0]); state == client.ProposalWaiting {
+				if state, _ := b.stateOfDraft(view, recent[i], drafts[0]); state == client.ProposalWaiting {
 					waiting = append(waiting, drafts[0])
 				}
 			}

@@ -34,7 +34,7 @@ func (listProposalsCommand) Run(s *session) error {
 		return err
 	}
 	if len(all) == 0 {
-		return s.report([]client.Proposal{}, "No serving treasurer has proposed anything in the last seven days.")
+		return s.report([]client.Proposal{}, "No treasurer has proposed anything in the last seven days.")
 	}
 	var p describe.Page
 	p.Line("number\tmade\tby\tpayments\t%15s\tstate\ttitle", "total")

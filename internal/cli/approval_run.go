@@ -34,8 +34,11 @@ func (c approveCommand) approveRun(s *session) error {
 	var p describe.Page
 	var payments []describe.Payment
 	var total charter.Amount
-	for _, part := range parts {
+	for i, part := range parts {
 		if err := checkNotOwn(officer, part.drafts); err != nil {
+			return err
+		}
+		if err := checkApprovable(part.Proposal); err != nil && (i == 0 || part.Obstacle != client.NotItsTurn) {
 			return err
 		}
 		rows, err := proposedPayments(s, officer.Region, part.Proposal)
@@ -44,9 +47,6 @@ func (c approveCommand) approveRun(s *session) error {
 		}
 		payments = append(payments, rows...)
 		total += commits(part.drafts)
-	}
-	if err := checkApprovable(parts[0].Proposal); err != nil {
-		return err
 	}
 	p.Line("The run %q waits in %s, from number %d to %d:", c.Name, describe.Count(len(parts), "proposal"), parts[0].Number, parts[len(parts)-1].Number)
 	s.describe.Payments(&p, payments, `"islandline approval show NUMBER" has all of one proposal's`)

@@ -26,7 +26,8 @@ import (
 // Nothing that befalls its signers ends it. A reinstatement is refused as [NotSuspended], or for another number as [Superseded].
 //
 // While it stands, the key counts for nothing on the treasury's orders, though a retry still gets its first answer. Its proposals,
-// hand-overs, invitations and letters are void. Suspending a treasurer ends the treasury's standing allowances, and revokes all the
+// hand-overs, invitations and letters are void, and from level 5 its proposals stay so.
+// Suspending a treasurer ends the treasury's standing allowances, and revokes all the
 // keys that read it. Suspending another revokes only her own. A follower that she named in the charter's stead is dropped for good.
 // Suspending the last operator who serves resumes the links. No member's account is touched.
 //
@@ -170,6 +171,9 @@ func (l *Ledger) reinstate(word order.Reinstate) Refusal {
 	all := l.view.Suspensions()
 	all.Standing = slices.DeleteFunc(all.Standing, func(s Suspension) bool { return s.Officer == word.Officer })
 	l.saveSuspensions(all)
+	if l.Level() >= charter.GateProposalsStayVoid {
+		l.voidProposals(word.Officer)
+	}
 	return Accepted
 }
 

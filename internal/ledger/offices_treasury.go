@@ -85,6 +85,7 @@ type Proposal struct {
 	Made   charter.Time
 	ID     order.ID
 	By     charter.Key
+	Void   bool // Its treasurer has since been suspended, and reinstated.
 }
 
 func (p *Proposal) code(c *coder) {
@@ -92,6 +93,9 @@ func (p *Proposal) code(c *coder) {
 	number(c, &p.Made)
 	c.fixed(p.ID[:])
 	c.fixed(p.By[:])
+	if c.more(p.Void) {
+		c.flag(&p.Void)
+	}
 }
 
 func (l *Ledger) propose(signed *order.Signed) Refusal {
@@ -110,6 +114,18 @@ func (l *Ledger) propose(signed *order.Signed) Refusal {
 	l.put(proposalTable, place, &p)
 	l.putCount(proposalTable, p.By[:], made+1)
 	return Accepted
+}
+
+// voidProposals is for a treasurer who is reinstated. Hers could not be approved meanwhile, so another may have paid the same.
+func (l *Ledger) voidProposals(by charter.Key) {
+	made, _ := l.view.count(proposalTable, by[:])
+	for i := range min(made, MaxProposals) {
+		place := appendKey(slices.Clone(by[:]), i)
+		if p := new(Proposal); l.view.get(proposalTable, place, p) && !p.Void {
+			p.Void = true
+			l.put(proposalTable, place, p)
+		}
+	}
 }
 
 func (p *Proposal) isRecent(now charter.Time) bool {

@@ -12,11 +12,11 @@ import (
 )
 
 // The releases of each level.
-const ofLevel1, ofLevel2, ofLevel3 = "e1dfa224", "5bbbacc2", "82d4b407"
+const ofLevel1, ofLevel2, ofLevel3, ofLevel4 = "e1dfa224", "5bbbacc2", "82d4b407", "fb153be6"
 
 func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{ofLevel1, ofLevel2, ofLevel3} {
+	for _, release := range []string{ofLevel1, ofLevel2, ofLevel3, ofLevel4} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
-// stopped unpacks a network in which region 1 was restored, and has made two of its four corrections.
+// stopped unpacks a network in which region 1 was restored, and has made two of its four corrections, or from level 4 all.
 // Four members have purses abroad. Two recalls, a load and two payments are on the drive.
 func stopped(t *testing.T, release string) (*Network, Notes) {
 	t.Parallel()

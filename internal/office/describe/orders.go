@@ -114,7 +114,7 @@ func (w *Describer) Order(o order.Order) string {
 	case order.Suspend:
 		return fmt.Sprintf("Ask that the officer's key %s be suspended in %s.", body.Officer, region)
 	case order.Reinstate:
-		return fmt.Sprintf("End suspension %d of the key %s in %s.\nIts proposals, hand-overs, invitations and letters count again, so sign only if no thief has had it.", body.Number, body.Officer, region)
+		return fmt.Sprintf("End suspension %d of the key %s in %s.\nIts hand-overs, invitations and letters count again, as below level 5 do its proposals, so sign only if no thief has had it.", body.Number, body.Officer, region)
 	case order.Issue:
 		return fmt.Sprintf("Issue number %d of %s: create %s in its treasury.", body.Number, region, w.Money(body.Amount))
 	case order.Reconcile:

@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"reflect"
 	"testing"
 	"time"
 
@@ -147,11 +146,9 @@ func (s *story) tell() {
 	}
 	treasury := charter.Address{Region: 1}
 	s.do(treasury, order.Reconcile{Exports: due[1:3], Reason: "fire"}, s.Trustees[:2]...)
-	lift := order.Reconcile{Fence: fence}
-	if statesCaps := reflect.ValueOf(&lift).Elem().FieldByName("StatesCaps"); statesCaps.IsValid() { // Level 1 has no such field.
-		statesCaps.SetBool(true)
-	}
-	s.do(treasury, lift, s.Trustees[:2]...)
+	s.do(treasury, order.Reconcile{Fence: fence, StatesCaps: true}, s.Trustees[:2]...)
+	s.do(treasury, order.Reconcile{Exports: []order.ExportCorrection{due[0], due[3]}, Reason: "fire"}, s.Trustees[:2]...)
+	s.do(treasury, order.Reconcile{Reconciled: []order.Pair{{Peer: 2, Generation: 1}}}, s.Trustees[:2]...)
 	s.Settle()
 	time.Sleep(3 * time.Second) // Volumes close, and are sealed.
 	s.backUp(s.Ports[1])
@@ -173,7 +170,6 @@ func (s *story) tell() {
 	for _, port := range s.Ports {
 		must(s.Drive().Load(s.Context(), port.Node.Region(), port, cargo.Wanted{}, nil))
 	}
-	s.sign(treasury, order.Reconcile{Exports: []order.ExportCorrection{due[0], due[3]}, Reason: "fire"}, s.Trustees[:2]...)
 }
 
 func TestMakeTheStoppedNetwork(t *testing.T) {
