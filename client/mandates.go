@@ -28,6 +28,7 @@ type Mandate struct {
 	Ended     bool           `json:"ended,omitempty" doc:"By an order, or because the key that gave it was revoked"`
 	Total     charter.Amount `json:"total" doc:"All that it has collected"`
 	Taken     []Collection   `json:"taken" doc:"The last 12 collections, oldest first. The payee is shown only that of the period which it asked for"`
+	Forgotten charter.Time   `json:"forgotten,omitempty" doc:"A period that ended by this time may have been collected, though taken lacks it"`
 	Missed    *Collection    `json:"missed,omitempty" doc:"The last that the payer could not meet, unless one has been taken since"`
 }
 

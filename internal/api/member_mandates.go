@@ -83,7 +83,7 @@ func (s *memberAPI) mandatesTo(view *store.View, payee charter.AccountID, name s
 func (s *memberAPI) mandate(m *ledger.Mandate, shows func(order.Period) bool) client.Mandate {
 	shown := client.Mandate{
 		Payer: s.address(m.Payer), Payee: s.address(m.Payee), Name: m.Name, Cap: m.Cap, Every: m.Every,
-		Given: m.Given, Ended: m.Ended, Total: m.Total, Taken: []client.Collection{},
+		Given: m.Given, Ended: m.Ended, Total: m.Total, Forgotten: m.Forgotten(), Taken: []client.Collection{},
 	}
 	for _, taken := range m.Taken {
 		if shows(taken.Period) {

@@ -149,6 +149,9 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if err != nil {
 		return s.fail(failure.Usagef("%v", err).Hinting("add --help to see what the command takes"))
 	}
+	if err := checkZone(command); err != nil {
+		return s.fail(err)
+	}
 	s.Options, s.JSON = root.Options.ofOffice(command), root.Options.JSON
 	defer s.close()
 	// A command whose Run takes an actor is given the member.

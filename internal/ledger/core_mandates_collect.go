@@ -90,6 +90,9 @@ func (m *Mandate) remember(taken Collection) {
 	m.Taken = append(m.Taken, taken)
 }
 
+// Forgotten returns the end of the latest period that has left Taken. No earlier one is known to be uncollected.
+func (m *Mandate) Forgotten() charter.Time { return m.forgotten }
+
 func byEnd(a, b Collection) int { return cmp.Compare(a.Period.End(), b.Period.End()) }
 
 // collectedUntil returns the end of the latest period that the mandate has collected, or may have.

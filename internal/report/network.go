@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ type Network struct {
 	Faults []string `json:"faults"`
 
 	zone *time.Location
+	// apart says where two regions' books differ over an ended generation. That is no fault once it has been booked as a loss.
+	apart []string
 }
 
 // A Flight is what one region had sent, and another had not yet credited.
@@ -57,6 +60,7 @@ func Sum(known *charter.Charter, zone *time.Location, all []Totals) (*Network, e
 		n.fault("There is no report from %s, so these are only part of the network's figures.", strings.Join(missing, ", "))
 	}
 	if n.Difference() != 0 && len(missing) == 0 {
+		n.Faults = append(n.Faults, n.apart...)
 		n.fault("The figures differ from the supply by %s.", amounts{known.Currency}.money(n.Difference()))
 	}
 	return n, nil
@@ -90,24 +94,46 @@ func (n *Network) add(t Totals, given map[charter.RegionID]Totals) {
 	}
 	for _, out := range t.Trade {
 		if there, found := given[out.Peer]; found {
-			n.addFlight(Flight{Source: t.Region, Destination: out.Peer, Value: out.Sent - there.with(t.Region).Got(), Pending: out.Pending})
+			n.addFlight(t.Region, out, there.with(t.Region))
 		}
 	}
 }
 
 // addFlight is where two regions' books are held to each other.
-func (n *Network) addFlight(f Flight) {
-	money := amounts{n.Charter.Currency}.money
-	switch from, to := n.name(f.Source), n.name(f.Destination); {
-	case f.Value < 0:
-		n.fault("%s had credited %s more than %s had sent. Its clock may have been behind at the period's end, or a restore awaits its corrections.", to, money(-f.Value), from)
-	case f.Value > f.Pending.Sum():
-		n.fault("%s held %s as delivered that %s had not credited. Its clock may have been behind at the period's end, or a restore awaits its corrections.", from, money(f.Value-f.Pending.Sum()), to)
-	case f.Pending.Sum() == 0:
-		return
+func (n *Network) addFlight(source charter.RegionID, out, in Trade) {
+	f := Flight{Source: source, Destination: out.Peer, Pending: out.Pending}
+	current := n.Charter.Region(source).Generation + n.Charter.Region(out.Peer).Generation
+	sent, got := out.Generations, in.Generations
+	if !out.isDivided() || !in.isDivided() {
+		sent, got = map[uint32]Traded{current: out.whole()}, map[uint32]Traded{current: in.whole()}
 	}
-	n.InFlight += f.Value
-	n.Flights = append(n.Flights, f)
+	generations := slices.AppendSeq(slices.Collect(maps.Keys(sent)), maps.Keys(got))
+	slices.Sort(generations)
+	for _, generation := range slices.Compact(generations) {
+		uncredited := sent[generation].Sent - got[generation].Got
+		flying := min(max(uncredited, 0), sent[generation].Pending)
+		f.Value += flying
+		switch excess := uncredited - flying; {
+		case excess != 0 && generation < current:
+			n.apart = append(n.apart, n.disagreement(f, excess))
+		case excess != 0:
+			n.Faults = append(n.Faults, n.disagreement(f, excess))
+		}
+	}
+	if f.Pending.Sum() != 0 {
+		n.InFlight += f.Value
+		n.Flights = append(n.Flights, f)
+	}
+}
+
+// disagreement is for what a source has sent, beyond what was credited or may be in flight.
+func (n *Network) disagreement(f Flight, excess charter.Amount) string {
+	const causes = "Its clock may have been behind at the period's end, or a restore awaits its corrections."
+	from, to, money := n.name(f.Source), n.name(f.Destination), amounts{n.Charter.Currency}.money
+	if excess < 0 {
+		return fmt.Sprintf("%s had credited %s more than %s had sent. %s", to, money(-excess), from, causes)
+	}
+	return fmt.Sprintf("%s held %s as delivered that %s had not credited. %s", from, money(excess), to, causes)
 }
 
 func (t Totals) with(peer charter.RegionID) Trade {
@@ -117,9 +143,9 @@ func (t Totals) with(peer charter.RegionID) Trade {
 	return Trade{}
 }
 
-// Difference returns the supply that nothing accounts for.
+// Difference returns the supply that nothing accounts for, by the audit's equation. What was booked by hand excuses none of it.
 func (n *Network) Difference() charter.Amount {
-	return n.Issued + n.ByHand - n.Balances - n.InFlight - n.Loss
+	return n.Issued - n.Balances - n.InFlight - n.Loss
 }
 
 // Period is as [Report.Period].

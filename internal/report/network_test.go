@@ -175,3 +175,28 @@ func TestNoPostingCallsAPursesLoadAPaymentToATreasury(t *testing.T) {
 		t.Errorf("they are with %q, and not %q", with, want)
 	}
 }
+
+// An export is at sea throughout, so that neither sum can hide in what is pending.
+func TestTheNetworksDifferenceIsTheAuditsWhateverWasBookedByHand(t *testing.T) {
+	n := newIslands(t, ledgertest.New(2))
+	book := func(r order.Reconcile) { n.ok(n.skerry.AsTrustees(n.skerry.View.Replacing(r))) }
+	wantDifference := func(want charter.Amount) {
+		t.Helper()
+		n.ok(n.ben.Pay(n.cai, 30))
+		sum := must(report.Sum(n.Charter, time.UTC, n.totals(report.Request{})))
+		n.Settle()
+		audited := audit.Statements(n.Founding, append(n.skerry.Notices(), n.holm.Notices()...))
+		if sum.Difference() != want || audited.Difference != want || sum.InFlight != 30 || (len(sum.Faults) == 0) != (want == 0) {
+			t.Errorf("want a difference of %d. The audit has %d, and the reports %d, with %d in flight and the faults %q", want, audited.Difference, sum.Difference(), sum.InFlight, sum.Faults)
+		}
+	}
+	backup := n.skerry.Books.Clone()
+	n.ok(n.ada.Pay(n.cai, 20))
+	n.Settle()
+	n.restoreUncorrected(backup)
+	wantDifference(-20)
+	book(order.Reconcile{Loss: -20, Reason: "held twice"})
+	wantDifference(0)
+	book(order.Reconcile{Corrections: []order.Correction{{Account: n.ada.Account, Amount: -2}, {Account: n.ben.Account, Amount: 9}}, Reason: "a slip"})
+	wantDifference(-7)
+}

@@ -91,6 +91,20 @@ func (n *islands) refundLast(payee ledgertest.Member, amount charter.Amount) {
 
 // restoreSkerry puts back its old books, and has the trustees correct them.
 func (n *islands) restoreSkerry(backup *ledgertest.Books) {
+	plan := n.putBack(backup)
+	for _, reconcile := range recovery.Orders(append(plan.Corrections, plan.Unproved...), "fire") {
+		n.ok(n.skerry.AsTrustees(reconcile))
+	}
+	n.ok(n.skerry.AsTrustees(order.Reconcile{Fence: n.skerry.Fence().Number, Reconciled: plan.Unreconciled}))
+}
+
+// restoreUncorrected has them call the books reconciled as they are.
+func (n *islands) restoreUncorrected(backup *ledgertest.Books) {
+	n.putBack(backup)
+	n.ok(n.skerry.AsTrustees(order.Reconcile{Fence: n.skerry.Fence().Number, Reconciled: []order.Pair{{Peer: n.holm.ID, Generation: 1}}}))
+}
+
+func (n *islands) putBack(backup *ledgertest.Books) recovery.Plan {
 	n.skerry.Restart(backup)
 	n.skerry.PutUpFence()
 	n.skerry.NumberFence(uint64(n.Now))
@@ -99,11 +113,7 @@ func (n *islands) restoreSkerry(backup *ledgertest.Books) {
 	n.holm.Unload(restart)
 	var held recovery.Confirmations
 	must(0, errors.Join(held.Add(n.Charter, n.skerry.Confirm(n.holm)), held.Add(n.Charter, n.holm.Confirm(n.skerry))))
-	plan := recovery.Corrections(n.Charter, n.skerry.ID, &held)
-	for _, reconcile := range recovery.Orders(append(plan.Corrections, plan.Unproved...), "fire") {
-		n.ok(n.skerry.AsTrustees(reconcile))
-	}
-	n.ok(n.skerry.AsTrustees(order.Reconcile{Fence: n.skerry.Fence().Number, Reconciled: plan.Unreconciled}))
+	return recovery.Corrections(n.Charter, n.skerry.ID, &held)
 }
 
 const beforeRestore = 15 // of the story's steps

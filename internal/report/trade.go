@@ -19,6 +19,32 @@ type Trade struct {
 	Sent, Amended charter.Amount
 	// Pending is the value of the exports whose outcome this region had not heard.
 	Pending Ages
+	// Generations divide the trade by the generation of its stream. What a restore forgot, and
+	// the trustees booked as a loss, leaves two regions' books apart in that generation for good.
+	Generations map[uint32]Traded `json:",omitempty"`
+}
+
+// Traded is a part of a [Trade].
+type Traded struct{ Sent, Got, Pending charter.Amount }
+
+func (t *Trade) count(export uint64, more Traded) {
+	if t.Generations == nil {
+		t.Generations = map[uint32]Traded{}
+	}
+	generation := certificate.GenerationOf(export)
+	sum := t.Generations[generation]
+	t.Generations[generation] = Traded{sum.Sent + more.Sent, sum.Got + more.Got, sum.Pending + more.Pending}
+}
+
+func (t Trade) whole() Traded { return Traded{t.Sent, t.Got(), t.Pending.Sum()} }
+
+// isDivided is false for the trade in a file of release 0.4.
+func (t Trade) isDivided() bool {
+	var sum Traded
+	for _, part := range t.Generations {
+		sum = Traded{sum.Sent + part.Sent, sum.Got + part.Got, sum.Pending + part.Pending}
+	}
+	return sum == t.whole()
 }
 
 // Got is all that has ever come from there.
@@ -60,9 +86,13 @@ func (p *peer) follow(line *ledger.Posting) {
 	case ledger.Returned:
 		p.returned.Add(export)
 	default:
+		if line.Amount != 0 {
+			p.count(line.Index, Traded{Got: line.Amount})
+		}
 		return
 	}
 	p.Sent -= line.Amount
+	p.count(line.Index, Traded{Sent: -line.Amount})
 }
 
 // takeCorrection counts trade that a restore forgot, or a thief forged. Its lines name no other region.
@@ -77,6 +107,9 @@ func (r *reader) takeCorrection(at charter.Time, c order.ExportCorrection) {
 	other.Amended += change
 	if export.Outward {
 		other.Sent -= change
+		other.count(c.Index, Traded{Sent: -change})
+	} else {
+		other.count(c.Index, Traded{Got: change})
 	}
 	if at < r.From {
 		other.Opening += change
@@ -105,6 +138,7 @@ func (r *reader) agePending(to *peer) {
 			}
 			age := r.Until - 1 - export.Made
 			to.Pending[sort.Search(len(ageLimits), func(band int) bool { return age < ageLimits[band] })] += export.Record.Amount
+			to.count(export.Index, Traded{Pending: export.Record.Amount})
 		}
 	}
 }

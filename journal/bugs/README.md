@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 189 | 2 | 6 |
-| Wrong answers | 341 | 1 | 2 |
+| Money or keys lost, doubled or taken | 190 | 2 | 6 |
+| Wrong answers | 345 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 171 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
@@ -90,6 +90,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A refund of a payment that had gone back made money](a-refund-of-a-payment-that-had-gone-back-made-money.md)
 - [A refund that overtook the refusal of its payment was held twice](a-refund-that-overtakes-a-refusal-is-held-twice.md)
 - [A forgotten refund was charged though neither region listed its payment](a-refund-was-charged-though-nobody-listed-its-payment.md)
+- [A reinstatement revived a payroll that had been paid meanwhile](a-reinstatement-revived-a-payroll-that-was-paid.md)
 - [A renamed and corrected payroll was paid again](a-renamed-and-corrected-payroll-was-paid-again.md)
 - [Repeating a recovery that the last release began moved the live ledger](a-repeated-recovery-of-the-last-release-moved-the-live-ledger.md)
 - [A revocation that a purse learnt from a restatement was not remembered](a-restated-revocation-was-not-remembered.md)
@@ -245,6 +246,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
 - [After a change of authority, an old charter was locked out with a false hint](a-change-of-authority-locked-out-old-charters.md)
+- [A collected rent was called due after twelve periods](a-collected-rent-was-called-due-after-twelve-periods.md)
 - [A column of hours was paid as money](a-column-of-hours-was-paid-as-money.md)
 - [A copied revocation was called uncopied](a-copied-revocation-was-called-uncopied.md)
 - [A copy kept the volumes of another history](a-copy-kept-the-volumes-of-another-history.md)
@@ -396,6 +398,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
 - [An accent overflowed a USSD screen](an-accent-overflowed-a-ussd-screen.md)
+- [An approval paid part of a payroll when funds were short](an-approval-paid-part-of-a-payroll-when-funds-were-short.md)
 - [An edited payroll was guessed to be new, and paid twice](an-edited-payroll-was-guessed-to-be-new.md)
 - [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
 - [An empty mount point in memory passed for a drive](an-empty-mount-point-in-memory-passed-for-a-drive.md)
@@ -425,6 +428,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A corrected row whose memo named no period was paid twice](an-undated-corrected-row-was-paid-twice.md)
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 - [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
+- [A zone that could not be read was taken for UTC](an-unreadable-zone-was-taken-for-utc.md)
 - [Sales whose money had arrived still counted as awaiting a boat](arrived-sales-still-awaited-a-boat.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
@@ -540,6 +544,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The loop read some requests differently](the-loop-read-some-requests-differently.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
+- [The network's report passed money that was never issued](the-networks-report-passed-money-that-was-never-issued.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
 - [The runbook undersized disks for trade between regions](the-runbook-undersized-disks-for-trade.md)

@@ -19,7 +19,8 @@ const (
 	Due         State = "due"
 	Missed      State = "missed" // due, but the payer could not meet the last try
 	Collected   State = "collected"
-	Nothing     State = "nothing" // its amount is zero
+	Nothing     State = "nothing"   // its amount is zero
+	Forgotten   State = "forgotten" // its period is older than the collections that its mandate keeps
 	NoMandate   State = State(client.CodeNoMandate)
 	OverMandate State = State(client.CodeOverMandate)
 	WrongPeriod State = State(client.CodeWrongPeriod)
@@ -87,6 +88,8 @@ func (f *File) assess(row *Row, m *client.Mandate) {
 		row.State = Nothing
 	case m == nil:
 		row.State, row.Detail = NoMandate, fmt.Sprintf("no mandate for %q was given", f.Name)
+	case f.Period.End() <= m.Forgotten:
+		row.State, row.Detail = Forgotten, "the mandate no longer keeps that period: the account's history says whether it was collected"
 	case m.Ended:
 		row.State, row.Detail = NoMandate, "the mandate has ended"
 	case m.Every != f.Period.Every:
@@ -125,7 +128,7 @@ func (f *File) Tallies() (due, collected, barred Tally) {
 			due.Add(row.Amount)
 		case row.State == Collected:
 			collected.Add(row.Taken)
-		case row.State != Nothing:
+		case row.State != Nothing && row.State != Forgotten:
 			barred.Add(row.Amount)
 		}
 	}

@@ -33,7 +33,7 @@ type Row struct {
 	From   string         `json:"from"`
 	Name   string         `json:"name,omitempty" doc:"The account's, if it has given a mandate"`
 	Amount charter.Amount `json:"amount"`
-	State  State          `json:"state" enum:"due,missed,collected,nothing,no_mandate,over_mandate,wrong_period"`
+	State  State          `json:"state" enum:"due,missed,collected,nothing,forgotten,no_mandate,over_mandate,wrong_period"`
 	Detail string         `json:"detail,omitempty" doc:"For people"`
 	Taken  charter.Amount `json:"taken,omitempty" doc:"What has been collected for the period, which may be another sum"`
 	Order  order.ID       `json:"order,omitzero" required:"false" doc:"The one that collected it"`

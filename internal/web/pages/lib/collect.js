@@ -30,6 +30,7 @@ const states = {
   missed: ["wait", t("Not taken")],
   collected: ["good", t("Collected")],
   nothing: ["plain", t("Nothing due")],
+  forgotten: ["wait", t("No longer known")],
   no_mandate: ["bad", t("No mandate")],
   over_mandate: ["bad", t("Over the mandate")],
   wrong_period: ["bad", t("Another period")],
