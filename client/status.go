@@ -55,11 +55,12 @@ type Status struct {
 	Alarms       []Alarm      `json:"alarms,omitempty"`
 	Warnings     []Alarm      `json:"warnings,omitempty" doc:"Weaknesses in how the node is set up. They leave it healthy"`
 
-	Copying            *Progress `json:"copying,omitempty" doc:"It is fetching a copy of the ledger from other nodes"`
-	Volumes            uint64    `json:"volumes,omitempty" doc:"How many closed volumes the region's history has. They are numbered from 1"`
-	LackedVolumes      []Volumes `json:"lacked_volumes,omitempty" doc:"Those of which this node has no sound copy yet"`
-	ArchivedVolumes    []Volumes `json:"archived_volumes,omitempty" doc:"Those that have left this node for its archive"`
-	UnreachableVolumes []Volumes `json:"unreachable_volumes,omitempty" doc:"Those of the archived that it cannot read now"`
+	Copying            *Progress      `json:"copying,omitempty" doc:"It is fetching a copy of the ledger from other nodes"`
+	Volumes            uint64         `json:"volumes,omitempty" doc:"How many closed volumes the region's history has. They are numbered from 1"`
+	LackedVolumes      []Volumes      `json:"lacked_volumes,omitempty" doc:"Those of which this node has no sound copy yet"`
+	ArchivedVolumes    []Volumes      `json:"archived_volumes,omitempty" doc:"Those that have left this node for its archive"`
+	UnreachableVolumes []Volumes      `json:"unreachable_volumes,omitempty" doc:"Those of the archived that it cannot read now"`
+	ShortVolumes       []VolumeCopies `json:"short_volumes,omitempty" doc:"Those of the archived with fewer than three copies that it has read back, and can reach"`
 
 	Backups *BackupStatus `json:"backups,omitempty"`
 	Fence   *Fence        `json:"fence,omitempty" doc:"Present while the region is read-only after a restore"`
@@ -99,6 +100,12 @@ type Progress struct {
 type Volumes struct {
 	First uint64 `json:"first"`
 	Last  uint64 `json:"last"`
+}
+
+// VolumeCopies are volumes that each have so many copies.
+type VolumeCopies struct {
+	Volumes
+	Copies int `json:"copies"`
 }
 
 // LackedCount returns how many closed volumes the node has no sound copy of.

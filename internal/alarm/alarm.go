@@ -63,7 +63,7 @@ var advised = map[string]advice{
 	"two_histories":       {now, "Keep every disk as it is. Stop the nodes that wait, run `islandline backup salvage` on each, and tell the trustees."},
 	"certificate_expired": {now, "Have the secretary certify its card, install that with `islandline init join`, and restart it."},
 
-	"archive_failed":         {today, "Make room on the device that is named, or replace it. Keep every other copy."},
+	"archive_failed":         {today, "Keep every drive until this ends. If a device is named, make room on it, or replace it."},
 	"backup_follower_behind": {today, "Read `journalctl -u islandline-follower` on the follower's machine."},
 	"backup_overdue":         {today, "Run `islandline backup make` now, and then read `journalctl -u islandline-backup`."},
 	"cap_reached":            {today, "After a restore, book the corrections first. Run `islandline audit`. If the source's books are sound, have the trustees renew the cap."},

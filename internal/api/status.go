@@ -15,6 +15,7 @@ import (
 	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/archive"
 	"kestrelsound.coop/islandline/internal/version"
 )
 
@@ -103,6 +104,19 @@ func volumesWhere(holdings store.Holdings, wanted func(uint64) bool) (runs []cli
 	return runs
 }
 
+func shortVolumes(own node.Status) (short []client.VolumeCopies) {
+	for copies := range archive.Copies {
+		hasSoMany := func(number uint64) bool {
+			counted, isShort := own.ArchiveCopies[number]
+			return isShort && counted == copies
+		}
+		for _, run := range volumesWhere(own.Holdings, hasSoMany) {
+			short = append(short, client.VolumeCopies{Volumes: run, Copies: copies})
+		}
+	}
+	return short
+}
+
 func (s *Server) fullStatus() client.Status {
 	own := s.node.Status()
 	status := s.publicStatus(own.Consensus)
@@ -115,6 +129,7 @@ func (s *Server) fullStatus() client.Status {
 	status.LackedVolumes = volumesWhere(own.Holdings, own.Holdings.Lacks)
 	status.ArchivedVolumes = volumesWhere(own.Holdings, own.Holdings.IsArchived)
 	status.UnreachableVolumes = volumesWhere(own.Holdings, func(number uint64) bool { return own.Holdings.IsArchived(number) && !own.Holdings.Has(number) })
+	status.ShortVolumes = shortVolumes(own)
 	status.DiskFloorBytes = own.Disk.Floor
 	status.DiskDaysLeft = own.Disk.DaysLeft
 	status.Backups, status.Fence = s.node.BackupStatus(), s.node.FenceStatus()

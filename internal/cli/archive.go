@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -48,7 +50,14 @@ type verifyArchiveCommand struct {
 
 func (c verifyArchiveCommand) Run(s *session) error {
 	sound, damaged, err := archive.Verify(s.Ctx, vfs.Default, c.Path)
-	if err != nil {
+	if unreadable, ok := errors.AsType[archive.Unreadable](err); ok {
+		hint := "keep the drive, since those may be sound: see to its cable or its share, and run this again"
+		if errors.Is(unreadable.Cause, fs.ErrPermission) {
+			hint = "keep the drive, and give its files to the node's user with chown"
+		}
+		return failure.Newf("%s has %s damaged and %s sound, and %s could not be read: %v", c.Path,
+			describeByRegion(damaged, "'s"), describeByRegion(sound, "'s"), describeByRegion(unreadable.Volumes, "'s"), err).Hinting("%s", hint)
+	} else if err != nil {
 		return failure.Newf("%s: %v", c.Path, err)
 	}
 	if len(damaged) > 0 {

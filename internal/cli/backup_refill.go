@@ -13,7 +13,6 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/recover"
-	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -41,12 +40,12 @@ func (c refillBackupCommand) Run(s *session) error {
 	if sent += later; err != nil {
 		return err
 	}
-	isAway := func(status client.Status, number uint64) bool {
-		return survey.AmongVolumes(status.UnreachableVolumes, number)
-	}
-	if away := s.refiller.OnEveryNode(by, isAway); len(away) > 0 {
-		return failure.Newf("the nodes took %s, and were not sent %s, since they await their archive", describe.Count(sent, "volume"), describe.Volumes(away)).
+	if absent := s.refiller.Absence(by); len(absent.Away) > 0 {
+		return failure.Newf("the nodes took %s, and were not sent %s, since they await their archive", describe.Count(sent, "volume"), describe.Volumes(absent.Away)).
 			Hinting(`connect it, or if it is lost, prepare new drives, and run this again once "islandline status" says that they lack those`)
+	} else if len(absent.Unread) > 0 {
+		return failure.Newf("the nodes took %s, and have yet to read %s back from their archive", describe.Count(sent, "volume"), describe.Volumes(absent.Unread)).
+			Hinting(`keep the backup, and run this again once "islandline status" says that they have`)
 	}
 	return s.report(fields{"sent": sent, "nodes": nodes},
 		"Sent %s to %s. Any other node fetches them from those, and \"islandline status\" says when all are whole.",

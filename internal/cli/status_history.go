@@ -2,13 +2,13 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/survey"
+	"kestrelsound.coop/islandline/internal/store/archive"
 )
 
 func describeCopying(progress client.Progress) string {
@@ -25,15 +25,18 @@ func describeCopying(progress client.Progress) string {
 // describeCopies says how many of the nodes that answered have each closed volume.
 func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer) {
 	var runs []string
-	var archived []uint64
+	var archived, short []uint64
 	for first := uint64(1); first <= volumes; {
-		if isArchived(first, nodes) {
+		if survey.IsArchived(first, nodes) {
 			archived = append(archived, first)
+			if survey.CopiesOf(first, nodes) < archive.Copies {
+				short = append(short, first)
+			}
 			first++
 			continue
 		}
 		copies, last := survey.CopiesOf(first, nodes), first
-		for last < volumes && survey.CopiesOf(last+1, nodes) == copies && !isArchived(last+1, nodes) {
+		for last < volumes && survey.CopiesOf(last+1, nodes) == copies && !survey.IsArchived(last+1, nodes) {
 			last++
 		}
 		words := fmt.Sprintf("%d of volumes %d to %d", copies, first, last)
@@ -52,8 +55,7 @@ func describeCopies(p *describe.Page, volumes uint64, nodes []survey.NodeAnswer)
 	if len(archived) > 0 {
 		p.Line("  In the archive: %s.", describe.Volumes(archived))
 	}
-}
-
-func isArchived(volume uint64, nodes []survey.NodeAnswer) bool {
-	return slices.ContainsFunc(nodes, func(node survey.NodeAnswer) bool { return survey.AmongVolumes(node.ArchivedVolumes, volume) })
+	if len(short) > 0 {
+		p.Line("  With FEWER than three copies read back and in reach: %s.", describe.Volumes(short))
+	}
 }

@@ -37,6 +37,7 @@ func (c Config) openArchive() (*archive.Archive, error) {
 
 // tendArchive runs until the node stops.
 func (n *Node) tendArchive() {
+	n.config.archive.Pace = n.copyPace.rest
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -66,8 +67,26 @@ func (n *Node) reportArchive(status *Status) {
 	if kept == nil {
 		return
 	}
+	gone, _ := n.Store.ArchivedVolumes() // A store that has stopped raises an alarm.
+	status.ArchiveCopies = map[uint64]int{}
+	fewest, short := archive.Copies, 0
+	for _, label := range gone {
+		if copies := kept.CopiesOf(label); copies < archive.Copies {
+			status.ArchiveCopies[label.Number], fewest = copies, min(fewest, copies)
+			if kept.IsShort(label) {
+				short++
+			}
+		}
+	}
+	var troubles []string
 	if err := kept.Failure(); err != nil {
-		status.Alarms = append(status.Alarms, Alarm{"archive_failed", "the archive cannot keep three copies: " + err.Error()})
+		troubles = append(troubles, "the archive cannot keep three copies: "+err.Error())
+	}
+	if short > 0 {
+		troubles = append(troubles, fmt.Sprintf("this node has yet to make or read back three copies of %d of its %d archived volumes, so take no drive out", short, len(gone)))
+	}
+	if len(troubles) > 0 {
+		status.Alarms = append(status.Alarms, Alarm{"archive_failed", strings.Join(troubles, "; ")})
 	}
 	var reasons []string
 	for _, err := range kept.OutOfReach() {
@@ -75,8 +94,8 @@ func (n *Node) reportArchive(status *Status) {
 	}
 	if away := status.Holdings.OutOfReach(); len(away) > 0 {
 		reasons = append(reasons, fmt.Sprintf("this node cannot read %d of volumes %d to %d", len(away), away[0], slices.Max(away)))
-	} else if gone, _ := n.Store.ArchivedVolumes(); len(reasons) > 0 && len(gone) > 0 {
-		reasons = append(reasons, fmt.Sprintf("copies in reach: %d of %d", kept.FewestInReach(gone), archive.Copies))
+	} else if len(reasons) > 0 && len(gone) > 0 {
+		reasons = append(reasons, fmt.Sprintf("copies in reach: %d of %d", fewest, archive.Copies))
 	}
 	if len(reasons) > 0 {
 		status.Warnings = append(status.Warnings, Alarm{"archive_out_of_reach", "some of the archive is out of reach: " + strings.Join(reasons, "; ")})

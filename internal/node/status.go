@@ -24,6 +24,8 @@ type Status struct {
 	Counts   Counts
 	Writers  replica.Writers
 	Holdings store.Holdings
+	// ArchiveCopies has the count of each archived volume, by its number, if that is under three.
+	ArchiveCopies map[uint64]int
 }
 
 // An Alarm needs an operator. docs/operate.md has a row for each code.

@@ -37,7 +37,10 @@ type Recoverer struct {
 	history *backup.Backup
 	// triedVolumes were in a turn that failed.
 	triedVolumes []uint64
-	announced    string
+	// unread counts the volumes whose only copies have yet to be read back, as it has since unreadSince.
+	unread      int
+	unreadSince time.Time
+	announced   string
 }
 
 // NewRecoverer reads nothing yet.
@@ -141,7 +144,7 @@ func (r *Recoverer) pursue() (needed need, _ error) {
 			return needed, err
 		}
 		sending := r.hasHistoryToSend()
-		if !sending && !(waits && r.flags.Wait && !needed.lacksFlag) {
+		if !sending && (waits || !r.awaitsReading()) && !(waits && r.flags.Wait && !needed.lacksFlag) {
 			return needed, nil
 		}
 		if waits && needed != told {

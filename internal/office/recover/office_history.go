@@ -57,22 +57,36 @@ func (r *Recoverer) sendHistory() (err error) {
 	return nil
 }
 
-// checkHistory needs every closed volume to be on some node, unless the operator has given it up.
+// awaitsReading reports whether the nodes are still reading their archive back, and have lately got on with that.
+func (r *Recoverer) awaitsReading() bool {
+	best := r.ready()
+	if best == nil {
+		return false
+	}
+	if unread := len(survey.AbsenceOf(best.Volumes, r.nodes).Unread); unread != r.unread {
+		r.unread, r.unreadSince = unread, time.Now()
+	}
+	return r.unread > 0 && time.Since(r.unreadSince) < r.Timeout
+}
+
+// checkHistory needs every closed volume to have a copy that counts, unless the operator has given it up.
 func (r *Recoverer) checkHistory() error {
-	var missing []uint64
-	var lost []string
-	for number := uint64(1); number <= r.ready().Volumes; number++ {
-		if survey.CopiesOf(number, r.nodes) > 0 {
-			continue
-		}
-		lost = append(lost, fmt.Sprint(number))
-		if !slices.Contains(r.flags.LostVolumes, number) {
-			missing = append(missing, number)
+	absent := survey.AbsenceOf(r.ready().Volumes, r.nodes)
+	all := slices.Sorted(slices.Values(slices.Concat(absent.Unread, absent.Away, absent.Lacked)))
+	var lines, lost []string
+	say := func(volumes []uint64, format string) {
+		if volumes = slices.DeleteFunc(volumes, func(number uint64) bool { return slices.Contains(r.flags.LostVolumes, number) }); len(volumes) > 0 {
+			lines = append(lines, fmt.Sprintf(format, describe.Volumes(volumes)))
 		}
 	}
-	if len(missing) == 0 {
+	say(absent.Lacked, `no node that answers has %s. Start any that is down, or run "islandline backup refill" with another backup or the follower's copy. Then run this again.`)
+	say(absent.Away, `no node can read %s from the archive. Connect it, or if it is lost, run "islandline archive init" on new drives in its place. Then run this again, and keep the backup.`)
+	say(absent.Unread, `the nodes have yet to read %s back from the archive. Run this again once "islandline status" says that they have, and keep the backup.`)
+	if len(lines) == 0 {
 		return nil
 	}
-	return needf("history", "no node that answers has %s. Start any that is down, or run \"islandline backup refill\" with another backup or the follower's copy. Then run this again.\n"+
-		"If no disk or backup has that history, add --lost-volumes %s.", describe.Volumes(missing), strings.Join(lost, ","))
+	for _, number := range all {
+		lost = append(lost, fmt.Sprint(number))
+	}
+	return needf("history", "%s\nIf no disk or backup has that history, add --lost-volumes %s.", strings.Join(lines, "\nAlso, "), strings.Join(lost, ","))
 }

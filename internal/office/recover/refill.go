@@ -13,6 +13,7 @@ import (
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
+	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/office/transfer"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
@@ -42,6 +43,17 @@ func (r *Refiller) OnEveryNode(by *keyring.Actor, holds func(client.Status, uint
 		}
 	}
 	return numbers
+}
+
+// Absence is that of the nodes that say.
+func (r *Refiller) Absence(by *keyring.Actor) survey.Absence {
+	statuses, _ := r.LackedVolumes(by) // If none says, nothing is known to be absent.
+	var nodes []survey.NodeAnswer
+	var volumes uint64
+	for _, status := range statuses {
+		nodes, volumes = append(nodes, survey.NodeAnswer{Status: status}), max(volumes, status.Volumes)
+	}
+	return survey.AbsenceOf(volumes, nodes)
 }
 
 // Refill sends each wanted volume to the nodes that lack it, newest first.

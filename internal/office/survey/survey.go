@@ -131,6 +131,8 @@ func (status RegionStatus) Judged() RegionStatus {
 		status.Verdict = "takes payments, but its alarms CANNOT BE SEEN without the key of a serving operator or treasurer"
 	case slices.ContainsFunc(status.Nodes, NodeAnswer.lacksHistory):
 		status.Verdict = "takes payments, but not every node has all of its history"
+	case fewReachTheArchive(status.Nodes):
+		status.Verdict = "takes payments, but fewer than three nodes can read its archive: mount that on the others before any node is taken out"
 	case replacing:
 		status.Verdict = "takes payments, and has not finished replacing a node"
 	case status.hasUnaskedNode():

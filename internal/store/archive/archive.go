@@ -8,15 +8,14 @@
 // sealed label. It takes nobody's word for that, so the log, the ledger and the other nodes have no
 // part in it. No copy is ever deleted.
 //
-// A volume with three such copies is secured, and has an empty file of its name in the node's home.
-// So the node does not take it for lost, or fetch it again, while the archive is out of reach.
+// A volume that has had three such copies is secured, and has a note of its name in the node's home. So the node
+// does not take it for lost, or fetch it again, while any of the archive is out of reach. That says nothing of
+// how many copies it has now, which only [Archive.CopiesOf] does.
 package archive
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
@@ -69,21 +68,25 @@ type Config struct {
 	Owner string
 	// DisksOf names what a directory depends on. The default is [device.Disks].
 	DisksOf func(dir string) ([]string, error)
-	Log     *slog.Logger // silent if nil
+	// IdentityOf tells a directory from one that takes its place. The default is [device.Identity].
+	IdentityOf func(dir string) (string, error)
+	Log        *slog.Logger // silent if nil
 }
 
 // An Archive implements [volume.Archive]. It is safe for concurrent use, except that only one goroutine may tend it.
-// Only Read, Look and Tend touch the directories, so nothing else waits for one that hangs.
+// Only Read, Look and Tend touch the directories, and each gives up on one that hangs.
 type Archive struct {
-	config  Config
-	dirs    []*directory
-	looking sync.Mutex
+	config          Config
+	dirs            []*directory
+	looking, noting sync.Mutex
 	tending
 
 	mu      sync.Mutex
-	secured map[string]bool // these three by the names of files
+	readOn  map[string][]string // the drives on which a copy was read back; these five by the names of files
+	secured map[string]bool
 	suspect map[string]bool // a copy may be damaged
-	spoilt  map[string]bool // no sound copy can be made, so a peer or a backup must bring one
+	spoilt  map[string]bool // no sound copy can be made from what is in reach
+	lost    map[string]bool // nor is any elsewhere in the archive, so a peer or a backup must bring one
 	failure error           // see Failure
 }
 
@@ -94,15 +97,20 @@ func Open(config Config) (*Archive, error) {
 	if config.DisksOf == nil {
 		config.DisksOf = device.Disks
 	}
-	notes, err := config.FS.List(config.NotesDir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading which volumes are archived: %w", err)
+	if config.IdentityOf == nil {
+		config.IdentityOf = device.Identity
 	}
-	a := &Archive{config: config, tending: newTending(), secured: setOf(notes), suspect: map[string]bool{}, spoilt: map[string]bool{}}
+	a := &Archive{
+		config: config, tending: newTending(), readOn: map[string][]string{},
+		secured: map[string]bool{}, suspect: map[string]bool{}, spoilt: map[string]bool{}, lost: map[string]bool{},
+	}
 	for _, path := range config.Dirs {
 		a.dirs = append(a.dirs, newDirectory(config.FS, path))
 	}
 	a.Look()
+	if err := a.readNotes(); err != nil {
+		return nil, err
+	}
 	return a, nil
 }
 
@@ -146,7 +154,7 @@ func (a *Archive) mark(set map[string]bool, label volume.Label, member bool) {
 
 // IsSecured implements [volume.Archive].
 func (a *Archive) IsSecured(label volume.Label) bool {
-	return a.is(a.secured, label) && !a.is(a.spoilt, label)
+	return a.is(a.secured, label) && !a.is(a.lost, label) && (a.away() > 0 || len(a.holders(label)) > 0)
 }
 
 // InReach implements [volume.Archive].
@@ -154,29 +162,12 @@ func (a *Archive) InReach(label volume.Label) bool {
 	return len(a.holders(label)) > 0 && !a.is(a.spoilt, label)
 }
 
-// Adopt implements [volume.Archive].
+// Adopt implements [volume.Archive]. The peer's word counts for no copy.
 func (a *Archive) Adopt(label volume.Label) bool {
-	if a.is(a.spoilt, label) || !a.mayAllBeAway() && len(a.holders(label)) == 0 {
+	if a.is(a.spoilt, label) || a.away() < Copies && len(a.holders(label)) == 0 {
 		return false
 	}
 	return a.note(label) == nil
-}
-
-func (a *Archive) note(label volume.Label) error {
-	if a.IsSecured(label) {
-		return nil
-	}
-	disk := a.config.FS
-	if err := disk.MkdirAll(a.config.NotesDir, 0o700); err != nil {
-		return err
-	}
-	path := disk.PathJoin(a.config.NotesDir, a.nameOf(label))
-	note, err := disk.Create(path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(note.Close(), durable.Sync(disk, path))
-	}
-	a.mark(a.secured, label, err == nil)
-	return err
 }
 
 // holders returns the directories in reach that have a file for a volume.
@@ -190,31 +181,29 @@ func (a *Archive) holders(label volume.Label) (holders []*directory) {
 	return holders
 }
 
-func (a *Archive) wholeInReach() bool { return len(a.OutOfReach()) == 0 }
-
-// mayAllBeAway reports whether a volume with no copy in reach could still have enough.
-func (a *Archive) mayAllBeAway() bool { return len(a.OutOfReach()) >= Copies }
-
-// FewestInReach returns the least number of copies in reach that any of some volumes has, up to [Copies].
-func (a *Archive) FewestInReach(labels []volume.Label) int {
-	fewest := Copies
-	for _, label := range labels {
-		fewest = min(fewest, len(a.holders(label)))
+// away counts the directories that are out of reach.
+func (a *Archive) away() (count int) {
+	for _, dir := range a.dirs {
+		if dir.seen().err != nil {
+			count++
+		}
 	}
-	return fewest
+	return count
 }
 
-// OutOfReach says why, for each directory that is.
+// OutOfReach says why, for each directory that is, or that has left a call of Tend unanswered.
 func (a *Archive) OutOfReach() (reasons []error) {
 	for _, dir := range a.dirs {
 		if err := dir.seen().err; err != nil {
 			reasons = append(reasons, fmt.Errorf("%s: %w", dir.root, err))
+		} else if dir.checking.isStalled() || dir.writing.isStalled() {
+			reasons = append(reasons, fmt.Errorf("%s: %w", dir.root, errSilent))
 		}
 	}
 	return reasons
 }
 
-// Failure says why some volume has too few copies, unless that is only for want of a directory that is out of reach.
+// Failure says why a copy could not be made or read back, unless that is only for want of a directory that is out of reach.
 func (a *Archive) Failure() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()

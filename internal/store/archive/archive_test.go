@@ -47,6 +47,7 @@ type node struct {
 	now        time.Time
 	others     []string // directories that are named too, and never in reach
 	devices    map[string]string
+	identities map[string]string
 	keepsByAge bool
 	// fault sees each operation on the archive's directories and notes.
 	fault atomic.Pointer[func(errorfs.Op) error]
@@ -83,6 +84,7 @@ func (n *node) start() {
 	}
 	n.Archive = must(archive.Open(archive.Config{
 		Settings: archive.Settings{Dirs: slices.Concat(n.others, dirs), Keep: keep}, FS: faulty, NotesDir: "/home/notes", DataDir: "/data", Owner: "me", DisksOf: disksOf,
+		IdentityOf: func(dir string) (string, error) { return n.identities[dir[:2]], nil },
 	}))
 	books := must(store.Open(store.Config{FS: n.disk, Dir: "/data", Charter: n.network.Charter, Region: 1, Memory: store.Tiny, Archive: n.Archive}))
 	n.Cleanup(func() { books.Close() })
@@ -91,7 +93,7 @@ func (n *node) start() {
 
 // after returns the node as it would start on a disk.
 func (n *node) after(disk *vfs.MemFS) *node {
-	next := &node{T: n.T, network: n.network, disk: disk, now: n.now}
+	next := &node{T: n.T, network: n.network, disk: disk, now: n.now, identities: n.identities}
 	next.start()
 	return next
 }
@@ -157,6 +159,7 @@ func (n *node) expectThreeCopies() {
 			n.Fatalf("%s has %v, of which %v are sound (%v)", dir, names, sound, err)
 		}
 	}
+	n.expectCount(archive.Copies, false)
 	if n.Failure() != nil || len(must(n.books.Holdings()).Unsecured) > 0 {
 		n.Fatalf("the archive says %v, and the store %+v", n.Failure(), must(n.books.Holdings()))
 	}
@@ -400,7 +403,7 @@ func TestANewDriveIsFilledAtOnceThoughAnotherIsInASafe(t *testing.T) {
 	}
 }
 
-func TestAVolumeWhoseOnlyCopyIsInASafeRaisesAnAlarm(t *testing.T) {
+func TestAVolumeWhoseOnlyCopyIsInASafeRaisesAnAlarmAndIsNoLoss(t *testing.T) {
 	n := newNode(t)
 	n.tend()
 	for _, dir := range dirs[:2] {
@@ -412,9 +415,11 @@ func TestAVolumeWhoseOnlyCopyIsInASafeRaisesAnAlarm(t *testing.T) {
 		}
 		return nil
 	})
-	if n.tend(); n.Failure() == nil || len(must(n.books.LackedVolumes())) != len(oldest) {
+	if n.tend(); n.Failure() == nil || len(must(n.books.LackedVolumes())) > 0 {
 		t.Errorf("the archive says %v, and the store %+v", n.Failure(), must(n.books.Holdings()))
 	}
+	n.expect(oldest, oldest)
+	n.expectCount(0, true)
 	n.fault.Store(nil)
 	n.tend()
 	n.expectThreeCopies()

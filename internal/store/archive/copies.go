@@ -2,19 +2,17 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -24,6 +22,8 @@ import (
 var (
 	errNoCopy      = errors.New("no directory in reach has it; unless another drive or node does, run `islandline backup refill`")
 	errNoSoundCopy = errors.New("a part of it is damaged in every copy in reach")
+	errUnreadable  = errors.New("a part of it cannot be read from any copy in reach")
+	errOnlyAway    = errors.New("no directory in reach has it, so connect those that are out of reach")
 )
 
 // A copying sees to the copies of one volume.
@@ -33,36 +33,56 @@ type copying struct {
 	label   volume.Label
 	cipher  volumeCipher
 	sources []io.ReaderAt
+	// unopened is why some copy is not among the sources.
+	unopened error
 }
 
-// secure reads back every copy in reach, repairs those that are damaged, and adds others until
-// enough separate devices have one. The node's own file may be nil.
-func (a *Archive) secure(ctx context.Context, secret []byte, label volume.Label, own io.ReaderAt) error {
-	c := copying{Archive: a, ctx: ctx, label: label, cipher: a.cipherOf(secret, label)}
+// secure reads back the copies in reach, but for those that are trusted, and repairs any that is damaged.
+// It adds others until enough separate devices have one. The node's own file may be nil.
+func (a *Archive) secure(ctx context.Context, label volume.Label, own io.ReaderAt, trusted []*directory) error {
+	c := copying{Archive: a, ctx: ctx, label: label, cipher: a.cipherOf(a.secret, label)}
 	if own != nil {
 		c.sources = append(c.sources, own)
 	}
 	holders := a.holders(label)
 	for _, dir := range holders {
-		if file, err := dir.fs.Open(dir.path(c.cipher.name)); err == nil {
+		if file, err := dir.open(c.cipher.name); err != nil {
+			c.unopened = err
+		} else {
 			defer file.Close()
 			c.sources = append(c.sources, c.cipher.decrypting(file))
 		}
 	}
 	var sound spread
 	for _, dir := range holders {
-		sound.add(dir, c.repair(dir))
+		if slices.Contains(trusted, dir) {
+			sound.add(dir, nil)
+		} else {
+			sound.add(dir, c.counting(dir, c.repair))
+		}
 	}
 	for _, dir := range a.dirs {
 		if sound.copies < Copies && !slices.Contains(holders, dir) {
 			err := sound.obstacle(dir)
 			if err == nil {
-				err = c.create(dir)
+				err = c.counting(dir, c.create)
 			}
 			sound.add(dir, err)
 		}
 	}
 	return sound.check()
+}
+
+// counting records whether some work has left a sound copy in a directory. It looks first, so that
+// the copy is listed, and does not count it if the drive was changed meanwhile.
+func (c copying) counting(dir *directory, work func(*directory) error) error {
+	drive := dir.seen().drive
+	err := work(dir)
+	if c.ctx.Err() == nil {
+		c.lookAt(dir)
+		c.setRead(c.label, drive, err == nil && dir.seen().drive == drive)
+	}
+	return err
 }
 
 // A spread counts copies that share no device.
@@ -125,21 +145,21 @@ type absence struct{ error }
 
 func isFault(err error) bool { return !errors.As(err, new(absence)) }
 
-// checkSpread returns an error unless a copy in each of some directories would be enough.
-func checkSpread(dirs []*directory) error {
+// spreadOver is that of a copy in each of some directories.
+func spreadOver(dirs []*directory) *spread {
 	var s spread
 	for _, dir := range dirs {
 		s.add(dir, nil)
 	}
-	return s.check()
+	return &s
 }
 
 func (c copying) repair(dir *directory) error {
 	err := c.readBack(dir, c.cipher.name)
-	if err == nil || c.ctx.Err() != nil {
+	if err == nil || c.ctx.Err() != nil || errors.Is(err, errSilent) {
 		return err
 	}
-	c.config.Log.Error("a copy in the archive is damaged, and will be made again", "dir", dir.root, "volume", c.label.Number, "cause", err)
+	c.config.Log.Error("a copy in the archive is damaged or unreadable, and will be made again", "dir", dir.root, "volume", c.label.Number, "cause", err)
 	return c.create(dir)
 }
 
@@ -148,47 +168,53 @@ func (c copying) create(dir *directory) error {
 	prefix := c.config.Owner + ".partial-"
 	for name := range dir.seen().names {
 		if strings.HasPrefix(name, prefix) {
-			_ = dir.fs.Remove(dir.path(name)) // A crash left it.
+			dir.remove(name) // A crash left it.
 		}
 	}
 	partial := prefix + rand.Text()
-	file, err := dir.fs.Create(dir.path(partial), vfs.WriteCategoryUnspecified)
+	file, err := dir.writing.open(func() (vfs.File, error) { return dir.fs.Create(dir.path(partial), vfs.WriteCategoryUnspecified) })
 	if err != nil {
 		return err
 	}
-	defer dir.fs.Remove(dir.path(partial))
+	defer dir.remove(partial)
 	encrypted := c.cipher.encrypting(file)
-	if err := errors.Join(c.label.File().Copy(encrypted, c.piece), encrypted.finish(), file.Sync(), file.Close()); err != nil {
+	if err := cmp.Or(c.label.File().Copy(encrypted, c.piece), encrypted.finish(), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := c.readBack(dir, partial); err != nil {
 		return err
 	}
-	return durable.Rename(dir.fs, dir.path(partial), dir.path(c.cipher.name))
+	return dir.writing.do(func() error { return durable.Rename(dir.fs, dir.path(partial), dir.path(c.cipher.name)) })
 }
 
 // piece is a [chunked.Source], so copies that are damaged in different places still make a sound one.
 func (c copying) piece(piece int, pass func([]byte) bool) ([]byte, error) {
 	offset, length := c.label.File().Span(piece)
+	refused := c.unopened
 	for _, source := range c.sources {
-		if data, err := readSpan(paced{source, c.ctx, c.pace}, offset, length); err == nil && pass(data) {
+		data, err := readSpan(paced{source, c.ctx, c.Pace}, offset, length)
+		if err == nil && pass(data) {
 			return data, nil
+		} else if err != nil && !errors.Is(err, chunked.ErrDamaged) {
+			refused = err
 		}
 	}
 	if err := c.ctx.Err(); err != nil {
 		return nil, err
+	} else if refused != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreadable, refused)
 	}
 	return nil, errNoSoundCopy
 }
 
 func (c copying) readBack(dir *directory, name string) error {
-	if err := durable.Sync(dir.fs, dir.path(name)); err != nil { // Whoever wrote it may have been killed.
+	if err := dir.writing.do(func() error { return durable.Sync(dir.fs, dir.path(name)) }); err != nil { // Whoever wrote it may have been killed.
 		return err
 	}
-	if err := checkFile(c.ctx, dir.fs, dir.path(name), c.cipher.name, c.pace); err != nil {
+	if err := dir.checkFile(c.ctx, name, c.cipher.name, c.Pace); err != nil {
 		return err
 	}
-	file, err := dir.fs.Open(dir.path(name))
+	file, err := dir.open(name)
 	if err != nil {
 		return err
 	}
@@ -197,55 +223,41 @@ func (c copying) readBack(dir *directory, name string) error {
 	return plain.Check(bufio.NewReaderSize(io.NewSectionReader(c.cipher.decrypting(file), 0, plain.Size), int(min(plain.Size, chunked.ChunkBytes))))
 }
 
-// checkFile needs no secret. It reads the device, and not the page cache.
-func checkFile(ctx context.Context, disk vfs.FS, path, name string, pace *rate.Limiter) error {
-	file, err := disk.Open(path)
+// checkFile reads a file that is to be a copy of some name. It needs no secret, and reads the device, not the page cache.
+func (d *directory) checkFile(ctx context.Context, fileName, name string, pace Pace) error {
+	file, err := d.open(fileName)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
+	size, err := ask(d.checking, func() (int64, error) {
+		info, err := file.file.Stat()
+		if err != nil {
+			return 0, err
+		}
+		store.Evict(file.file, 0, int(info.Size()))
+		return info.Size(), nil
+	})
 	if err != nil {
 		return err
 	}
-	store.Evict(file, 0, int(info.Size()))
-	return checkSum(name, paced{file, ctx, pace}, info.Size())
+	return checkSum(name, paced{file, ctx, pace}, size)
 }
+
+// A Pace waits for as long as the reading of so many bytes deserves.
+type Pace func(ctx context.Context, bytes int) error
+
+func unpaced(context.Context, int) error { return nil }
 
 type paced struct {
 	io.ReaderAt
 	ctx  context.Context
-	pace *rate.Limiter
+	pace Pace
 }
 
 func (p paced) ReadAt(into []byte, offset int64) (int, error) {
-	if err := p.pace.WaitN(p.ctx, min(len(into), p.pace.Burst())); err != nil {
+	if err := cmp.Or(p.ctx.Err(), p.pace(p.ctx, len(into))); err != nil {
 		return 0, err
 	}
 	return p.ReaderAt.ReadAt(into, offset)
-}
-
-// Verify reads each volume in a directory against its checksum. It needs no node, and no secret.
-func Verify(ctx context.Context, disk vfs.FS, dir string) (sound, damaged map[charter.RegionID][]uint64, err error) {
-	sound, damaged = map[charter.RegionID][]uint64{}, map[charter.RegionID][]uint64{}
-	d := newDirectory(disk, dir)
-	names, err := disk.List(d.path(""))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = errUnprepared
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		var number uint64
-		var root []byte
-		var region charter.RegionID
-		if _, err := fmt.Sscanf(name, nameForm, &number, &root, &region); err != nil || len(root) != len(volume.Hash{}) || name != fmt.Sprintf(nameForm, number, root, region) {
-			continue
-		}
-		if checkFile(ctx, disk, d.path(name), name, rate.NewLimiter(rate.Inf, 0)) == nil {
-			sound[region] = append(sound[region], number)
-		} else {
-			damaged[region] = append(damaged[region], number)
-		}
-	}
-	return sound, damaged, errors.Join(err, ctx.Err())
 }

@@ -10,17 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 const (
-	// bytesPerSecond leaves most of a gigabit to payments, though all five nodes copy at once.
-	bytesPerSecond = 8 << 20
 	// scrubPeriod passes between two readings of a copy by one node.
 	scrubPeriod = 30 * 24 * time.Hour
 	// The pause after a volume has failed doubles from one of these to the other.
@@ -29,8 +24,11 @@ const (
 
 // tending is what Tend keeps from one call to the next.
 type tending struct {
-	pace    *rate.Limiter
+	// Pace may be set before the first call.
+	Pace    Pace
 	retries map[task]retry
+	// drives were in reach at the last call.
+	drives []string
 	// These two are of the call that is under way.
 	secret        []byte
 	beforeLeaving func()
@@ -40,7 +38,7 @@ type tending struct {
 }
 
 func newTending() tending {
-	return tending{pace: rate.NewLimiter(bytesPerSecond, chunked.ChunkBytes), scrubbed: uint64(rand.Uint32())}
+	return tending{Pace: unpaced, scrubbed: uint64(rand.Uint32())}
 }
 
 // A task is a volume whose copies are to be checked, and then its own file deleted if it is leaving.
@@ -56,7 +54,7 @@ type retry struct {
 }
 
 // Tend repairs and scrubs the archive, and then moves a store's old volumes there.
-// It calls beforeLeaving once, if any is about to. It can take hours, and hangs if a directory dies under it.
+// It calls beforeLeaving once, if any is about to. It can take hours.
 func (a *Archive) Tend(ctx context.Context, books *store.Store, now time.Time, beforeLeaving func()) {
 	secret, err := books.ArchiveSecret()
 	if err != nil || secret == nil { // A node that has yet to copy the ledger has none.
@@ -64,6 +62,7 @@ func (a *Archive) Tend(ctx context.Context, books *store.Store, now time.Time, b
 	}
 	a.secret, a.beforeLeaving = secret, sync.OnceFunc(beforeLeaving)
 	a.Look()
+	a.noticeDrives()
 	tasks, failure := a.plan(books, now)
 	retries := map[task]retry{}
 	for _, task := range tasks {
@@ -85,6 +84,17 @@ func (a *Archive) Tend(ctx context.Context, books *store.Store, now time.Time, b
 	a.report(failure)
 }
 
+// noticeDrives has all that failed tried again at once, if a drive has come or gone.
+func (a *Archive) noticeDrives() {
+	var drives []string
+	for _, dir := range a.dirs {
+		drives = append(drives, dir.seen().drive)
+	}
+	if !slices.Equal(drives, a.drives) {
+		a.drives, a.retries = drives, nil
+	}
+}
+
 func (a *Archive) report(failure error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -92,12 +102,18 @@ func (a *Archive) report(failure error) {
 }
 
 // Look finds what is in reach. Call it every few seconds, since Tend may be busy.
-func (a *Archive) Look() {
+func (a *Archive) Look() { a.lookAt(a.dirs...) }
+
+func (a *Archive) lookAt(dirs ...*directory) {
 	a.looking.Lock()
 	defer a.looking.Unlock()
 	var looks sync.WaitGroup
-	for _, dir := range a.dirs {
-		looks.Go(func() { dir.look(&a.config) })
+	for _, dir := range dirs {
+		looks.Go(func() {
+			if dir.look(&a.config); dir.seen().err == nil {
+				a.forgetAbsent(dir.seen())
+			}
+		})
 	}
 	looks.Wait()
 }
@@ -108,19 +124,19 @@ func (a *Archive) plan(books *store.Store, now time.Time) (tasks []task, err err
 		return nil, err
 	}
 	a.planScrub(gone, now)
-	spread := checkSpread(a.dirs)
-	for _, label := range gone {
-		if a.isShort(label) || a.is(a.suspect, label) || spread == nil && !a.IsSecured(label) {
+	spread := spreadOver(a.dirs).check()
+	for _, label := range a.neediestFirst(gone) {
+		if a.IsShort(label) || a.is(a.suspect, label) || a.is(a.spoilt, label) || spread == nil && !a.IsSecured(label) {
 			tasks = append(tasks, task{label, false})
 		}
 	}
-	missing, err := books.MissingVolumes()
-	for _, label := range missing {
-		if a.is(a.spoilt, label) { // Someone may have put back a sound copy.
+	lacked, err := books.LackedVolumes()
+	for _, label := range lacked {
+		if a.is(a.secured, label) || a.is(a.spoilt, label) { // Someone may have put back a sound copy.
 			tasks = append(tasks, task{label, false})
 		}
 	}
-	if spread != nil && a.wholeInReach() {
+	if spread != nil && a.away() == 0 {
 		return tasks, spread
 	} else if spread != nil || err != nil {
 		return tasks, err
@@ -136,15 +152,14 @@ func (a *Archive) plan(books *store.Store, now time.Time) (tasks []task, err err
 	return tasks, err
 }
 
-// isShort reports whether a volume could do with a copy that can be made now, or cannot have enough.
-// Nothing tells which volumes a directory that is out of reach has.
-func (a *Archive) isShort(label volume.Label) bool {
-	var held spread
-	for _, dir := range a.holders(label) {
-		held.add(dir, nil)
+// neediestFirst orders volumes by their copies, and otherwise by lot, so that nodes which share a drive each fill a part.
+func (a *Archive) neediestFirst(labels []volume.Label) []volume.Label {
+	var byCopies [Copies + 1][]volume.Label
+	for _, i := range rand.Perm(len(labels)) {
+		copies := min(a.CopiesOf(labels[i]), Copies)
+		byCopies[copies] = append(byCopies[copies], labels[i])
 	}
-	mayAdd := slices.ContainsFunc(a.dirs, func(dir *directory) bool { return held.obstacle(dir) == nil })
-	return held.copies < Copies && (mayAdd || held.copies+len(a.OutOfReach()) < Copies)
+	return slices.Concat(byCopies[:]...)
 }
 
 func (a *Archive) planScrub(gone []volume.Label, now time.Time) {
@@ -159,10 +174,10 @@ func (a *Archive) planScrub(gone []volume.Label, now time.Time) {
 }
 
 func (a *Archive) do(ctx context.Context, books *store.Store, t task) error {
-	a.mark(a.suspect, t.label, false)
 	if !t.leaving {
 		return a.mend(ctx, t.label)
 	}
+	a.mark(a.suspect, t.label, false)
 	// A crash could otherwise take the store back to when this volume was open.
 	if err := books.Flush(); err != nil {
 		return err
@@ -172,35 +187,60 @@ func (a *Archive) do(ctx context.Context, books *store.Store, t task) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(a.settle(t.label, a.secure(ctx, a.secret, t.label, own)), own.Close()); err != nil {
+	if err := errors.Join(a.settle(t.label, a.secure(ctx, t.label, own, nil)), own.Close()); err != nil {
 		return err
 	}
 	a.config.Log.Info("a volume leaves for the archive", "volume", t.label.Number)
 	return books.DropArchived(t.label)
 }
 
-// mend sees to a volume that has left.
+// mend sees to a volume that has left. It is lost only if every directory has answered, with no file or a damaged one.
 func (a *Archive) mend(ctx context.Context, label volume.Label) error {
-	holders := a.holders(label)
-	if len(holders) == 0 {
-		if a.mayAllBeAway() && !a.is(a.spoilt, label) {
-			return nil
-		}
-		a.mark(a.spoilt, label, true)
+	holders, trusted := a.holders(label), a.readHolders(label)
+	if a.is(a.suspect, label) {
+		trusted = nil
+	}
+	a.mark(a.suspect, label, false)
+	switch away := a.away(); {
+	case len(holders) > 0:
+	case away == 0 || a.is(a.lost, label):
+		a.judge(label, true, true)
 		return errNoCopy
-	}
-	err := a.settle(label, a.secure(ctx, a.secret, label, nil))
-	if errors.Is(err, errNoSoundCopy) && slices.Equal(holders, a.holders(label)) {
-		a.mark(a.spoilt, label, true)
-	}
-	if short, ok := errors.AsType[tooFew](err); ok && !slices.ContainsFunc(short.failures, isFault) {
-		a.mark(a.spoilt, label, false)
+	case away < Copies:
+		return errOnlyAway
+	default:
 		return nil
 	}
-	if err != nil {
-		a.mark(a.suspect, label, true)
+	err := a.settle(label, a.secure(ctx, label, nil, trusted))
+	short, isShort := errors.AsType[tooFew](err)
+	switch unchanged := slices.Equal(holders, a.holders(label)); {
+	case err == nil || ctx.Err() != nil:
+		return err
+	case a.CopiesOf(label) > 0 && isShort && !slices.ContainsFunc(short.failures, isFault):
+		a.judge(label, false, false)
+		return a.renewNote(label)
+	case unchanged && errors.Is(err, errNoSoundCopy):
+		a.judge(label, true, a.away() == 0 || a.is(a.lost, label))
+	case unchanged && errors.Is(err, errUnreadable) && !errors.Is(err, errSilent):
+		a.judge(label, true, false)
+	case a.CopiesOf(label) > 0:
+		a.judge(label, false, false)
 	}
-	return err
+	a.mark(a.suspect, label, true)
+	return errors.Join(err, a.renewNote(label))
+}
+
+func (a *Archive) judge(label volume.Label, spoilt, lost bool) {
+	a.mark(a.spoilt, label, spoilt)
+	a.mark(a.lost, label, lost)
+}
+
+// renewNote keeps what was read of a volume that had been secured.
+func (a *Archive) renewNote(label volume.Label) error {
+	if !a.is(a.secured, label) {
+		return nil
+	}
+	return a.note(label)
 }
 
 // settle notes that a volume is secured, unless a drive was changed while its copies were read.
@@ -208,9 +248,9 @@ func (a *Archive) settle(label volume.Label, failure error) error {
 	if a.Look(); failure != nil {
 		return failure
 	}
-	if err := checkSpread(a.holders(label)); err != nil {
+	if err := spreadOver(a.readHolders(label)).check(); err != nil {
 		return err
 	}
-	a.mark(a.spoilt, label, false)
+	a.judge(label, false, false)
 	return a.note(label)
 }

@@ -67,3 +67,15 @@ func liesOnCrypt(device string) bool {
 	parts, _ := filepath.Glob(filepath.Join(device, "slaves", "*"))
 	return len(parts) > 0 && !slices.ContainsFunc(parts, func(part string) bool { return !liesOnCrypt(part) })
 }
+
+// Identity tells a directory from one that takes its place, even a copy, and outlasts a remount.
+// It is the time of its making, or else its inode's number, which some file systems draw afresh at each mount.
+func Identity(dir string) (string, error) {
+	var born unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_BTIME, &born) == nil && born.Mask&unix.STATX_BTIME != 0 && born.Btime.Sec != 0 {
+		return fmt.Sprintf("%d.%09d", born.Btime.Sec, born.Btime.Nsec), nil
+	}
+	var found unix.Stat_t
+	err := unix.Stat(dir, &found)
+	return fmt.Sprint(found.Ino), err
+}

@@ -15,3 +15,6 @@ func IsEncrypted(string) bool { return false }
 
 // Disks names only the file system here.
 func Disks(dir string) ([]string, error) { return []string{fmt.Sprint(deviceOf(dir))}, nil }
+
+// Identity tells no directory from another.
+func Identity(string) (string, error) { return "", nil }
