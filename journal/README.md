@@ -98,6 +98,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [History in sealed volumes](volumes.md) | Applying the log without reading history, so that history can be fetched later, or leave |
 | [The unreleased work](unreleased-work.md) | Its fixes and its move of code were kept, and its features and speed work taken out |
 | [The archive](archive.md) | Old volumes leave a node once it has read three copies back, and the deep audit carries on from a seal |
+| [One count of copies](archive-count.md) | A copy counts once a node has read it back on that drive, and only while it is in reach |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
 | [A cold start in old age](cold-start.md) | What a node reads after a power cut, and bounding it: summaries of old ids, and outlines of the log |
 | [Old age at full size](age-at-full-size.md) | A trace of 81 million payments on five machines; reads that stand aside, and a home screen in one read |

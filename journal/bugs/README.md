@@ -10,6 +10,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 190 | 2 | 6 |
 | Wrong answers | 345 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 171 | 6 | 0 |
+| Money or keys lost, doubled or taken | 192 | 2 | 6 |
+| Wrong answers | 343 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 172 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -72,6 +75,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A payment whose memo ended in brackets held no row](a-memo-in-brackets-held-no-row.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
+- [A new archive drive counted before it was filled](a-new-archive-drive-counted-before-it-was-filled.md)
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
 - [A proposal that had been paid was called lapsed after a restore](a-paid-proposal-was-called-lapsed.md)
@@ -181,10 +185,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
 - [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
+- [`recover` said that it was done, though the archive had burnt too](recover-said-done-though-the-archive-had-burnt.md)
 - [`recover` took a superseded history](recover-took-a-superseded-history.md)
 - [`recover` took the shorter of a follower's two histories](recover-took-the-shorter-of-two-histories.md)
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
+- [Replacing nodes whose own archives were not mounted lost history](replacing-nodes-with-unmounted-archives-lost-history.md)
 - [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
 - [`resend` let go of a recovery that it had only drafted](resend-let-go-of-a-recovery-that-it-had-only-drafted.md)
 - [`resend` undid a later order](resend-undid-a-later-order.md)
@@ -429,6 +435,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An unload called its own cargo "already here"](an-unload-called-its-own-cargo-already-here.md)
 - [An unload at a full relay counted its control twice](an-unload-counted-refused-control-twice.md)
 - [A zone that could not be read was taken for UTC](an-unreadable-zone-was-taken-for-utc.md)
+- [`archive verify` called copies damaged that it could not read](archive-verify-called-unreadable-copies-damaged.md)
 - [Sales whose money had arrived still counted as awaiting a boat](arrived-sales-still-awaited-a-boat.md)
 - [An audit without an operator's key said that everything was settled, from an old statement](audit-said-settled-from-an-old-statement.md)
 - [The audit said that everything was settled during a split](audit-said-settled-in-a-split.md)
@@ -575,6 +582,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An order that was not paid came back after a power cut](unpaid-order-came-back.md)
 - [A payroll's unpaid rows were shown as paid](unpaid-rows-were-shown-as-paid.md)
 - [After a mend, `verify` showed a rival amendment like a true one](verify-passed-a-rival-after-a-mend.md)
+- [Volumes counted as lost while sound copies were in a safe](volumes-in-a-safe-counted-as-lost.md)
 - [The wallet believed receipts that a restore had forgotten](wallet-believed-forgotten-receipts.md)
 - [The wallet counted a refusal as read while its tab was hidden](wallet-dropped-a-refusal-nobody-saw.md)
 - [Webhooks departed from their convention in two ways](webhooks-departed-from-their-convention.md)
@@ -661,6 +669,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A slow line stopped feeds and statements](a-slow-line-stopped-feeds-and-statements.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
+- [A stalled drive stopped the archive, with no alarm](a-stalled-drive-stopped-the-archive.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)

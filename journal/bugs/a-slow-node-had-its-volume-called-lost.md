@@ -12,7 +12,7 @@ A tester, which was a model, saw `backup_meets_rot` fail once in a fresh clone, 
 
 A node asked each peer once, for one second, and skipped any that it had not heard for two. Two denials made a volume lost. A recovery's confirmations went by the same answer, and so did the imports that are passed over for want of a volume.
 
-That run's logs were not kept, so it is not known why the fifth node missed its second. Stopping it shows the same every time.
+That run's logs were not kept. But the script restarts all five just before, and in another test a node had yet to hear two running peers a second after such a restart. Stopping the fifth node shows it every time.
 
 ## How it was fixed
 
