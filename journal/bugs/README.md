@@ -7,11 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 190 | 2 | 6 |
-| Wrong answers | 345 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 171 | 6 | 0 |
-| Money or keys lost, doubled or taken | 192 | 2 | 6 |
-| Wrong answers | 343 | 1 | 2 |
+| Money or keys lost, doubled or taken | 193 | 2 | 6 |
+| Wrong answers | 347 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 172 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
