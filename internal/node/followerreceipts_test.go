@@ -57,11 +57,16 @@ func TestNoOrderThatMayTakeARightAwayIsConfirmedBeforeItIsCopied(t *testing.T) {
 	f, invitation := newWitnessed(t), charter.NewSecret().Key()
 	registrars := f.Network.Regions[1].Registrars
 	f.Do(charter.Treasury, order.Invite{Invitation: invitation, Name: "Ann"}, registrars[0])
+	lent := charter.NewSecret()
+	f.Do(1, order.AddKey{Key: lent.Key()}, f.Member(1))
 	for _, signed := range []*order.Signed{
+		f.Sign(1, order.ConfineKey{Key: lent.Key()}, lent),
+		f.Sign(charter.Treasury, order.SetBudget{Account: 1, Times: 1}, registrars[0]),
 		f.Sign(1, order.SetLimit{Daily: 20}, f.Member(1)),
 		f.Sign(charter.Treasury, order.GrantLimit{Account: 1, Daily: 10}, registrars[0]),
 		f.Sign(1, order.Standing{Region: 2, Cap: 10, Low: 1, High: 5}, f.Member(1)),
 		f.Sign(1, order.EndStanding{Region: 2}, f.Member(1)),
+		f.Sign(1, order.SendHome{Region: 2}, f.Member(1)),
 		f.Sign(charter.Treasury, order.Withdraw{Invitation: invitation}, registrars[0]),
 		f.Sign(charter.Treasury, order.Withdrawal(1), registrars[0]),
 	} {

@@ -45,9 +45,9 @@ func (g *Gateway) confineAt(ctx context.Context, secret *charter.Secret, written
 // KeepConfined confines the keys that were linked below level 3, or whose region has forgotten that they are confined,
 // whether or not their phones ever dial. It looks for them at each interval, until ctx ends.
 func (g *Gateway) KeepConfined(ctx context.Context, interval time.Duration) {
-	confined, warned := map[charter.Key]bool{}, false
+	confined, warned := map[charter.Key]string{}, false
 	for {
-		err := (&round{g, confined, map[charter.RegionID]error{}}).run(ctx)
+		err := (&round{g, confined, map[charter.RegionID]string{}, map[charter.RegionID]error{}}).run(ctx)
 		if err != nil && !warned && ctx.Err() == nil {
 			g.Log.Warn("some phones' keys may add keys and end limits, until their region answers at level 3", "error", err)
 		} else if err == nil && warned {
@@ -65,8 +65,11 @@ func (g *Gateway) KeepConfined(ctx context.Context, interval time.Duration) {
 // A round goes over the phones once. It leaves a region at its first failure.
 type round struct {
 	*Gateway
-	confined map[charter.Key]bool
-	failed   map[charter.RegionID]error
+	// confined has the history in which each key was last found confined. A restore begins another.
+	confined map[charter.Key]string
+	// history has each region's, once this round has read an account there.
+	history map[charter.RegionID]string
+	failed  map[charter.RegionID]error
 }
 
 // confinePatience bounds what one silent region adds to a round.
@@ -84,7 +87,7 @@ func (r *round) visit(ctx context.Context, number string) error {
 	ctx, cancel := context.WithTimeout(ctx, confinePatience)
 	defer cancel()
 	p, err := r.peek(ctx, number)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && (p.Account == "" || r.confined[p.Secret.Key()]) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && p.Account == "" {
 		return nil
 	} else if err != nil {
 		return err
@@ -93,9 +96,20 @@ func (r *round) visit(ctx context.Context, number string) error {
 	if err != nil {
 		return err
 	}
-	if r.failed[address.Region] == nil {
-		err := r.confineAt(ctx, p.Secret, p.Account)
-		r.failed[address.Region], r.confined[p.Secret.Key()] = err, err == nil
+	region, key := address.Region, p.Secret.Key()
+	now, read := r.history[region]
+	if then, seen := r.confined[key]; r.failed[region] != nil || read && seen && then == now {
+		return r.failed[region]
 	}
-	return r.failed[address.Region]
+	account, err := r.Connect(region, p.Secret).Account(ctx, address.Account)
+	if err == nil {
+		now, r.history[region] = account.History, account.History
+		err = r.confine(ctx, p.Secret, account)
+	} else if client.CodeOf(err) == client.CodeForbidden {
+		err = nil // It has been revoked, in whatever history this is.
+	}
+	if r.failed[region] = err; err == nil {
+		r.confined[key] = now
+	}
+	return err
 }

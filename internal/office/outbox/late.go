@@ -134,12 +134,16 @@ func takesPlaceOf(later, earlier *order.Signed) bool {
 	case order.Recover:
 		now, same := later.Body.(order.Recover)
 		return same && now.Account == was.Account
+	case order.SendHome: // Given again, it would end the next trip.
+		if load, loads := later.Body.(order.LoadPurse); loads && later.Account == earlier.Account && load.Region == was.Region {
+			return true
+		}
 	case order.SetLimit:
 		if now, same := later.Body.(order.SetLimit); same && order.TighterCap(was.Daily, now.Daily) != now.Daily {
 			return false
 		}
 	}
-	repeats := order.OnlyProtects(earlier.Body) && bytes.Equal(intention(later.Order), intention(earlier.Order))
+	repeats := earlier.MayBeSignedAfresh() && bytes.Equal(intention(later.Order), intention(earlier.Order))
 	return repeats || overwrites(later, earlier)
 }
 

@@ -200,7 +200,7 @@ func (r *Repeater) Resend(signed *order.Signed) error {
 	default:
 		receipt, err = r.Deliver(region, signed, true)
 	}
-	if err != nil && failure.Of(err).Code == client.CodeBeforeRestore && order.OnlyProtects(signed.Body) {
+	if err != nil && failure.Of(err).Code == client.CodeBeforeRestore && signed.MayBeSignedAfresh() {
 		return r.repeatUnanswered(region, signed)
 	} else if err != nil && failure.Of(err).Unexplained {
 		return mayBeItsOwnRetry(signed)

@@ -182,7 +182,7 @@ func (b *Outbox) deliverUnless(region *client.Client, signed *order.Signed, notF
 		return receipt, nil
 	}
 	problem, _ := errors.AsType[*client.Problem](err)
-	if problem.Code == client.CodeNotCopied && order.OnlyProtects(signed.Body) {
+	if problem.Code == client.CodeNotCopied && signed.MayBeSignedAfresh() {
 		return receipt, b.keepUnconfirmed(region, saved, problem)
 	}
 	// Other refusals are of these bytes alone, and an earlier attempt may have had other signatures.

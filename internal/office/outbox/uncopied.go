@@ -49,7 +49,7 @@ func (kept uncopiedOrder) write() error {
 // keepUntilCopied is for an order that has just been applied.
 func (b *Outbox) keepUntilCopied(region *client.Client, signed *order.Signed, receipt client.Receipt) {
 	latest := b.uncopied(signed, receipt.Time)
-	if order.OnlyProtects(signed.Body) && !b.isCopied(region) {
+	if signed.MayBeSignedAfresh() && !b.isCopied(region) {
 		if err := latest.write(); err != nil {
 			fmt.Fprintf(b.Stderr, "islandline: the order was applied, but could not be kept. If the region is restored from a backup, give it again: %v\n", err)
 			return
