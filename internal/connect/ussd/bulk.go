@@ -55,6 +55,8 @@ func (g *Gateway) LinkOnce(ctx context.Context, number string, address charter.A
 				p.start(p.firstCode())
 			}
 		})
+	} else {
+		_, err = g.admit(ctx, p.Secret, address) // A restore may have forgotten the key, or the limit.
 	}
 	switch {
 	case errors.Is(err, ErrNotGranted) || errors.Is(err, ErrNoLimit):

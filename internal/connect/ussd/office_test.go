@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,5 +150,69 @@ func TestAKeyThatWasLinkedBelowLevel3IsConfinedThoughItsPhoneNeverDials(t *testi
 		if _, err := m.region.Client().As(secret).Send(ctx, m.own.Account, order.NewID(), body); client.CodeOf(err) != client.CodeNotEntitled {
 			t.Errorf("its thief's %s gets %v", body.Kind(), err)
 		}
+	}
+}
+
+// restored hides a key's confinement, and names another history, from when it is set until the key is confined again.
+type restored struct {
+	ussd.Ledger
+	forgot     *atomic.Bool
+	read, sent chan struct{}
+}
+
+func (r restored) Account(ctx context.Context, id charter.AccountID) (client.Account, error) {
+	account, err := r.Ledger.Account(ctx, id)
+	if r.forgot.Load() {
+		account.History = "g1"
+		for i := range account.Keys {
+			account.Keys[i].Confined = false
+		}
+	} else if err == nil {
+		offer(r.read)
+	}
+	return account, err
+}
+
+func (r restored) Send(context.Context, charter.AccountID, order.ID, order.Body, ...*charter.Secret) (client.Receipt, error) {
+	offer(r.sent)
+	return client.Receipt{}, nil
+}
+
+func offer(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func TestAGatewayThatNeverStopsConfinesAKeyAgainAfterARestore(t *testing.T) {
+	m := newMember(t)
+	var forgot atomic.Bool
+	read, sent := make(chan struct{}, 1), make(chan struct{}, 1)
+	m.through(func(l ussd.Ledger) ussd.Ledger { return restored{l, &forgot, read, sent} })
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	defer stop()
+	serving.Go(func() { m.KeepConfined(ctx, time.Millisecond) })
+	for _, step := range []chan struct{}{read, sent} {
+		select {
+		case <-step:
+			forgot.Store(true)
+		case <-ctx.Done():
+			t.Fatal("the key was not confined again")
+		}
+	}
+}
+
+func TestAFileThatIsRunAgainAsksWhetherEachAccountStillHasItsPhonesKey(t *testing.T) {
+	m := newMember(t)
+	linked := must(m.LinkOnce(t.Context(), number, m.own))(t)
+	if linked.Awaits != nil {
+		t.Fatal(linked.Awaits)
+	}
+	m.order(order.NewID(), order.RevokeKey{Key: linked.Key}) // To the gateway, a restore that forgot the key looks the same.
+	if linked := must(m.LinkOnce(t.Context(), number, m.own))(t); linked.Awaits != ussd.ErrNotGranted {
+		t.Errorf("a phone whose account lacks its key is %+v", linked)
 	}
 }
