@@ -53,15 +53,13 @@ func (c refundCommand) Run(s *session, member *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	query := client.HistoryQuery{Before: c.Line.Seq + 1, History: c.Line.History, NewestFirst: true, Limit: 1}
-	found, err := member.History(s.Patience(), payee.AccountID, query)
+	payment, err := s.paymentAt(payee, c.Line)
+	if id := c.Spend.Order.ID; id != nil && client.CodeOf(err) == client.CodeStaleCursor {
+		payment, err = s.paymentBeforeLoss(payee, c.Line.Seq, *id)
+	}
 	if err != nil {
 		return err
 	}
-	if len(found.Lines) == 0 || found.Lines[0].Seq != c.Line.Seq || found.Lines[0].Amount <= 0 {
-		return failure.Usagef("line %s of the history is not a payment received", c.Line).Hinting(`"islandline history" numbers the lines`)
-	}
-	payment := found.Lines[0]
 	if err := c.Named.check(s, member, c.Spend.Order.ID, payment); err != nil {
 		return err
 	}
@@ -78,6 +76,37 @@ func (c refundCommand) Run(s *session, member *keyring.Actor) error {
 		member = payee
 	}
 	return s.spend(member, c.Spend, refund, "Refunded %s to %s.", s.Money(refund.Amount), s.describe.OtherParty(payment))
+}
+
+func (s *session) paymentAt(payee *keyring.Actor, line client.Cursor) (client.Line, error) {
+	query := client.HistoryQuery{Before: line.Seq + 1, History: line.History, NewestFirst: true, Limit: 1}
+	found, err := payee.History(s.Patience(), payee.AccountID, query)
+	if err != nil {
+		return client.Line{}, err
+	}
+	if len(found.Lines) == 0 || found.Lines[0].Seq != line.Seq || found.Lines[0].Amount <= 0 {
+		return client.Line{}, failure.Usagef("line %s of the history is not a payment received", line).Hinting(`"islandline history" numbers the lines`)
+	}
+	return found.Lines[0], nil
+}
+
+// paymentBeforeLoss is for a retry that numbers its line in a history which the region has left.
+// Books that hold the refund hold its payment too, under the same number.
+func (s *session) paymentBeforeLoss(payee *keyring.Actor, seq uint64, id order.ID) (client.Line, error) {
+	isRetry, err := s.outbox.IsDecided(payee, id)
+	if err != nil {
+		return client.Line{}, err
+	}
+	if !isRetry {
+		f := failure.Unknownf("%s has lost some of its history since it numbered that line, and knows no order under this id. This attempt changed nothing, but an earlier one may have been made.", payee.Region.Name)
+		f.ID, f.Code = id.String(), client.CodeStaleCursor
+		return client.Line{}, f.Hinting(`ask the payer whether it came. If not, take the line's present number from "islandline history"`)
+	}
+	account, err := payee.Account(s.Patience(), payee.AccountID)
+	if err != nil {
+		return client.Line{}, err
+	}
+	return s.paymentAt(payee, client.Cursor{Seq: seq, History: account.History})
 }
 
 // dateForRefund returns a payment's time if the region is of a level to check it, and otherwise zero.
