@@ -65,6 +65,8 @@ type Delivery struct {
 
 	// Unanswered is not among the Counts. On a link it is a receipt that has both a parcel and an early piece.
 	Unanswered uint64 `json:"unanswered,omitempty" doc:"Those of the early pieces that were taken but for cancel requests whose exports lie in a volume out of reach. No other cargo waits for them"`
+	// Uncopied is not among the Counts either.
+	Uncopied uint64 `json:"uncopied,omitempty" doc:"Those of the early pieces that are exports, and wait until this region's backup follower is back"`
 }
 
 // Counts returns the address of every count, in the order of the fields.
@@ -80,6 +82,7 @@ func (d *Delivery) Counts() []*uint64 {
 // Add counts another delivery in.
 func (d *Delivery) Add(other Delivery) {
 	d.Unanswered += other.Unanswered
+	d.Uncopied += other.Uncopied
 	mine := d.Counts()
 	for i, count := range other.Counts() {
 		*mine[i] += *count

@@ -295,6 +295,8 @@ func judge(applied cargo.Delivery, err error) (cargo.Delivery, error) {
 	case errors.Is(err, ingress.ErrAwaitsHistory):
 		applied.Early, applied.Unanswered = 1, 1
 		return applied, nil
+	case errors.Is(err, replica.ErrNotCopied):
+		return cargo.Delivery{Early: 1, Uncopied: 1}, nil
 	case errors.Is(err, ledger.ErrFork), errors.Is(err, ledger.ErrHalted), errors.Is(err, ledger.ErrFenced):
 		return cargo.Delivery{Halted: 1}, nil
 	case errors.Is(err, ledger.ErrEarly), errors.Is(err, ledger.ErrAwaitsStatement), errors.Is(err, ledger.ErrAwaitsGap), errors.Is(err, ledger.ErrNotVouched):

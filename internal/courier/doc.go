@@ -59,8 +59,8 @@
 //     only the rest is sent. So a cut wastes at most 4 KB, or one frame if a leader changes. The
 //     called keeps that beginning on disk, and a relay that has restarted finds the parcel again.
 //  4. Ending. Every amendment ends all calls, so that keys are checked again. So does the start or
-//     end of a fence or a hold, so that no stream stays in backoff. Once a pause has been answered,
-//     no frame is begun, and none that arrives is taken.
+//     end of a fence, a hold or the backup follower's absence, so that no stream stays in backoff.
+//     Once a pause has been answered, no frame is begun, and none that arrives is taken.
 //
 // Control and exports. No parcel is begun while a request to cancel one of its exports is unsent.
 // A quorum confirms for each parcel that the node knows of every such request that has been acknowledged.

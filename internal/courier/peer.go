@@ -70,13 +70,15 @@ type peer struct {
 // A link is a span of time in which this node may talk to a peer: it leads, no
 // operator has paused it, and the charter stands. An amendment starts a new
 // one, so that every key is checked again and the amendment is sent first.
-// So does a fence that goes up or down: a peer rests what was skipped only until its call ends.
+// So does any change in what the region skips: a peer rests what was skipped only until its call ends.
 type link struct {
 	ctx     context.Context
 	end     context.CancelFunc
 	charter edition
-	fenced  bool
+	skips   skipping
 }
+
+type skipping struct{ all, exports bool }
 
 func newPeer(region charter.RegionID) *peer {
 	return &peer{
@@ -128,7 +130,7 @@ func (c *Courier) superviseLinks() {
 // holds c.mu.
 func (c *Courier) arrangeLinks() {
 	network, pauses, leads := c.node.Charter(), c.node.Pauses(), c.leads() && c.ctx.Err() == nil
-	fenced := c.node.Fenced()
+	skips := skipping{c.node.Fenced(), c.node.CreditsWait()}
 	c.routes.hub = 0
 	if hub := network.RegionNamed(c.config.RelayThrough); hub != nil {
 		c.routes.hub = hub.ID
@@ -143,7 +145,7 @@ func (c *Courier) arrangeLinks() {
 			c.peers[id].inbox = c.openInbox(id)
 		}
 		p, wanted := c.peers[id], leads && !pauses.Covers(id)
-		if p.link != nil && (!wanted || p.link.charter != editionOf(network) || p.link.fenced != fenced) {
+		if p.link != nil && (!wanted || p.link.charter != editionOf(network) || p.link.skips != skips) {
 			p.link.end()
 			p.link = nil
 		}
@@ -152,7 +154,7 @@ func (c *Courier) arrangeLinks() {
 		} else if p.link == nil {
 			c.routes.uncalled[id] = true
 			ctx, end := context.WithCancel(c.ctx)
-			p.link = &link{ctx, end, editionOf(network), fenced}
+			p.link = &link{ctx, end, editionOf(network), skips}
 			c.running.Go(func() { c.keepLink(ctx, p) })
 		}
 	}

@@ -29,6 +29,7 @@ func (n node) SetLinked(bool)            {}
 func (n node) LeaderIsUnlinked() bool    { return false }
 func (n node) Pauses() ledger.Pauses     { return ledger.Pauses{} }
 func (n node) Fenced() bool              { return false }
+func (n node) CreditsWait() bool         { return false }
 func (n node) HasSpareRoom() bool        { return !n.cramped.Load() }
 
 // Now goes on, though the ledgers' own time stands still.

@@ -12,6 +12,7 @@ import (
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
+	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -23,8 +24,7 @@ import (
 
 // burntRows are those that still fail, as regular expressions.
 var burntRows = []string{
-	`TestWhatWasConfirmedOutlastsAFire/(confine-key|put-budget-back|thaw|recall.*|send-home.*)`,
-	`TestWhatWasImportedOutlastsAFire/(payment.*|refund|load|adjustment)`,
+	`TestWhatWasConfirmedOutlastsAFire/thaw`,
 	`TestNoMoneyLeavesAnUnreconciledRegion/(top-up.*|treasurys-top-up|purse-sent-home)`,
 }
 
@@ -32,7 +32,7 @@ var burntRows = []string{
 func confirmsUncopied(signed *order.Signed) bool { return !order.Protects(signed.Body) }
 
 // takesUncopied is the node's rule for the streams that it imports meanwhile.
-var takesUncopied = []certificate.Kind{certificate.Controls, certificate.Exports}
+var takesUncopied = slices.DeleteFunc([]certificate.Kind{certificate.Controls, certificate.Exports}, replica.WaitsForFollower)
 
 // fireRow runs one row, on a scene in which Ada has a purse, a spare key and one that she may lose.
 func fireRow(t *testing.T, name string, ready func(*scene), play func(*testing.T, *scene)) {

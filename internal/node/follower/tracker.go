@@ -10,6 +10,8 @@ import (
 	"io"
 	"log/slog"
 
+	"golang.org/x/sync/semaphore"
+
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -54,11 +56,13 @@ type Tracker struct {
 
 	notebook  notebook
 	following following
+	credits   creditRun
 }
 
 // NewTracker reads what the node's home holds. Every wait ends with life.
 func NewTracker(life context.Context, config Config, r *replica.Replica, runner *consensus.Runner, host Host, log *slog.Logger) *Tracker {
 	t := &Tracker{config: config, replica: r, runner: runner, host: host, log: log, life: life}
+	t.credits.marking = semaphore.NewWeighted(1)
 	t.LoadNotes()
 	t.following.shown.load(config.HomeDir)
 	return t

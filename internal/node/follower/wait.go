@@ -12,7 +12,7 @@ import (
 )
 
 // The follower is the one machine that a fire or a rollback of the nodes leaves as it was. So what must never be taken back
-// waits for it: signatures that other regions act on, and receipts for orders that stop a thief. No local payment does.
+// waits for it: signatures that other regions act on, credits from them, and receipts for orders that stop a thief. No local payment does.
 // See journal/waiting-for-the-follower.md.
 
 const (
@@ -27,12 +27,14 @@ const (
 // ErrBehind means that the follower is heard from, so waiting longer may help.
 var ErrBehind = fmt.Errorf("%w: it is behind", replica.ErrNotCopied)
 
+var errAway = fmt.Errorf("%w: it is away, or has no sound copy", replica.ErrNotCopied)
+
 func (t *Tracker) awaitsFollower() (bool, error) {
 	_, named, err := t.readFollower()
 	return named.Awaited, err
 }
 
-// FollowerIsMissed reports whether exports and the receipts of revocations are held up by a follower that is away.
+// FollowerIsMissed reports whether trade and the receipts of revocations are held up by a follower that is away.
 func (t *Tracker) FollowerIsMissed() bool {
 	f := &t.following
 	f.mu.Lock()
@@ -73,7 +75,7 @@ func (t *Tracker) awaitCopy(ctx context.Context, index uint64, patience time.Dur
 		case progress.Index >= index && t.isOwnHistory(ctx, progress):
 			return nil
 		case t.following.isAbsent():
-			return fmt.Errorf("%w: it is away, or has no sound copy", replica.ErrNotCopied)
+			return errAway
 		case !broadcast.Await(waiting, t.life, advanced):
 			return ErrBehind
 		}

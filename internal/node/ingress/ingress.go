@@ -32,6 +32,9 @@ type Host interface {
 	RegionRoom() consensus.Room
 	// IsOfLostHistory reports whether a read failed for a volume of which no node in reach has a sound copy.
 	IsOfLostHistory(context.Context, error) bool
+	// BeginCredits and then AwaitKeepingUp come before any proposal that may decide exports. That waits for the backup follower.
+	BeginCredits() (end func())
+	AwaitKeepingUp(context.Context) error
 }
 
 // Config is what all the pipelines of a node share.
