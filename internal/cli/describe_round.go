@@ -34,8 +34,8 @@ func (r roundPage) fields() fields {
 	return fields{
 		"final": r.Final(), "drafts": r.drafts, "corrections": len(r.Corrections), "stops": len(r.Stops), "adjustments": len(r.Adjustments),
 		"drafted": r.list(r.Drafted), "open": r.list(r.Open), "offers": r.list(r.Offers), "waiting": len(r.Waiting), "obstacles": r.Obstacles,
-		"uncollectable": r.Uncollectable,
-		"unproved":      open[recovery.UnprovedCorrection] + open[recovery.UnprovedStop] + open[recovery.UnprovedAdjustment], "spent_loads": open[recovery.PurseDebt],
+		"uncollectable": r.Uncollectable, "went_back": r.Plan.WentBack,
+		"unproved": open[recovery.UnprovedCorrection] + open[recovery.UnprovedStop] + open[recovery.UnprovedAdjustment], "spent_loads": open[recovery.PurseDebt],
 		"disputed": len(r.Plan.Disputed), "forgeries": len(r.Plan.Forgeries), "missing": r.Plan.Missing, "others": r.Plan.Others, "unchecked": r.Plan.Unchecked,
 	}
 }
@@ -84,6 +84,7 @@ func (r roundPage) subject(q recovery.Question) string {
 
 func (r roundPage) text() string {
 	var p describe.Page
+	r.describeWentBack(&p)
 	r.describeDrafted(&p)
 	r.describeOpen(&p)
 	r.describeElsewhere(&p)
@@ -118,6 +119,22 @@ var questionAdvice = map[recovery.QuestionKind]string{
 	recovery.DoubtedCharge:      "MAY BE HONOURED: these members were charged on the signature of keys that have since proved stolen. Honour each who did not make that export, and did not get its money. This list needs no answer.",
 	recovery.RobbedPurse:        "MAY BE HONOURED: a thief may have given himself a key to these purses before the switch. Honour each member who never had that key, and has not been given the money back. This list needs no answer.",
 	recovery.LostHistory:        `LOST HISTORY: a revocation may be missed, and a true correction may lack its proof. If a backup or a disk has it, run "islandline backup refill" there and confirm afresh. Otherwise approve going on without it.`,
+}
+
+func (r roundPage) describeWentBack(p *describe.Page) {
+	if len(r.Plan.WentBack) > 0 {
+		p.Line("SENT BACK: these payments from other regions are not in the books of %s, and return to their payers. Most never arrived, but a payee may have seen one before the loss, and should ask for it again. This list needs no answer.", r.region.Name)
+	}
+	for _, back := range r.Plan.WentBack {
+		var payments []string
+		for _, payment := range back.First {
+			payments = append(payments, fmt.Sprintf("%s from %s", r.Money(payment.Amount), r.Charter.FormatAddress(payment.Payer)))
+		}
+		if more := back.Count - len(back.First); more > 0 {
+			payments = append(payments, fmt.Sprintf("and %d more", more))
+		}
+		p.Line("  %s\t%s\t%s", r.Charter.FormatAddress(charter.Address{Region: r.region.ID, Account: back.Payee}), r.Money(back.Amount), strings.Join(payments, ", "))
+	}
 }
 
 func (r roundPage) describeDrafted(p *describe.Page) {

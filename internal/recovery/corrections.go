@@ -37,7 +37,10 @@ type Plan struct {
 	Unchecked []Unchecked
 	// Unreconciled are the peers that have confirmed, and that the trustees have yet to mark as reconciled.
 	Unreconciled []order.Pair
+	// WentBack needs no correction, but its payees should hear of it.
+	WentBack []WentBack
 
+	returns  returns
 	doubts   map[order.ExportCorrection]string // why each is unproved
 	compared map[charter.RegionID]*comparison
 }
@@ -66,6 +69,7 @@ type Missing struct {
 // its source remembers it, it is refunded as stranded, and if not, it never left.
 func Corrections(known *charter.Charter, region charter.RegionID, held *Confirmations) Plan {
 	plan := Plan{doubts: map[order.ExportCorrection]string{}, compared: map[charter.RegionID]*comparison{}}
+	plan.returns.byPayee = map[charter.AccountID]*WentBack{}
 	for _, peer := range known.Regions {
 		switch generation := known.Region(region).Generation + peer.Generation; {
 		case peer.ID == region:
@@ -78,6 +82,7 @@ func Corrections(known *charter.Charter, region charter.RegionID, held *Confirma
 		}
 	}
 	creditsFirst(plan.Corrections)
+	plan.WentBack = plan.returns.list()
 	return plan
 }
 
@@ -88,8 +93,8 @@ func (p *Plan) compareWith(known *charter.Charter, region charter.RegionID, with
 	if missing := slices.Concat(oursMissing, theirsMissing); len(missing) > 0 {
 		return missing
 	}
-	outward, voided, outwardMissing := differences(known, ours, theirs)
-	inward, _, inwardMissing := differences(known, theirs, ours)
+	outward, voided, outwardMissing := differences(known, ours, theirs, nil)
+	inward, _, inwardMissing := differences(known, theirs, ours, &p.returns)
 	chargesMissing := slices.Concat(admitChargesForVoids(known, outward, ours, theirs), admitChargesForVoids(known, inward, theirs, ours))
 	doubtRobbedPurses(known, region, with.Peer, outward)
 	own := slices.Concat(withRemedies(outward, true), withRemedies(inward, false))

@@ -107,12 +107,15 @@ func (p *pairing) withGaps(yield func(sent, credited *certificate.Entry) bool) {
 func (p *pairing) missing() []Missing { return slices.Concat(p.exports.missing, p.imports.missing) }
 
 // differences finds what two regions disagree about, among the exports of one to the other.
-// It also returns the refunds among those that a correction of level 1 made void.
-func differences(known *charter.Charter, source, destination confirmed) (found []difference, voided []certificate.Entry, missing []Missing) {
+// It also returns the refunds among those that a correction of level 1 made void. Unless back is nil, it notes there what goes back to its payer.
+func differences(known *charter.Charter, source, destination confirmed, back *returns) (found []difference, voided []certificate.Entry, missing []Missing) {
 	both := pair(known, source, destination)
 	exports := &both.exports
 	imports := &both.imports
 	for sent, credited := range both.all {
+		if credited == nil && back != nil {
+			back.note(exports.page, sent, destination.past.ForgotBelow)
+		}
 		void := credited != nil && credited.Refunded != 0
 		if void {
 			voided = append(voided, *credited)

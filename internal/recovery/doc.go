@@ -19,7 +19,7 @@
 //   - The source holds it as returned, and the destination credited it: the destination charges the
 //     payee.
 //   - The source holds it as in flight: nobody corrects it. It is stranded, and settles by the
-//     destination's answer.
+//     destination's answer. If that sends it back, a destination that has lost history lists it as [WentBack].
 //
 // Those are the rules for a region that has forgotten. One whose keys were stolen has forgotten
 // nothing, so where it disagrees with what a peer was told in its name, the peer was told a lie:
