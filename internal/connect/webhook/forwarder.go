@@ -115,6 +115,10 @@ func (f *Forwarder) round(ctx context.Context, followers []*follower) (err error
 	feeding, cancel := context.WithTimeout(ctx, span)
 	defer cancel()
 	for line, err := range f.Ledger.FeedFrom(feeding, f.Account, after) {
+		if client.CodeOf(err) == client.CodeNotFound { // A rollback has taken the feed's last line. The next round takes that back.
+			pause(ctx, firstPause)
+			break
+		}
 		if err == nil && line.Seq > after.Seq {
 			after, err = present.catchUp(ctx)
 		}

@@ -77,6 +77,9 @@ func (l *ledger) FeedFrom(_ context.Context, _ charter.AccountID, place client.C
 			l.rollback = nil
 		}
 		lines, err := l.after(place)
+		if err == nil && place.Seq > uint64(len(l.lines)) {
+			err = client.NewProblem(client.CodeNotFound, "the history has fewer lines")
+		}
 		for _, line := range lines {
 			if !yield(line, nil) {
 				return
@@ -245,6 +248,13 @@ func TestARollbackUnderAFeedSkipsNoLine(t *testing.T) {
 	}
 	s.hears(errRevoked, "payment.received kept", "payment.received lost", "payment.received lost too",
 		"line.forgotten lost too", "line.forgotten lost", "payment.received a", "payment.received b", "payment.received c")
+}
+
+func TestARollbackThatLeavesTheHistoryShorterTakesBackWhatItLost(t *testing.T) {
+	s := newShop(t)
+	s.receive("kept", "lost")
+	s.rollback = func() { s.lines = s.lines[:1] }
+	s.hears(errRevoked, "payment.received kept", "payment.received lost", "line.forgotten lost")
 }
 
 func TestALineThatReturnsWhileItIsTakenBackEndsAsStanding(t *testing.T) {
