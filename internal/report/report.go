@@ -63,8 +63,10 @@ type Report struct {
 	Charter *charter.Charter
 	// Audit is of the whole history, whatever the period.
 	Audit audit.DeepReport
-	// Fenced means that the books have been restored, and await the trustees' corrections.
+	// Fenced means that the books have been restored, and have yet to reopen.
 	Fenced bool
+	// Unreconciled names the regions whose trade with this one awaits the trustees' corrections, which may come after that.
+	Unreconciled []string
 	// Redated counts the period's lines that bear a date of a false future, and count from when the time came back.
 	Redated int
 
@@ -106,6 +108,11 @@ func Read(ctx context.Context, founding *charter.Charter, books Books, taken cha
 	view := ledger.View{Reader: books}
 	r := &Report{Request: request, Taken: taken, Charter: view.Charter(), Fenced: view.Fenced()}
 	r.Audit.Region, r.amounts = view.Region(), amounts{r.Charter.Currency}
+	for _, peer := range view.Peers() {
+		if view.Unreconciled(peer.Region) {
+			r.Unreconciled = append(r.Unreconciled, r.Charter.RegionName(peer.Region))
+		}
+	}
 	if r.Until = cmp.Or(r.Until, taken+1); max(r.From, r.Until-1) > taken {
 		return nil, fmt.Errorf("%w, which end at %s", ErrBeyondBooks, r.timestamp(taken))
 	}

@@ -367,3 +367,19 @@ func TestAReportOnBooksThatFailTheAuditSaysSo(t *testing.T) {
 		t.Error("the reports do not tell of the finding")
 	}
 }
+
+func TestBooksThatHaveReopenedAreNotSoundUntilTheyAreReconciled(t *testing.T) {
+	n := newIslands(t, ledgertest.New(2))
+	n.skerry.PutUpFence()
+	n.skerry.NumberFence(uint64(n.Now))
+	n.skerry.Unload([][]byte{n.NewGeneration(n.skerry.ID)})
+	n.ok(n.skerry.AsTrustees(order.Reconcile{Fence: n.skerry.Fence().Number}))
+	made := n.report(n.skerry, report.Request{})
+	if made.Totals().Sound || !strings.Contains(n.file(made, report.PageFile), "had not finished correcting") {
+		t.Errorf("before the corrections, the report warns of %q", made.Warnings())
+	}
+	n.ok(n.skerry.MarkReconciled())
+	if made := n.report(n.skerry, report.Request{}); !made.Totals().Sound || len(made.Warnings()) > 0 {
+		t.Errorf("after them, it warns of %q", made.Warnings())
+	}
+}

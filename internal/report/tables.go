@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -30,6 +31,8 @@ func (r *Report) Warnings() (warnings []string) {
 	}
 	if r.Fenced {
 		warnings = append(warnings, "These books were restored, and the trustees had not finished correcting them.")
+	} else if len(r.Unreconciled) > 0 {
+		warnings = append(warnings, fmt.Sprintf("After a loss of history or of keys, the trustees had not finished correcting these books' trade with %s.", strings.Join(r.Unreconciled, ", ")))
 	}
 	if r.Redated > 0 {
 		warnings = append(warnings, fmt.Sprintf("Lines that a wrong clock dated in the future: %d. They count from when the time came back, though statements show the false dates.", r.Redated))

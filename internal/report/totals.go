@@ -35,7 +35,7 @@ type Totals struct {
 func (r *Report) Totals() Totals {
 	t := Totals{
 		Format: totalsFormat, Network: r.Charter.Network, Region: r.Audit.Region, From: r.From, Until: r.Until,
-		Sound: len(r.Audit.Findings) == 0 && !r.Fenced,
+		Sound: len(r.Audit.Findings) == 0 && !r.Fenced && len(r.Unreconciled) == 0,
 		Flows: r.Region, Issued: r.Issued, Corrected: r.Corrected, Loss: r.Loss, Trade: r.Trade,
 	}
 	for _, a := range r.Accounts {
