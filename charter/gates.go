@@ -71,6 +71,9 @@ const (
 
 	// GateProposalsStayVoid keeps a treasurer's proposals void when she is reinstated.
 	GateProposalsStayVoid = Level5
+
+	// GateOneWayOut has top-ups, and purses that their holders send home, wait like payments until the trade is reconciled.
+	GateOneWayOut = Level5
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

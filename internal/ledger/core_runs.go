@@ -112,7 +112,7 @@ func (l *Ledger) payRow(o *order.Order, row order.RunRow, local equalRows) uint6
 		l.transfer(o, order.Share{To: row.To.Account, Amount: row.Amount, Memo: row.Memo}, 0, local.take(row.To.Account, row.Amount))
 		return l.books.Posted(row.To.Account)
 	}
-	return l.lockByOrder(l.peer(row.To.Region), Export{Order: o.ID, Record: certificate.Export{
+	return l.lockByOrder(l.peer(row.To.Region), asOrdered, Export{Order: o.ID, Record: certificate.Export{
 		Payer: o.Account, Payee: row.To.Account, Amount: row.Amount, Memo: row.Memo, Home: l.accounts.get(o.Account).Home,
 	}})
 }

@@ -127,7 +127,7 @@ func (l *Ledger) takeRefundBack(to *peer, e *Export) {
 	payment := importKey(e.Record.Payer, e.Destination, e.Record.Ref, e.Record.RefMark)
 	row := l.view.Get(overtakenTable, payment)
 	if row != nil && e.Reason == certificate.Cancelled && e.Index >= to.floor() && l.isPaidBesides(saleUnder(row), payment) {
-		l.lock(to, Export{Record: e.Record, Refunds: e.Refunds})
+		l.lock(to, asSentAgain, Export{Record: e.Record, Refunds: e.Refunds})
 		return
 	}
 	l.addRefunded(payment, -e.Record.Amount)

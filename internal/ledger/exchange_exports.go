@@ -73,7 +73,7 @@ func (l *Ledger) export(e Export) (uint64, Refusal) {
 		return 0, refusal
 	}
 	e.Record.Home = l.accounts.get(e.Record.Payer).Home
-	index := l.lockByOrder(to, e)
+	index := l.lockByOrder(to, asOrdered, e)
 	l.askTopUps(e.Record.Payer)
 	return index, Accepted
 }
@@ -91,14 +91,18 @@ func (l *Ledger) reach(region charter.RegionID) (*peer, Refusal) {
 }
 
 // lockByOrder is lock for an export that its payer ordered.
-func (l *Ledger) lockByOrder(to *peer, e Export) uint64 {
+func (l *Ledger) lockByOrder(to *peer, why departure, e Export) uint64 {
 	if l.NetworkLevel() >= charter.GateExportsCarryIDs {
 		e.Record.IDHash = e.Order.Hash()
 	}
-	return l.lock(to, e)
+	return l.lock(to, why, e)
 }
 
-func (l *Ledger) lock(to *peer, e Export) uint64 {
+// lock is how all money leaves the region. Its caller has asked [Ledger.mayLeave], and knows what to do if it may not.
+func (l *Ledger) lock(to *peer, why departure, e Export) uint64 {
+	if !l.mayLeave(to, why) {
+		broken("money would leave for region %d, whose trade is not reconciled", to.Region)
+	}
 	l.enqueue(to, &e)
 	l.postExplained(e.posting(Exported, -e.Record.Amount), e.Meaning())
 	return e.Index

@@ -128,7 +128,7 @@ func (l *Ledger) takeFor(a order.Adjustment, line Posting, due charter.Amount) (
 		line.Account, line.Counterparty, line.Amount = to.Account, l.address(payer), paid
 		l.post(line)
 	default:
-		l.lock(l.peer(to.Region), Export{Order: line.Order, Record: certificate.Export{
+		l.lock(l.peer(to.Region), asAdjusted, Export{Order: line.Order, Record: certificate.Export{
 			Payer: payer, Payee: to.Account, Amount: paid, Purpose: certificate.Adjustment,
 			Home: l.accounts.get(payer).Home, Case: &a.Case, Memo: line.Memo,
 		}})

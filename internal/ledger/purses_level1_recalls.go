@@ -90,7 +90,7 @@ func (v View) lastGoingHome(visitor *Account) (behind uint64) {
 func (l *Ledger) answerRecall(home *peer, visitor *Account, amount charter.Amount) {
 	answer := homecoming(visitor, amount, order.ID{})
 	answer.Record.Ref = visitor.lastRecall
-	l.lock(home, answer)
+	l.lock(home, asLevel1Says, answer)
 }
 
 // correctHomecoming learns from a forgotten one that its recall was honoured, and counts what came home.

@@ -105,13 +105,17 @@ func (l *Ledger) tellStanding(s *Standing) {
 // because the request is a control record, and none is taken in twice.
 func (l *Ledger) answerTopUp(holder *peer, at uint64, request certificate.TopUpRequest) {
 	standing, found := l.view.standing(request.Account, holder.Region)
-	if found && !standing.Ended {
+	switch {
+	case !found || standing.Ended:
+	case !l.mayLeave(holder, asTopUp):
+		l.awaitWayOut(standing.Account, holder)
+	default:
 		payer := l.accounts.get(standing.Account)
 		amount := min(request.Amount, standing.High, l.leftUnder(&standing, holder, request.Drawn), l.balances[l.Slot(payer.ID)], l.leftToDraw(&standing))
 		if _, refusal := l.mayCommit(payer, holder.Region); refusal == Accepted && amount > 0 {
 			grant := l.loadOf(payer, holder, amount)
 			grant.Purpose, grant.Ref = certificate.Grant, at
-			l.lock(holder, Export{Record: grant})
+			l.lock(holder, asTopUp, Export{Record: grant})
 			l.spendDrawn(&standing, amount)
 			l.addGrants(holder.Region, true, payer.ID, amount)
 			standing.Granted += amount

@@ -10,7 +10,7 @@ import (
 // made at any time, and any number of times. One that must wait is queued for Release.
 
 const (
-	sweepQueueTable  Table = 81 // home region, purse: a purse that waits to be swept
+	sweepQueueTable  Table = 81 // peer, account: a purse that waits to be swept, or a payer whose top-up had to be declined
 	refusedHomeTable Table = 82 // home region, home account, purse: a retired purse whose money home refused
 )
 
@@ -22,7 +22,7 @@ const sweepsPerEntry = workPerBite / workPerRecord
 func (l *Ledger) maySweep(home *peer) bool {
 	_, refusal := l.reach(home.Region)
 	restated := home.Generation == 0 || home.hasRestatedAll()
-	return refusal == Accepted && restated && home.unreconciled == noDoubt && !l.summary.Fence.Up
+	return refusal == Accepted && restated && l.mayLeave(home, asSwept) && !l.summary.Fence.Up
 }
 
 // sweepPurse leaves a frozen purse to its thaw.
@@ -44,7 +44,7 @@ func (l *Ledger) sweepPurse(purse *Account) {
 		})
 	}
 	if due > 0 {
-		l.lock(home, homecoming(purse, due, order.ID{}))
+		l.lock(home, asSwept, homecoming(purse, due, order.ID{}))
 	}
 }
 
@@ -52,9 +52,13 @@ func (l *Ledger) sweepPurse(purse *Account) {
 func (a *Account) isSwept() bool { return a.Retired || !a.Anchor.IsZero() }
 
 func (l *Ledger) queueSweep(purse charter.AccountID) {
-	home := l.peer(l.accounts.get(purse).Home.Region)
-	l.putCount(sweepQueueTable, key(uint64(home.Region), uint64(purse)), uint64(purse))
-	home.sweepsQueued = true
+	l.awaitWayOut(purse, l.peer(l.accounts.get(purse).Home.Region))
+}
+
+// awaitWayOut has Release come back to an account once money may go to a peer.
+func (l *Ledger) awaitWayOut(account charter.AccountID, to *peer) {
+	l.putCount(sweepQueueTable, key(uint64(to.Region), uint64(account)), uint64(account))
+	to.sweepsQueued = true
 }
 
 // listed returns the first few purses in a table of them.
@@ -73,11 +77,15 @@ func (v View) hasQueuedSweeps(home charter.RegionID) bool {
 
 func (l *Ledger) hasSweepsDue(home *peer) bool { return home.sweepsQueued && l.maySweep(home) }
 
-// sweepQueued sweeps the next few of a peer's purses that wait.
+// sweepQueued sweeps the next few of a peer's purses that wait. A payer's terms are said again, so that their holder asks again.
 func (l *Ledger) sweepQueued(home *peer) {
-	for _, purse := range l.view.listed(sweepQueueTable, key(uint64(home.Region)), sweepsPerEntry) {
-		l.books.Delete(sweepQueueTable, key(uint64(home.Region), uint64(purse)))
-		l.sweepPurse(l.accounts.edit(purse))
+	for _, account := range l.view.listed(sweepQueueTable, key(uint64(home.Region)), sweepsPerEntry) {
+		l.books.Delete(sweepQueueTable, key(uint64(home.Region), uint64(account)))
+		if l.accounts.get(account).Visitor() {
+			l.sweepPurse(l.accounts.edit(account))
+		} else {
+			l.restateStanding(account, home)
+		}
 	}
 	home.sweepsQueued = l.view.hasQueuedSweeps(home.Region)
 }

@@ -235,7 +235,7 @@ func (l *Ledger) emptyPurse(visitor *Account, id order.ID) (uint64, Refusal) {
 	if l.hasLevel4Register(visitor) {
 		l.editRegister(visitor, func(r *recallRegister) { r.emptied, r.refused = true, false })
 	}
-	return l.lockByOrder(home, homecoming(visitor, l.balances[l.Slot(visitor.ID)], id)), Accepted
+	return l.lockByOrder(home, asEmptied, homecoming(visitor, l.balances[l.Slot(visitor.ID)], id)), Accepted
 }
 
 // mayEmpty returns a purse's home, if its money may be sent there.

@@ -25,7 +25,6 @@ import (
 // burntRows are those that still fail, as regular expressions.
 var burntRows = []string{
 	`TestWhatWasConfirmedOutlastsAFire/thaw`,
-	`TestNoMoneyLeavesAnUnreconciledRegion/(top-up.*|treasurys-top-up|purse-sent-home)`,
 }
 
 // confirmsUncopied is the node's rule for giving a receipt while its follower is away.

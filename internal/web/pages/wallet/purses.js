@@ -85,9 +85,11 @@ export async function sendHome(wallet, query, signal) {
   const region = wallet.otherRegion(query.region);
   // On the island the purse can be emptied at once. From anywhere else home asks for it, as it does if a load may be yet to come.
   const purse = await wallet.purse(region).catch(() => undefined);
+  // So it does after a restore there, while no money may leave.
+  const mayLeave = () => purse.summary.balance > 0 && !purse.summary.unreconciled?.includes(wallet.home.region.name);
   const account =
     (await purse?.refresh().then(
-      () => (purse.summary.balance > 0 || wallet.home.removed ? purse : undefined),
+      () => (mayLeave() || wallet.home.removed ? purse : undefined),
       () => undefined,
     )) ?? wallet.home;
   if (account.removed) return removedScreen(wallet);
