@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 193 | 2 | 6 |
-| Wrong answers | 347 | 1 | 2 |
+| Money or keys lost, doubled or taken | 196 | 2 | 6 |
+| Wrong answers | 352 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 172 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
@@ -34,10 +34,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A backup of another history pruned the only copy of the lost one](a-backup-of-another-history-pruned-the-lost-one.md)
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
+- [A confirmed recall or confinement was forgotten by a restore](a-confirmed-recall-or-confinement-was-forgotten.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
 - [A corrected payroll of the last release was paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
+- [A credit from abroad went back to its payer after a restore](a-credit-from-abroad-went-back-after-a-restore.md)
 - [A cure made a purse forget a revocation, and a restore brought the key back](a-cure-made-a-purse-forget-a-revocation.md)
 - [A cure of the other purse's region had a member repaid what she still had](a-cure-of-the-other-purses-region-repaid-what-she-had.md)
 - [A daily limit was spent twice after clocks were put right](a-daily-limit-was-spent-twice-after-clocks-went-back.md)
@@ -173,6 +175,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
 - [Machines given up for lost spent what the restored region had spent](lost-machines-spent-after-a-restore.md)
 - [A mark on the data's own disk proved an old image current](mark-on-the-datas-own-disk.md)
+- [A top-up or a purse left a region that was unreconciled](money-left-a-region-that-was-unreconciled.md)
 - [Named runs first had five gaps](named-runs-first-had-five-gaps.md)
 - [A second device was offered a namesake's account](new-device-took-a-namesakes-account.md)
 - [An older tab destroyed the device's new key](older-tab-destroyed-a-key.md)
@@ -271,12 +274,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive's files of notices collided by prefix](a-drives-notices-collided-by-prefix.md)
 - [After a restore, a recall that a restart had dropped took a later trip's load home](a-dropped-recall-took-a-later-trips-load.md)
 - [A feed called a member's own money a payment](a-feed-called-own-money-a-payment.md)
+- [A file called a phone linked after a restore had forgotten it](a-file-called-a-forgotten-phone-linked.md)
 - [A finished recovery was neither shown nor in the record](a-finished-recovery-was-not-in-the-record.md)
 - [A device's first closing counted every earlier day](a-first-closing-counted-every-earlier-day.md)
 - [On a region's first day, a rollback that showed no outage gave out an account number again](a-first-day-rollback-gives-out-a-number-again.md)
 - [A forged payment that its payee had given back was taken from her again](a-forged-payment-that-was-given-back-was-taken-again.md)
 - [A forged refund to anyone blocked the true one](a-forged-refund-to-anyone-blocked-the-true-one.md)
 - [A forgotten refund of a forged payment can be charged to its payee's own money](a-forgotten-refund-of-a-forgery-can-cost-its-payee.md)
+- [A forwarder of webhooks exited at a rollback](a-forwarder-exited-at-a-rollback.md)
 - [A freeze misses a forgotten purse whose only load was waived](a-freeze-misses-a-purse-whose-only-load-was-waived.md)
 - [Under a full cap, honest payments were refused after two days](a-full-cap-refused-honest-trade.md)
 - [A relay at its quota kept an export without its cancel](a-full-relay-keeps-an-export-without-its-cancel.md)
@@ -319,12 +324,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
+- [A recovery said nothing of the payments that went back](a-recovery-kept-silent-about-what-went-back.md)
 - [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
 - [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
 - [A refund in parts fell short across a restore](a-refund-in-parts-falls-short-across-a-restore.md)
 - [A refund names no payment until its volume is back](a-refund-names-no-payment-until-a-refill.md)
 - [A refund or a purse's load was taken for a paid row](a-refund-or-a-load-was-taken-for-a-paid-row.md)
 - [A refund that is refused for a credit that is later undone stays with the trader](a-refund-refused-for-a-credit-that-is-undone-stays-with-the-trader.md)
+- [A refund that was retried after a restore got no receipt](a-refund-retried-after-a-restore-got-no-receipt.md)
 - [A refund that came back left a sale paid twice](a-refund-that-came-back-left-a-sale-paid-twice.md)
 - [A refund that follows a forgotten one comes back whole](a-refund-that-follows-a-forgotten-one-comes-back-whole.md)
 - [A refund that left again was paid twice after a restore](a-refund-that-left-again-was-paid-twice-after-a-restore.md)
@@ -341,6 +348,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A repeated recall could make a restarted node's books differ](a-repeated-recall-let-replicas-differ.md)
 - [A cancel of a replaced purse's payment was over budget](a-replaced-purses-cancel-was-over-budget.md)
 - [A replaced purse's payment could not be seen or cancelled](a-replaced-purses-payment-could-not-be-cancelled.md)
+- [A report of uncorrected books gave no warning](a-report-of-uncorrected-books-gave-no-warning.md)
 - [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
 - [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
 - [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
