@@ -53,6 +53,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [`recover` works from its inputs](recover-from-its-inputs.md) | What an earlier run left is compared, and then redone or refused |
 | [What "copied" means](what-copied-means.md) | The follower notes its end, and watches every file that a restore would read |
 | [Waiting for the follower](waiting-for-the-follower.md) | Exports and revocations wait for it, elections heed it, and local payments do neither |
+| [Credits and the follower](credits-and-the-follower.md) | Why payments from abroad wait for it too, and are not decided afresh after a restore |
 | [The follower keeps its grant](the-follower-keeps-its-grant.md) | Sealed by the nodes, so that it outlasts their homes. From level 4 the next replaces it |
 | [The follower in the charter](the-follower-in-the-charter.md) | Founded with its region and awaited from the start, with an alarm where it is not |
 | [Recovery by one command](one-command-recovery.md) | One signing before members pay, and confirmations that travel between offices |

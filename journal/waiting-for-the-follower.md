@@ -1,5 +1,7 @@
 # Waiting for the follower
 
+*Since this was written, [credits wait too](credits-and-the-follower.md), and so does every order that may take a right away.*
+
 ## The problem
 
 Three limits had proofs that left out the backup follower: [a rollback credited twice](bugs/a-rollback-with-no-outage-is-credited-across-a-gap.md), [a revived key](bugs/restore-revives-a-key-at-home.md),
