@@ -15,6 +15,7 @@ import (
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/connect/webhook"
 	"kestrelsound.coop/islandline/internal/office"
+	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
@@ -140,13 +141,13 @@ func (s *session) earlierStateDir(addresses []string, note string) string {
 	return ""
 }
 
-// awaitForwarded is forwarded, however long the region is away. It returns nothing if the command is stopped.
+// awaitForwarded is forwarded, however long the region is away, or the purse in doubt. It returns nothing if the command is stopped.
 func (s *session) awaitForwarded(member *keyring.Actor, home string, log *slog.Logger) (*client.Account, error) {
 	for {
 		account, err := s.forwarded(*member, home)
 		if err == nil {
 			return &account, nil
-		} else if !errors.Is(err, client.ErrBusy) {
+		} else if !errors.Is(err, client.ErrBusy) && failure.Of(err).Code != client.CodeInDoubt {
 			return nil, err
 		}
 		select {

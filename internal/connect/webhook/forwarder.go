@@ -86,7 +86,7 @@ func (f *Forwarder) forward(ctx context.Context, followers []*follower) error {
 		err := f.round(ctx, followers)
 		if code := client.CodeOf(err); err == nil || ctx.Err() != nil || code == client.CodeStaleCursor {
 			continue
-		} else if code == "" || client.Declined(err) {
+		} else if code == "" || client.Declined(err) && code != client.CodeInDoubt {
 			return err
 		}
 		f.Log.Warn(RegionSilent, "error", err)

@@ -34,6 +34,8 @@ type ledger struct {
 	rollback func()
 	// lost is how many of the first lines are in a volume that no node has. A forwarder that keeps asking for them is stopped.
 	lost, askedForLost uint64
+	// doubted is how many more reads find a purse in doubt.
+	doubted int
 }
 
 var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
@@ -60,6 +62,9 @@ func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, er
 }
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
+	if l.doubted--; l.doubted >= 0 {
+		return client.HistoryPage{}, client.NewProblem(client.CodeInDoubt, "its home has yet to vouch for its keys")
+	}
 	if q.After < l.lost {
 		if l.askedForLost++; l.askedForLost > 2 {
 			return client.HistoryPage{}, errors.New("it waits for the volume")
@@ -344,6 +349,13 @@ func TestTheLinesOfASuccessorThatARestoreForgotAreTakenBack(t *testing.T) {
 		t.Errorf("of %q, it took back %q", sent, gone)
 	}
 	s.hears(errRevoked)
+}
+
+func TestAForwarderOutwaitsItsPursesDoubt(t *testing.T) {
+	s := newShop(t)
+	s.receive("fish")
+	s.doubted = 2
+	s.hears(errRevoked, "payment.received fish")
 }
 
 func TestAForwarderThatIsStuckSaysWhy(t *testing.T) {
