@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 196 | 2 | 6 |
 | Wrong answers | 352 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 172 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 173 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 40 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -632,6 +632,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A forgotten statement hid a halt from the peer](a-forgotten-statement-hid-a-halt.md)
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
+- [A forwarder of webhooks exited while its purse was in doubt](a-forwarder-exited-at-a-purse-in-doubt.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
