@@ -174,6 +174,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Names, without a directory](names.md) | Showing who paid, while no member can list everyone |
 | [The registrar's desk](desk.md) | Cards and a record as orders that no rule reads, and a search with no index |
 | [Bringing in the existing members](roll.md) | Keys that nobody holds, and a run that funds each account once |
+| [What a roll holds for a person](roll-holds.md) | Totals are known by their sums, the answer is in the file, and typed text has one plain form |
 | [Moving in and closing a month, from the manual](moving-in-trial.md) | What an independent tester did, and found |
 | [Operating a network from the shortened manual](manual-trial.md) | Which procedures worked as written, and which steps were missing |
 | [Claiming an account](claims.md) | A letter's secret and a registrar who did not print it |

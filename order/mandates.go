@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/internal/wire"
 )
 
@@ -80,10 +83,10 @@ func readCollect(r *wire.Reader) Body {
 // MaxMandateName bounds a mandate's name, in bytes.
 const MaxMandateName = 40
 
-// MandateName returns a name as clients sign it: in lower case, with single spaces between its words.
-// The ledger compares names byte for byte, and payer and payee each type theirs.
+// MandateName returns a name as clients sign it: in lower case and NFC, with single spaces between its words.
+// The ledger compares names byte for byte, and payer and payee each type theirs. So a client looks for a mandate's own spelling first.
 func MandateName(typed string) (string, error) {
-	name := strings.ToLower(strings.Join(strings.Fields(typed), " "))
+	name := strings.ToLower(norm.NFC.String(strings.Join(strings.Fields(plain.Visible(typed)), " ")))
 	if name == "" || len(name) > MaxMandateName {
 		return "", fmt.Errorf("say what the mandate is for, such as rent, in 1 to %d bytes", MaxMandateName)
 	}

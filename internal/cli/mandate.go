@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"slices"
 	"strings"
 
 	"kestrelsound.coop/islandline/charter"
@@ -11,6 +13,8 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/office/outbox"
+	"kestrelsound.coop/islandline/internal/plain"
+	"kestrelsound.coop/islandline/internal/sheet/collection"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -28,7 +32,9 @@ type whichMandate struct {
 	Order outbox.Flags `embed:""`
 }
 
-func (w whichMandate) resolve(s *session, member *keyring.Actor) (payee charter.Address, name string, err error) {
+// resolve returns the name to sign, which is that of her mandate if she has one, however it was spelt. If she has several
+// that differ only in spelling, it chooses the greatest by rank, and ends the others.
+func (w whichMandate) resolve(s *session, member *keyring.Actor, rank func(client.Mandate) int64) (payee charter.Address, name string, err error) {
 	if payee, err = s.keys.ParseAddress(w.Payee); err != nil {
 		return payee, "", err
 	}
@@ -38,7 +44,37 @@ func (w whichMandate) resolve(s *session, member *keyring.Actor) (payee charter.
 	if name, err = order.MandateName(w.Name); err != nil {
 		return payee, "", failure.Usagef("%v. Nothing changed.", err)
 	}
+	given, err := member.Mandates(s.Patience(), member.AccountID)
+	twins := slices.DeleteFunc(given.Mandates, func(m client.Mandate) bool {
+		return m.Payee != s.Charter.FormatAddress(payee) || plain.Words(m.Name) != plain.Words(name)
+	})
+	if err != nil || len(twins) == 0 {
+		return payee, name, err
+	}
+	name = slices.MaxFunc(twins, func(a, b client.Mandate) int { return cmp.Compare(rank(a), rank(b)) }).Name
+	for _, twin := range twins {
+		if twin.Name != name && !twin.Ended {
+			if _, err := s.outbox.Send(member, outbox.Flags{}, order.EndMandate{Payee: payee.Account, Name: twin.Name}); err != nil {
+				return payee, "", err
+			}
+		}
+	}
 	return payee, name, nil
+}
+
+// byLastCollection keeps the mandate that knows whether the present period has been collected.
+func byLastCollection(m client.Mandate) int64 {
+	if len(m.Taken) == 0 {
+		return 0
+	}
+	return int64(m.Taken[len(m.Taken)-1].Time)
+}
+
+func byBeingLive(m client.Mandate) int64 {
+	if m.Ended {
+		return 0
+	}
+	return 1
 }
 
 type giveMandateCommand struct {
@@ -48,9 +84,12 @@ type giveMandateCommand struct {
 }
 
 func (c giveMandateCommand) Run(s *session, member *keyring.Actor) error {
-	payee, name, err := c.Which.resolve(s, member)
-	limit, badCap := s.ParseAmount(c.Cap)
-	if err := cmp.Or(err, badCap); err != nil {
+	limit, err := s.ParseAmount(c.Cap)
+	if err != nil {
+		return err
+	}
+	payee, name, err := c.Which.resolve(s, member, byLastCollection)
+	if err != nil {
 		return err
 	}
 	return s.sendAndReport(member, c.Which.Order, order.GiveMandate{Payee: payee.Account, Name: name, Cap: limit, Every: c.Every},
@@ -63,7 +102,7 @@ type endMandateCommand struct {
 }
 
 func (c endMandateCommand) Run(s *session, member *keyring.Actor) error {
-	payee, name, err := c.Which.resolve(s, member)
+	payee, name, err := c.Which.resolve(s, member, byBeingLive)
 	if err != nil {
 		return err
 	}
@@ -94,14 +133,21 @@ type heldMandatesCommand struct {
 
 // Run prints each page as it comes, since there may be hundreds.
 func (c heldMandatesCommand) Run(s *session, payee *keyring.Actor) error {
-	name, err := order.MandateName(c.Name)
-	if err != nil && c.Name != "" {
-		return failure.Usagef("%v", err)
+	read := func(_ context.Context, query client.MandateQuery) (client.MandatePage, error) {
+		return payee.MandatesTo(s.Patience(), payee.AccountID, query)
 	}
-	for query := (client.MandateQuery{Name: name}); ; {
-		page, err := payee.MandatesTo(s.Patience(), payee.AccountID, query)
+	names, err := c.spellings(s, read)
+	if err != nil {
+		return err
+	}
+	for query, isFirst := (client.MandateQuery{}), true; len(names) > 0; {
+		query.Name = names[0]
+		page, err := read(s.Ctx, query)
 		if err != nil {
 			return err
+		}
+		if query.From = page.Next; page.Next == "" {
+			names = names[1:]
 		}
 		var p describe.Page
 		if len(page.Names) > 0 {
@@ -110,9 +156,22 @@ func (c heldMandatesCommand) Run(s *session, payee *keyring.Actor) error {
 		for _, m := range page.Mandates {
 			collect.DescribeMandate(&p, s.Office, strings.TrimSpace(m.Payer+" "+m.PayerName), m)
 		}
-		if err := s.report(page, "%s", cmp.Or(p.String(), "The account holds no such mandate.")); err != nil || page.Next == "" {
+		if p.String() == "" && (len(names) > 0 || !isFirst) {
+			continue
+		}
+		if err := s.report(page, "%s", cmp.Or(p.String(), "The account holds no such mandate.")); err != nil {
 			return err
 		}
-		query.From = page.Next
+		isFirst = false
 	}
+	return nil
+}
+
+func (c heldMandatesCommand) spellings(s *session, read collection.Reader) ([]string, error) {
+	if c.Name == "" {
+		return []string{""}, nil
+	} else if _, err := order.MandateName(c.Name); err != nil {
+		return nil, failure.Usagef("%v", err)
+	}
+	return collection.Spellings(s.Ctx, read, c.Name)
 }

@@ -64,6 +64,16 @@ func TestAMemberGivesSeesAndEndsAMandateUnderWhichAnotherCollects(t *testing.T) 
 	ada.see("Ended", "Give it again")
 }
 
+func TestNewTermsReplaceAMandateHoweverItsNameIsTyped(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.giveMandate(bram.address, "ba\u030atplass ٤", "50")
+	ada.giveMandate(bram.address, "Båtplass 4", "20")
+	ada.open(ada.origin + "/wallet#mandates")
+	ada.see("båtplass ٤", "20.00 KSD a year")
+	ada.lacks("50.00 KSD a year")
+}
+
 func TestATreasurerCollectsDuesAndSeesWhoWasShort(t *testing.T) {
 	w := rough(t)
 	ada, bram, year := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram"), w.thisYear(t)

@@ -1,13 +1,18 @@
 package collection
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/plain"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -35,11 +40,59 @@ func (r *Row) IsSettled() bool { return r.Taken == r.Amount }
 // A Reader reads a page of the payee's mandates.
 type Reader func(context.Context, client.MandateQuery) (client.MandatePage, error)
 
+// Spellings returns the names under which a payee may hold the mandates that she calls by one, which has passed [order.MandateName].
+func Spellings(ctx context.Context, read Reader, typed string) ([]string, error) {
+	listed, err := read(ctx, client.MandateQuery{})
+	name, _ := order.MandateName(typed)
+	names := []string{name}
+	// The list is of the first few names, so the likeliest spellings are tried even if it lacks them.
+	likeliest := []string{strings.ToLower(strings.Join(strings.Fields(typed), " ")), plain.Words(name), norm.NFD.String(name)}
+	for _, other := range append(likeliest, listed.Names...) {
+		if plain.Words(other) == plain.Words(name) && !slices.Contains(names, other) {
+			names = append(names, other)
+		}
+	}
+	return names, err
+}
+
 // Assess gives each row its state. It tells progress how many rows it has done.
 func (f *File) Assess(ctx context.Context, read Reader, progress func(done int)) error {
+	names, err := Spellings(ctx, read, f.typed)
+	if err != nil {
+		return err
+	}
 	payers := slices.Sorted(maps.Keys(f.rowOf))
+	twins := map[*Row]*client.Mandate{}
+	for _, name := range names[1:] {
+		err := f.visit(ctx, read, name, payers, func(int) {}, func(row *Row, m *client.Mandate) {
+			if m != nil {
+				twins[row] = ruling(m, twins[row])
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return f.visit(ctx, read, names[0], payers, progress, func(row *Row, m *client.Mandate) { f.assess(row, ruling(m, twins[row])) })
+}
+
+// ruling chooses between a payer's mandates of one name in two spellings. They count as one, with the terms that she gave last.
+func ruling(a, b *client.Mandate) *client.Mandate {
+	switch {
+	case a == nil || b == nil:
+		return cmp.Or(a, b)
+	case len(a.Taken) > 0:
+		return a
+	case len(b.Taken) > 0, a.Ended && !b.Ended, a.Ended == b.Ended && a.Given < b.Given:
+		return b
+	}
+	return a
+}
+
+// visit passes each payer's row to take, with her mandate of one spelling, or nil.
+func (f *File) visit(ctx context.Context, read Reader, name string, payers []charter.AccountID, progress func(done int), take func(*Row, *client.Mandate)) error {
 	for done := 0; done < len(payers); progress(done) {
-		page, err := read(ctx, client.MandateQuery{Name: f.Name, Period: f.Period, From: f.Rows[f.rowOf[payers[done]]].From})
+		page, err := read(ctx, client.MandateQuery{Name: name, Period: f.Period, From: f.Rows[f.rowOf[payers[done]]].From})
 		if err != nil {
 			return err
 		}
@@ -57,7 +110,7 @@ func (f *File) Assess(ctx context.Context, read Reader, progress func(done int))
 		}
 		for ; done < covered; done++ {
 			row := &f.Rows[f.rowOf[payers[done]]]
-			f.assess(row, held[row.From])
+			take(row, held[row.From])
 		}
 	}
 	return nil
@@ -76,7 +129,7 @@ func WhyMissed(missed *client.Collection) string { return whyMissed[missed.Refus
 func (f *File) assess(row *Row, m *client.Mandate) {
 	*row = Row{Line: row.Line, From: row.From, Amount: row.Amount, account: row.account, State: Due}
 	if m != nil {
-		row.Name = m.PayerName
+		row.Name, row.mandate = m.PayerName, m.Name
 	}
 	switch money := f.network.Currency.Format; {
 	case m != nil && len(m.Taken) > 0:
@@ -140,14 +193,16 @@ const partRows = order.MaxList / 2
 
 // Parts returns the orders that collect the rows which are due. They may be sent in any order, under any ids, and any number of times.
 func (f *File) Parts() (parts []order.Collect) {
-	var charges []order.Charge
+	charges := map[string][]order.Charge{}
 	for _, payer := range slices.Sorted(maps.Keys(f.rowOf)) { // as the ledger keeps them
 		if row := &f.Rows[f.rowOf[payer]]; row.State.IsDue() {
-			charges = append(charges, order.Charge{From: payer, Amount: row.Amount})
+			charges[row.mandate] = append(charges[row.mandate], order.Charge{From: payer, Amount: row.Amount})
 		}
 	}
-	for rows := range slices.Chunk(charges, partRows) {
-		parts = append(parts, order.Collect{Name: f.Name, Period: f.Period, Rows: rows})
+	for _, name := range slices.Sorted(maps.Keys(charges)) {
+		for rows := range slices.Chunk(charges[name], partRows) {
+			parts = append(parts, order.Collect{Name: name, Period: f.Period, Rows: rows})
+		}
 	}
 	return parts
 }

@@ -22,6 +22,7 @@ type File struct {
 	// Present is the period that it was when the rows were last assessed. Only that can be collected.
 	Present order.Period
 
+	typed   string // the name, as the payee gave it
 	network *charter.Charter
 	payee   charter.Address
 	rowOf   map[charter.AccountID]int
@@ -39,6 +40,7 @@ type Row struct {
 	Order  order.ID       `json:"order,omitzero" required:"false" doc:"The one that collected it"`
 
 	account charter.AccountID
+	mandate string // its name, as the payer spelt it
 }
 
 // A Source is a spreadsheet as it was saved, and what its payee has said of it.
@@ -64,7 +66,7 @@ func Read(source Source, network *charter.Charter, parseAddress func(string) (ch
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Name: name, Period: period, Titles: titles, network: network, payee: source.Payee, rowOf: make(map[charter.AccountID]int, len(records))}
+	f := &File{Name: name, Period: period, Titles: titles, typed: source.Name, network: network, payee: source.Payee, rowOf: make(map[charter.AccountID]int, len(records))}
 	var faults []error
 	for _, record := range records {
 		if err := f.add(record, parseAddress); err != nil {

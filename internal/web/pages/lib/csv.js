@@ -8,7 +8,7 @@ import * as money from "/lib/money.js";
 // after each of those too. The apostrophe makes it text.
 const defused = (/** @type {string} */ text) => text.replace(/(^|;)(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'");
 // It also makes 7 of "007", a date of "1/2" or "March 3", and 100000 of "1e5". A short whole number comes to no harm.
-const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*(?![a-z]))+$/i;
+const looksLikeValue = /^(?![1-9]\d{0,10}$)(?=.*\d)([\s\d.,:/%$€£()+-]|e|[ap]m|jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)+$/i;
 const looksLikeConstant = /^\s*(true|false|#n\/a|#[a-z/0]+[!?])\s*$/i;
 
 export function cell(text = "") {

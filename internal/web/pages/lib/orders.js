@@ -34,7 +34,8 @@ export function giveMandate(payee, name, cap, every) {
 export const endMandate = (payee, name) => concat([19], u32(payee), text(name));
 /** As order.MandateName spells it. Go lowers each letter by itself, to one letter. @param {string} typed */
 export function mandateName(typed) {
-  const name = [...typed.trim().replace(/\s+/g, " ")].map((letter) => [...letter.toLowerCase()][0]).join("");
+  const visible = typed.replace(/(?![\p{Join_Control}\p{Grapheme_Extend}\u202e])\p{Cf}/gu, "");
+  const name = [...visible.trim().replace(/\s+/g, " ").normalize("NFC")].map((letter) => [...letter.toLowerCase()][0]).join("");
   if (!name || utf8(name).length > 40) throw new Error(t("Say in a word or two what it is for, such as rent."));
   return name;
 }

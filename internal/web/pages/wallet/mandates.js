@@ -8,7 +8,7 @@ import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
 import { amountField, badge, choice, facts, field, form, heading, note } from "/lib/parts.js";
 import { link, replace } from "/lib/router.js";
-import { inEnglish, moment, t } from "/lib/words.js";
+import { inEnglish, latinDigits, moment, t } from "/lib/words.js";
 
 /** @typedef {{ period: string, amount: number, time: number, refusal?: string }} Collection */
 /** @typedef {{ payee: string, name: string, cap: number, every: string, given: number, ended?: boolean, total: number, taken: Collection[], missed?: Collection }} Mandate */
@@ -101,7 +101,21 @@ async function check(wallet, terms) {
   const payee = await home.region.ask(`/v1/payees/${terms.to.trim()}`, { key });
   if (payee.state === "closed") throw new Error(t("That account is closed."));
   if (payee.address === home.address) throw new Error(t("That is your own account."));
-  return { name, cap, payee, body: orders.giveMandate(to.number, name, cap, terms.every) };
+  return { name, cap, payee, number: to.number };
+}
+
+/** What stays of a name on any keyboard, as in package plain. @param {string} name */
+const plainName = (name) => latinDigits(name.replace(/\p{Cf}/gu, "").normalize("NFKC")).replace(/\p{Dash}/gu, "-").replace(/\s+/g, " ").trim();
+
+/**
+ * Finds her mandate of a name, however that was spelt, so that new terms replace it and do not stand beside it.
+ *
+ * @param {Mandate[]} given @param {string} payee @param {string} name @param {string} typed
+ */
+function findMandate(given, payee, name, typed) {
+  const twins = given.filter((other) => other.payee === payee && plainName(other.name) === plainName(name));
+  const live = twins.filter(({ ended }) => !ended);
+  return live.find((other) => other.name === typed) ?? live[0] ?? twins.find((other) => other.name === typed) ?? twins[0];
 }
 
 /** @param {any} wallet @param {Terms} terms @param {AbortSignal} signal */
@@ -109,9 +123,11 @@ export async function giveMandate(wallet, terms, signal) {
   if (!terms.to || !terms.for || !terms.amount || !terms.every) return newMandate(wallet, terms);
   const { home, names } = wallet;
   const named = await orders.naming(home, "give_mandate"); // It comes first, so that it is no newer than what is shown.
-  const [{ name, cap, payee, body }, { mandates: given }] = await Promise.all([check(wallet, terms), home.ask("/mandates"), home.refresh()]);
+  const [{ name, cap, payee, number }, { mandates: given }] = await Promise.all([check(wallet, terms), home.ask("/mandates"), home.refresh()]);
   if (payee.name) await names.write("learnt", [payee.address, payee.name]);
-  const earlier = given.find((/** @type {Mandate} */ other) => other.payee === payee.address && other.name === name && !other.ended);
+  const known = findMandate(given, payee.address, name, terms.for);
+  const earlier = known?.ended ? undefined : known;
+  const body = orders.giveMandate(number, known?.name ?? name, cap, terms.every);
   const details = [[inEnglish("To"), nameOf(wallet, payee.address)], [inEnglish("Address"), payee.address], [inEnglish("For"), name], [inEnglish("Up to"), termsOf(cap, terms.every)]];
   const about = { title: inEnglish("Mandate"), done: inEnglish("Mandate given"), facts: details };
   const daily = home.summary.limit?.daily;

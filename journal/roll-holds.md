@@ -1,0 +1,52 @@
+# What a roll holds for a person, and one form for typed text
+
+Testers, which were models, found eleven ways in which a roll or a mandate guessed. Five paid twice or wrongly. Rolls had a reader of their own, and five packages each had an idea of a digit or a space.
+
+## Where a person answers
+
+| Option | Why, or why not |
+|---|---|
+| A flag and a tick, as a payroll has | It would be asked at each of five steps, at each desk, and again whenever a member is added |
+| Write the name in full, or move the row | What there was. It tells nothing of a row that is the sum of all the others wherever it stands |
+| **A column `answer` in the file** | Chosen. It lasts, the second officer's copy must have it too, and the command and the console need nothing new |
+
+It has two words, so that one answer cannot settle another question. A third, for "she has been paid", was dropped: a balance of 0 says that.
+
+## Lines of totals
+
+Only the last rule was built. The others were weighed on paper.
+
+| Rule | Why, or why not |
+|---|---|
+| Words | There is no end to them |
+| The sum of any run of rows above | In a long file of round balances, most large ones are such a sum by chance |
+| The sum since the start, the last total or an empty line | 100, 200 and 300 are three members |
+| **The same, if the sum is at least 20 times the greatest common divisor of its parts** | Chosen. 50 and 50 make 2 steps, and 123.45 and 67.80 make 1,275 |
+
+The sum of all the other rows is held even if it is round, once three of them have money. So is a sum that is called a total, or whose number counts its rows, and the largest balance if it is called a total. Blocks are read downwards and upwards, with and without debts.
+
+`go test ./internal/sheet/roll -v -run SeldomHeld` draws 200 ordinary files of 50 rows, of each kind:
+
+| Balances | Files with a row held |
+|---|---|
+| Exponential about 200.00, in cents | 0 |
+| The same, in whole tens | 5 |
+| One to four shares of 50.00 | 0 |
+
+A block's sum soon outgrows any one balance, so a longer file has few more. A row that has been funded is never held, since the file must go on listing it.
+
+## Plain text
+
+Package `plain` composes letters, folds widths, dashes and digits, and drops invisible marks, with `golang.org/x/text`. NFKC was not used, since it makes 122 of 12².
+
+Three stored things were made from typed text, and none goes through it:
+
+| Stored | What keeps its meaning |
+|---|---|
+| A run's name | Its folding is frozen. Two runs whose plain forms are alike hold each other's rows |
+| The key of a member number | Only a number whose digits are all of one other script is rewritten. No roll could open one before |
+| A mandate's name | Clients look for [the spelling that it has](bugs/a-lowered-mandate-left-its-twin-in-force.md) |
+
+So no rule of the ledger changed, and no level is needed.
+
+A roll and a payroll were also saved in 63 and 60 ways, as spreadsheets and people do. None was misread. Both refuse a column that they would not use, and amounts with exponents.
