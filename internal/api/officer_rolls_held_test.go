@@ -105,3 +105,11 @@ func TestARollThatWasBroughtInGoesOnThoughItsRowsWouldNowBeHeld(t *testing.T) {
 		t.Errorf("it has %d letters, and the faults %q", len(plan.Letters), plan.Faults)
 	}
 }
+
+func TestARollWarnsOfAMemberWhoHasJoinedInAnotherWay(t *testing.T) {
+	r := startLimited(t)
+	joined := r.decree(order.Open{Members: []order.Member{{Key: charter.NewSecret().Key(), Name: "Åse Berg"}}}, r.officers.Registrars[0]).Opened
+	if plan := r.planRoll(adaWith(`"Berg, Ase",0.05`), client.RollOpen); len(plan.Warnings) != 1 || !strings.HasPrefix(plan.Warnings[0], "line 2: "+joined) {
+		t.Errorf("the warnings are %q", plan.Warnings)
+	}
+}

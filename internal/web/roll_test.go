@@ -62,6 +62,8 @@ func TestMembersAreBroughtInAndOneClaimsHerAccountDuringASplit(t *testing.T) {
 	second.see("has proposed 12.50 KSD")
 	second.press("Approve ")
 	second.see("does not agree with this file")
+	second.previewRoll(with("L-6;Per;-4,00\nL-7;Liv Øye <b>;12,50;555123\n"))
+	second.see("File 1 card")
 	second.previewRoll(file)
 	w.measure(second, "approving", func() {
 		second.press("Approve ")
@@ -71,6 +73,11 @@ func TestMembersAreBroughtInAndOneClaimsHerAccountDuringASplit(t *testing.T) {
 		t.Fatalf("the treasury has %d, want %d", got, left)
 	}
 
+	second.previewRoll(with("L-6;Per;-4,00\nL-7;Liv Øye <b>;12,50\nL-9;Dag;1\n"))
+	second.press("Prepare the letters")
+	second.see("This left out 1 row", "L-9, Dag, is left out")
+	second.previewRoll(file)
+	second.stopSeeing("This left out")
 	w.measure(second, "preparing the letters", func() {
 		second.press("Prepare the letters")
 		second.see(grouped("%d letters", *rollSize+2))

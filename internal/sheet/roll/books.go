@@ -5,6 +5,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/order"
 )
 
@@ -60,11 +61,13 @@ type register struct {
 	waiting  []*order.Signed
 	// others has the accounts that were opened in another way, by the placeholder of the number on their cards.
 	others map[charter.Key]charter.AccountID
+	// unnumbered has those whose cards have no number, by their names.
+	unnumbered map[string]charter.AccountID
 }
 
 // readRegister reads the state first, so that a proposal which it misses makes its own stale.
 func readRegister(ctx context.Context, books Books) (r *register, err error) {
-	r = &register{byID: map[charter.AccountID]*Account{}, others: map[charter.Key]charter.AccountID{}}
+	r = &register{byID: map[charter.AccountID]*Account{}, others: map[charter.Key]charter.AccountID{}, unnumbered: map[string]charter.AccountID{}}
 	if r.State, err = books.State(ctx); err != nil {
 		return nil, err
 	}
@@ -77,6 +80,8 @@ func readRegister(ctx context.Context, books Books) (r *register, err error) {
 			r.accounts = append(r.accounts, r.byID[account.ID])
 		} else if account.Number != "" && !account.Closed {
 			r.others[Placeholder(account.Number)] = account.ID
+		} else if account.Name != "" && !account.Closed {
+			r.unnumbered[membersearch.NameKey(account.Name)] = account.ID
 		}
 	})
 	for _, draft := range r.waiting {

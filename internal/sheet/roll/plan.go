@@ -8,6 +8,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/membersearch"
 	"kestrelsound.coop/islandline/internal/plain"
 )
 
@@ -198,6 +199,8 @@ func (p *planner) judgeRow(member *row) {
 	case account == nil:
 		if other, found := p.others[member.key]; found {
 			member.blame("the card of %s has this number already. One registrar can write any card, so have another officer ask the member whether that account is hers. If it is, delete the row and pay her by a payroll. If not, correct the card", p.address(other))
+		} else if other, found := p.unnumbered[membersearch.NameKey(member.name)]; found {
+			p.warn("line %d: %s has this name already, and no member number. If that account is hers, delete the row and pay her by a payroll, or she will have two", member.line, p.address(other))
 		}
 	case !sameName(member.name, account.Name):
 		member.blame("this number was brought in as %q, %s, and an account's name never changes. Write that name%s", account.Name, p.address(account.ID), orClose(account))
