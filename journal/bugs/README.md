@@ -9,9 +9,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 196 | 2 | 6 |
 | Wrong answers | 352 | 1 | 2 |
+| Money or keys lost, doubled or taken | 199 | 2 | 6 |
+| Wrong answers | 354 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 173 | 6 | 0 |
 | Security | 105 | 4 | 2 |
-| Under load | 40 | 1 | 0 |
+| Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -36,6 +38,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A clock that went back moved a purse's spending across the cure](a-clock-moved-spending-across-the-cure.md)
 - [A confirmed recall or confinement was forgotten by a restore](a-confirmed-recall-or-confinement-was-forgotten.md)
 - [A contradicted region called a freeze copied](a-contradicted-region-called-a-freeze-copied.md)
+- [A corrected balance of nothing was paid twice](a-corrected-balance-of-nothing-was-paid-twice.md)
 - [A corrected payroll of the last release was paid again](a-corrected-payroll-of-the-last-release-is-paid-again.md)
 - [A correction took back more of a sale than the trader had kept](a-correction-took-back-more-of-a-sale-than-the-trader-kept.md)
 - [A correction refunded a sale's only lasting payment](a-corrections-refund-left-the-trader-unpaid.md)
@@ -65,11 +68,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
+- [A line of totals was funded as a member](a-line-of-totals-was-funded-as-a-member.md)
 - [A load that was spent twice was repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
 - [A lost end of the follower's log passed for a torn one](a-lost-end-of-the-followers-log-passed-for-a-torn-one.md)
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
+- [A lowered mandate left its twin in force](a-lowered-mandate-left-its-twin-in-force.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A payment whose memo ended in brackets held no row](a-memo-in-brackets-held-no-row.md)
@@ -110,6 +115,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A roll funded again what a forgotten account had spent abroad](a-roll-funded-a-forgotten-account-again.md)
+- [A roll took a whole sum for a debt](a-roll-took-a-whole-sum-for-a-debt.md)
+- [A roll took the thousands of a balance for an address](a-roll-took-the-thousands-of-a-balance-for-an-address.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
 - [A rollback to before the follower's operator was not stopped](a-rollback-past-a-new-operator-was-not-stopped.md)
 - [A rollback to before the activation was credited twice](a-rollback-to-before-activation-was-credited-twice.md)
@@ -182,6 +189,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One lost volume kept the rest from the follower](one-lost-volume-kept-the-rest-from-the-follower.md)
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
+- [One treasurer's cent kept a member from her balance](one-treasurers-cent-kept-a-member-from-her-balance.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
 - [`recover` kept an earlier run's backup](recover-kept-an-earlier-runs-backup.md)
@@ -295,6 +303,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A later correction hid what level 1 had spared](a-later-correction-hid-what-level-1-had-spared.md)
 - [A line that a second restore brought back looked like a repeated webhook](a-line-that-came-back-looked-like-a-repeat.md)
 - [A shop's link had a purse on another island pay a sale, and home paid it again](a-link-had-a-purse-elsewhere-pay-a-sale.md)
+- [A list spoilt the addresses of a region named like a month](a-list-spoilt-the-addresses-of-a-region-named-like-a-month.md)
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [`courier load --new` left an export on a drive without its cancel](a-load-of-what-is-new-left-an-export-without-its-cancel.md)
 - [A load showed twice when its island went out of reach](a-load-showed-twice-when-its-island-went-out-of-reach.md)
@@ -302,6 +311,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
+- [A name that was corrected in its capitals was never brought in](a-name-corrected-in-its-capitals-was-never-brought-in.md)
 - [A cap that was set during an unload let held exports pass their cancels](a-new-cap-let-held-exports-pass-their-cancels.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
@@ -351,6 +361,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A report of uncorrected books gave no warning](a-report-of-uncorrected-books-gave-no-warning.md)
 - [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
 - [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
+- [A resaved roll left members with phones unfunded](a-resaved-roll-left-members-with-phones-unfunded.md)
 - [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
@@ -365,6 +376,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
 - [A revocation at a purse exited "busy" though it was applied](a-revocation-at-a-purse-exited-busy-though-applied.md)
+- [A roll in Arabic digits was refused](a-roll-in-arabic-digits-was-refused.md)
+- [A roll opened a second account with no remark](a-roll-opened-a-second-account-with-no-remark.md)
+- [A roll with ".0" filed wrong numbers](a-roll-with-point-zero-filed-wrong-numbers.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
@@ -503,6 +517,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A payroll paid the wrong sum, and succeeded](payroll-paid-the-wrong-sum.md)
 - [A captured peer's bare word was drafted as proved](peers-word-drafted-as-proved.md)
 - [The phone that sent a sale from home could not pay it after the money came back](phone-could-not-pay-a-sale-that-came-back.md)
+- [Phones that were copied from contacts stopped a roll](phones-copied-from-contacts-stopped-a-roll.md)
 - [Phones were filed as member numbers, and not found by their last digits](phones-were-misfiled-and-not-found.md)
 - [A report's postings gave a purse's load to a treasury](postings-gave-a-load-to-a-treasury.md)
 - [A reconciliation that was drafted again was booked twice](reconciliation-booked-twice.md)
@@ -638,6 +653,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
 - [A killed node filled its own disk with a copy, and never came back](a-killed-node-had-no-room-for-its-copy.md)
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
+- [A large payroll was never answered in the console](a-large-payroll-was-never-answered-in-the-console.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
@@ -946,6 +962,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Scans went unanswered after a crush](scans-went-unanswered-after-a-crush.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
+- [Spreadsheets took a node past its memory](spreadsheets-took-a-node-past-its-memory.md)
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Two silent nodes left no slack](two-silent-nodes-leave-no-slack.md)
