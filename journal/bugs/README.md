@@ -7,11 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 196 | 2 | 6 |
-| Wrong answers | 352 | 1 | 2 |
-| Money or keys lost, doubled or taken | 199 | 2 | 6 |
-| Wrong answers | 354 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 173 | 6 | 0 |
+| Money or keys lost, doubled or taken | 202 | 2 | 6 |
+| Wrong answers | 359 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
