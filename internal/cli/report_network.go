@@ -42,6 +42,9 @@ func (c reportNetworkCommand) Run(s *session) error {
 	if sum.Loss != 0 || sum.ByHand != 0 {
 		p.Line("Booked as lost\t%s\nBooked by hand\t%s", s.Money(sum.Loss), s.Money(sum.ByHand))
 	}
+	if sum.CorrectedSince != 0 {
+		p.Line("Corrected since\t%s", s.Money(sum.CorrectedSince))
+	}
 	for _, fault := range sum.Faults {
 		p.Line("%s", fault)
 	}

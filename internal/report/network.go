@@ -21,6 +21,8 @@ type Network struct {
 	InFlight charter.Amount `json:"in_flight"`
 	Loss     charter.Amount `json:"loss"`
 	ByHand   charter.Amount `json:"by_hand"`
+	// CorrectedSince is what two regions' books differed by at the period's end, and the trustees have since put right.
+	CorrectedSince charter.Amount `json:"corrected_since"`
 	// Faults say why the figures do not account for the supply. With none, they do.
 	Faults []string `json:"faults"`
 
@@ -113,7 +115,10 @@ func (n *Network) addFlight(source charter.RegionID, out, in Trade) {
 		uncredited := sent[generation].Sent - got[generation].Got
 		flying := min(max(uncredited, 0), sent[generation].Pending)
 		f.Value += flying
-		switch excess := uncredited - flying; {
+		excess, later := uncredited-flying, in.Later[generation].Got-out.Later[generation].Sent
+		corrected := min(max(later, min(excess, 0)), max(excess, 0))
+		n.CorrectedSince += corrected
+		switch excess -= corrected; {
 		case excess != 0 && generation < current:
 			n.apart = append(n.apart, n.disagreement(f, excess))
 		case excess != 0:
@@ -145,7 +150,7 @@ func (t Totals) with(peer charter.RegionID) Trade {
 
 // Difference returns the supply that nothing accounts for, by the audit's equation. What was booked by hand excuses none of it.
 func (n *Network) Difference() charter.Amount {
-	return n.Issued - n.Balances - n.InFlight - n.Loss
+	return n.Issued - n.Balances - n.InFlight - n.Loss - n.CorrectedSince
 }
 
 // Period is as [Report.Period].

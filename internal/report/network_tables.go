@@ -23,6 +23,7 @@ func (n *Network) supply() table {
 		{"Balances", n.Balances},
 		{"In flight", n.InFlight},
 		{"Booked as lost", n.Loss},
+		{"Corrected since", n.CorrectedSince},
 		{"Difference", n.Difference()},
 		{"Accounted for", verdict},
 	})

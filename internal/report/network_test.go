@@ -103,6 +103,36 @@ func TestReportsThatDoNotAccountForTheSupplySayWhy(t *testing.T) {
 	}
 }
 
+func TestAPeriodThatEndsBetweenAForgottenPaymentAndItsCorrectionAddsUp(t *testing.T) {
+	for want, pay := range map[charter.Amount]func(*islands) ledger.Receipt{
+		-20: func(n *islands) ledger.Receipt { return n.ada.Pay(n.cai, 20) },
+		20:  func(n *islands) ledger.Receipt { return n.cai.Pay(n.ada, 20) },
+	} {
+		n := newIslands(t, ledgertest.New(2))
+		backup := n.skerry.Books.Clone()
+		n.Now += day
+		n.ok(pay(n))
+		n.Settle()
+		n.Now += day
+		n.ok(pay(n)) // This one is of the next period, and excuses nothing in this.
+		n.Settle()
+		n.restoreSkerry(backup)
+		n.Settle()
+
+		period := report.Request{Until: start + 2*day}
+		sum := must(report.Sum(n.Charter, time.UTC, n.totals(period)))
+		if len(sum.Faults) > 0 || sum.CorrectedSince != want {
+			t.Errorf("%d is said to be corrected since, and not %d, with the faults %q", sum.CorrectedSince, want, sum.Faults)
+		}
+		if warnings := n.report(n.skerry, period).Warnings(); !strings.Contains(fmt.Sprint(warnings), "corrected since: 1.") {
+			t.Errorf("the restored region warns of %q", warnings)
+		}
+		if warnings := n.report(n.skerry, report.Request{Until: start + day}).Warnings(); len(warnings) > 0 {
+			t.Errorf("for an earlier period, it warns of %q", warnings)
+		}
+	}
+}
+
 func TestReportsThatDoNotBelongTogetherAreRefused(t *testing.T) {
 	n := newIslands(t, ledgertest.New(2))
 	all := n.totals(report.Request{})

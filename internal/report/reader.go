@@ -71,6 +71,13 @@ func (r *reader) take(event *ledger.Event, owed func() audit.Owed) {
 	if !r.ended && at >= r.Until {
 		r.end(owed())
 	}
+	if event != nil && event.Order != nil && event.Receipt.Refusal == ledger.Accepted {
+		if reconcile, is := event.Order.Body.(order.Reconcile); is {
+			for _, correction := range reconcile.Exports {
+				r.takeCorrection(at, correction)
+			}
+		}
+	}
 	if r.ended {
 		return
 	}
@@ -142,10 +149,6 @@ func (r *reader) takeOrder(at charter.Time, signed *order.Signed, receipt ledger
 		r.open(r.slots[charter.AccountID(receipt.Number)]+len(body.Members), at)
 	case order.Enrol:
 		r.open(r.slots[charter.AccountID(receipt.Number)]+1, at)
-	case order.Reconcile:
-		for _, correction := range body.Exports {
-			r.takeCorrection(at, correction)
-		}
 	}
 }
 

@@ -67,6 +67,8 @@ type Report struct {
 	Fenced bool
 	// Unreconciled names the regions whose trade with this one awaits the trustees' corrections, which may come after that.
 	Unreconciled []string
+	// CorrectedLater counts the corrections since the period's end that are of exports from before it.
+	CorrectedLater int
 	// Redated counts the period's lines that bear a date of a false future, and count from when the time came back.
 	Redated int
 

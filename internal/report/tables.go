@@ -34,6 +34,9 @@ func (r *Report) Warnings() (warnings []string) {
 	} else if len(r.Unreconciled) > 0 {
 		warnings = append(warnings, fmt.Sprintf("After a loss of history or of keys, the trustees had not finished correcting these books' trade with %s.", strings.Join(r.Unreconciled, ", ")))
 	}
+	if r.CorrectedLater > 0 {
+		warnings = append(warnings, fmt.Sprintf("Payments between regions from before this period's end that the trustees have corrected since: %d. They count on the day of the correction, so these balances do not allow for them.", r.CorrectedLater))
+	}
 	if r.Redated > 0 {
 		warnings = append(warnings, fmt.Sprintf("Lines that a wrong clock dated in the future: %d. They count from when the time came back, though statements show the false dates.", r.Redated))
 	}

@@ -22,18 +22,25 @@ type Trade struct {
 	// Generations divide the trade by the generation of its stream. What a restore forgot, and
 	// the trustees booked as a loss, leaves two regions' books apart in that generation for good.
 	Generations map[uint32]Traded `json:",omitempty"`
+	// Later has, by generation, what the trustees have booked since the period's end for exports from before it.
+	Later map[uint32]Traded `json:",omitempty"`
 }
 
 // Traded is a part of a [Trade].
 type Traded struct{ Sent, Got, Pending charter.Amount }
 
 func (t *Trade) count(export uint64, more Traded) {
-	if t.Generations == nil {
-		t.Generations = map[uint32]Traded{}
+	t.Generations = counting(t.Generations, export, more)
+}
+
+func counting(sums map[uint32]Traded, export uint64, more Traded) map[uint32]Traded {
+	if sums == nil {
+		sums = map[uint32]Traded{}
 	}
 	generation := certificate.GenerationOf(export)
-	sum := t.Generations[generation]
-	t.Generations[generation] = Traded{sum.Sent + more.Sent, sum.Got + more.Got, sum.Pending + more.Pending}
+	sum := sums[generation]
+	sums[generation] = Traded{sum.Sent + more.Sent, sum.Got + more.Got, sum.Pending + more.Pending}
+	return sums
 }
 
 func (t Trade) whole() Traded { return Traded{t.Sent, t.Got(), t.Pending.Sum()} }
@@ -104,13 +111,20 @@ func (r *reader) takeCorrection(at charter.Time, c order.ExportCorrection) {
 	export := ledger.CorrectedExport{Peer: c.Peer, Outward: c.Remedy.Outward(), Index: c.Index, Mark: c.Mark}
 	change := changeOfPosition(c, r.remedies[export])
 	r.remedies[export] = c.Remedy
-	other.Amended += change
+	traded := Traded{Got: change}
 	if export.Outward {
-		other.Sent -= change
-		other.count(c.Index, Traded{Sent: -change})
-	} else {
-		other.count(c.Index, Traded{Got: change})
+		traded = Traded{Sent: -change}
 	}
+	if r.ended {
+		if c.Made < r.Until {
+			other.Later = counting(other.Later, c.Index, traded)
+			r.CorrectedLater++
+		}
+		return
+	}
+	other.Amended += change
+	other.Sent += traded.Sent
+	other.count(c.Index, traded)
 	if at < r.From {
 		other.Opening += change
 	} else {
