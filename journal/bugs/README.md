@@ -8,11 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 202 | 2 | 6 |
-| Wrong answers | 359 | 1 | 2 |
+| Wrong answers | 360 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
-| Money or keys lost, doubled or taken | 196 | 2 | 6 |
-| Wrong answers | 353 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 173 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -312,8 +309,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
 - [A node that had mended its log set the region's elapsed time back to nothing](a-mended-node-set-the-regions-clock-to-nothing.md)
-- [A name that was corrected in its capitals was never brought in](a-name-corrected-in-its-capitals-was-never-brought-in.md)
 - [A month that ended between a forgotten payment and its correction never added up](a-month-across-a-restore-never-added-up.md)
+- [A name that was corrected in its capitals was never brought in](a-name-corrected-in-its-capitals-was-never-brought-in.md)
 - [A cap that was set during an unload let held exports pass their cancels](a-new-cap-let-held-exports-pass-their-cancels.md)
 - [A new recall was taken for an old one after a rollback](a-new-recall-was-dropped-after-a-rollback.md)
 - [A node whose ledger differed gave wrong answers until it knew](a-node-that-differed-answered-until-it-knew.md)
