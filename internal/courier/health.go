@@ -74,10 +74,11 @@ func (c *Courier) reportsHealth() bool {
 	return c.reports.condition.Load() != nil && c.node.Charter().NetworkLevel() >= charter.GateHealth
 }
 
-// healthTime is the machine's while there is no leader, since the region's time may then be that of its last entry.
+// healthTime is the region's. With no leader that may be the time of its last entry, so the machine's
+// clock may then put it forward. It never puts it back, since a blackout can wipe that clock.
 func (c *Courier) healthTime() charter.Time {
 	if c.node.Leader() == 0 {
-		return charter.TimeOf(time.Now())
+		return max(c.node.Now(), charter.TimeOf(time.Now()))
 	}
 	return c.node.Now()
 }
@@ -151,6 +152,8 @@ func (c *Courier) saveReports() {
 func (c *Courier) recallReports() {
 	text, _ := os.ReadFile(c.reportsPath())
 	if saved, err := parseBulletin(text, maxListed); err == nil {
-		c.takeReports(saved.reports)
+		for _, raw := range saved.reports {
+			c.reports.Recall(c.node.Charter(), raw)
+		}
 	}
 }

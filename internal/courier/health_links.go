@@ -93,11 +93,25 @@ func (c *Courier) callInDistress(calls *distressCalls) {
 	if hub := slices.IndexFunc(peers, func(region charter.Region) bool { return region.Name == c.config.RelayThrough }); hub > 0 {
 		peers[0], peers[hub] = peers[hub], peers[0]
 	}
+	reports := c.byEitherClock(own)
 	for _, region := range peers[:min(len(peers), distressDials)] {
-		if len(calls.heard) < distressListeners && c.node.Leader() == 0 && c.tellOfDistress(&region, own.Raw) {
+		unheard := func(report []byte) bool { return !c.tellOfDistress(&region, report) } // A call takes one.
+		if len(calls.heard) < distressListeners && c.node.Leader() == 0 && !slices.ContainsFunc(reports, unheard) {
 			calls.heard[region.ID] = true
 		}
 	}
+}
+
+// byEitherClock adds a copy that has the region's time to a report that the machine's clock has dated far later. The
+// blackout may have been long, or that clock may be fast. Only the listener can tell, and it keeps the later that it believes.
+func (c *Courier) byEitherClock(own health.Held) [][]byte {
+	if earlier, needed := own.Backdated(c.node.Now()); needed {
+		earlier.Node = c.node.ID()
+		if raw, err := health.Sign(c.node.Charter(), earlier, c.node.Keys()); err == nil {
+			return [][]byte{own.Raw, raw}
+		}
+	}
+	return [][]byte{own.Raw}
 }
 
 func (c *Courier) tellOfDistress(region *charter.Region, report []byte) (heard bool) {

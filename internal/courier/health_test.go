@@ -118,3 +118,56 @@ func TestOtherRegionsReportsKeepToTheirShareOfAThinLink(t *testing.T) {
 		t.Errorf("they took %.4f of the link", share)
 	}
 }
+
+// A misdated node's region keeps another time than this machine's clock, which is therefore wrong.
+type misdated struct {
+	Node
+	by time.Duration
+}
+
+func (n misdated) Now() charter.Time { return n.Node.Now() + charter.Time(n.by.Milliseconds()) }
+
+// A leaderless one is as it is just after a blackout.
+type leaderless struct{ Node }
+
+func (leaderless) Leader() charter.NodeID { return 0 }
+
+// wrongClocks say how far the regions' time is ahead of the machines'.
+var wrongClocks = map[string]time.Duration{"wiped": 72 * time.Hour, "fast": -72 * time.Hour}
+
+func TestARegionWithNoQuorumAndWrongClocksStillSaysSo(t *testing.T) {
+	for name, by := range wrongClocks {
+		t.Run(name, func(t *testing.T) {
+			islands := archipelago(t, 2, 2, brisk)
+			stricken, headquarters := islands[0], islands[1]
+			for _, i := range islands {
+				i.reopenCouriers(func(n Node) Node { return misdated{n, by} })
+				i.reportHealth(0)
+			}
+			window(true, stricken, headquarters)
+			headquarters.awaitReport(stricken)
+			for _, node := range []charter.NodeID{1, 2, 3, 4} {
+				stricken.stop(node)
+			}
+			headquarters.awaitReport(stricken, "region_down")
+		})
+	}
+}
+
+func TestWhatABoatBroughtOutlastsABlackoutThatWipesTheClocks(t *testing.T) {
+	home, away := pair(t)
+	later := func(n Node) Node { return misdated{n, wrongClocks["wiped"]} }
+	home.reopenCouriers(later)
+	away.reopenCouriers(later)
+	home.reportHealth(1, "disk_full")
+	away.reportHealth(0)
+	sealed, err := home.couriers[1].LoadHealth(t.Context())
+	check(t, err)
+	_, err = away.couriers[2].UnloadHealth(t.Context(), sealed)
+	check(t, err)
+
+	away.reopenCouriers(func(n Node) Node { return leaderless{n} }) // Nothing tells it the time.
+	if heard := codesHeard(away.couriers[2], home); !slices.Contains(heard, "disk_full") {
+		t.Errorf("after the blackout, the alarms are %v", heard)
+	}
+}

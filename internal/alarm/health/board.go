@@ -44,6 +44,13 @@ func (b *Board) Take(network *charter.Charter, now charter.Time, raw []byte) (fr
 	return b.post(network, now, Held{report, slices.Clone(raw), key}), nil
 }
 
+// Recall is Take for a report that was saved from a board. Its date was judged then, and a node that has just started may not know the time.
+func (b *Board) Recall(network *charter.Charter, raw []byte) {
+	if report, err := parse(raw); err == nil {
+		_, _ = b.Take(network, report.Made, raw) // Its signer may have left since.
+	}
+}
+
 // post also replaces a report that was taken while this region's own time was wrong.
 func (b *Board) post(network *charter.Charter, now charter.Time, taken Held) (fresh bool) {
 	b.mu.Lock()

@@ -48,6 +48,18 @@ func Next(last Report, nodes []Condition, now charter.Time) (next Report, due bo
 	return next, next.Ready != last.Ready || !slices.Equal(next.Alarms, last.Alarms) || now-last.Made >= charter.Time(repeatAfter.Milliseconds())
 }
 
+// Backdated returns the report as of an earlier time, if a region that keeps that time would refuse it.
+func (r Report) Backdated(to charter.Time) (_ Report, needed bool) {
+	if !isAhead(r.Made, to) {
+		return r, false
+	}
+	r.Made, r.Alarms = to, slices.Clone(r.Alarms)
+	for i := range r.Alarms {
+		r.Alarms[i].Since = min(r.Alarms[i].Since, to)
+	}
+	return r, true
+}
+
 func urgencyOf(code string) client.Urgency { return alarm.Advise(client.Alarm{Code: code}).Urgency }
 
 // Describe returns what a board knows of each region, with an alarm for each that is silent.
