@@ -95,9 +95,6 @@ func (t *Tracker) TellOfFollower(ctx context.Context) {
 		return
 	}
 	t.tellPeers(ctx, News{Follower: &progress})
-	if age, made := t.backupAge(); (!made || age > backupRenewal) && !progress.Withdrawn && sinceTime(progress.AsOf, t.host.Now()) < maxFollowerLag {
-		_ = t.NoteBackup(ctx) // It is tried again.
-	}
 }
 
 func sinceTime(then, now charter.Time) time.Duration {
