@@ -45,12 +45,49 @@ func (h RegionHealth) Healthy() bool {
 	return h.Current && (h.AlarmsSeen || h.Report != nil) && len(h.Alarms)+len(h.reported()) == 0 && h.Trouble == ""
 }
 
+// AskEveryRegion returns an answer for each region of the surveyor's charter. A desk is not told when another
+// region replaces a node, so if any is missed it asks for the swaps and amendments. Those serve this run, and are not saved.
 func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, error) {
+	answers, err := sv.askRegions(watchers, nil)
+	if err != nil {
+		return nil, err
+	}
+	known, papers := sv.Charter, *sv.Papers
+	notices, _ := sv.NoticesOf(sv.Ctx, ownRegionPatience, informants(known, answers)...)
+	_ = papers.Amend(slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.Changes(notice) })...) // It keeps what it has verified.
+	sv.Charter = papers.Current
+	return sv.askRegions(watchers, slices.DeleteFunc(answers, func(status RegionStatus) bool {
+		return sv.hasOtherNodesThan(known, known.RegionNamed(status.Region).ID)
+	}))
+}
+
+// informants are the regions that may know why some node is not ready: its own, and one other in case none of those answers.
+func informants(held *charter.Charter, answers []RegionStatus) (regions []charter.RegionID) {
+	var sound []charter.RegionID
+	for i, status := range answers {
+		if !slices.ContainsFunc(status.Nodes, func(node NodeAnswer) bool { return !node.Ready }) {
+			sound = append(sound, held.Regions[i].ID)
+		} else if status.Answers() {
+			regions = append(regions, held.Regions[i].ID)
+		}
+	}
+	if 0 < len(sound) && len(sound) < len(answers) {
+		regions = append(regions, sound[0])
+	}
+	return regions
+}
+
+// askRegions asks those that have yet to answer.
+func (sv *Surveyor) askRegions(watchers []*keyring.Actor, answered []RegionStatus) ([]RegionStatus, error) {
 	answers := make([]RegionStatus, len(sv.Charter.Regions))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for i := range sv.Charter.Regions {
 		region := &sv.Charter.Regions[i]
+		if at := slices.IndexFunc(answered, func(status RegionStatus) bool { return status.Region == region.Name }); at >= 0 {
+			answers[i] = answered[at]
+			continue
+		}
 		connected, err := sv.Connect(region.ID)
 		if err != nil {
 			return nil, err
