@@ -46,7 +46,21 @@ func (c *Client) LoadHealth(ctx context.Context) ([]byte, error) {
 	return c.fetch(ctx, get(healthCargoPath))
 }
 
-// UnloadHealth hands the region what LoadHealth returned at another.
+// UnloadHealth hands the region what LoadHealth returned at another. A node of which the sender
+// had not heard cannot open that, so a refusal stands only once each node in reach has been asked.
 func (c *Client) UnloadHealth(ctx context.Context, sealed []byte) (HealthDelivery, error) {
-	return fetchJSON[HealthDelivery](ctx, c, post(healthCargoPath, sealed))
+	unload := post(healthCargoPath, sealed)
+	delivery, refusal := fetchJSON[HealthDelivery](ctx, c, unload)
+	for unasked := *c; CodeOf(refusal) == CodeMalformed && !c.once && unasked.allowed != 0; {
+		finding, cancel := context.WithTimeout(ctx, patience)
+		n, err := unasked.findNodeBy(finding, get("/v1/status")) // It need not be ready.
+		if cancel(); err != nil {
+			break
+		}
+		if delivery, err := fetchJSON[HealthDelivery](ctx, c.Pin(n.position).Once(), unload); err == nil {
+			return delivery, nil
+		}
+		unasked.allowed &^= n.alone()
+	}
+	return delivery, refusal
 }
