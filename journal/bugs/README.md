@@ -9,6 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 202 | 2 | 6 |
 | Wrong answers | 360 | 1 | 2 |
+| Wrong answers | 364 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
@@ -398,6 +399,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A drive that two regions shared passed its check with volumes missing](a-shared-drive-hid-missing-volumes.md)
 - [One slow clock of three hid a blackout, and a late order was taken](a-slow-clock-hides-a-blackout.md)
 - [A volume was called lost while the one node that had it was slow](a-slow-node-had-its-volume-called-lost.md)
+- [A spare dropped the alarms that a boat brought](a-spare-dropped-a-boats-alarms.md)
 - [A standing row that was once paid by itself was left out of later weeks](a-standing-row-was-left-out-of-later-weeks.md)
 - [A stop froze a stranger who had been given a forgotten member's number](a-stop-froze-a-stranger-who-had-the-number.md)
 - [A node that had been suspended answered scans as if it were current](a-suspended-node-answered-scans-from-memory.md)
@@ -418,6 +420,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A waived refund let a sale stay paid twice](a-waived-refund-let-a-sale-stay-paid-twice.md)
 - [A wallet showed a load twice as it opened](a-wallet-showed-a-load-twice-as-it-opened.md)
 - [A webhook left a standing payment forgotten](a-webhook-left-a-standing-payment-forgotten.md)
+- [A wiped clock hides a blackout, and drops other regions' alarms](a-wiped-clock-hides-a-blackout.md)
 - [A payment was sent after the buyer had abandoned it](abandoned-payment-was-sent.md)
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
@@ -479,6 +482,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
 - [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
+- [Headquarters saw another region's swap as an outage](headquarters-saw-a-swap-as-an-outage.md)
 - [Exports that a cap held passed cancels made just before a link opened](held-exports-passed-cancels-as-a-link-opened.md)
 - [Exports that a cap held passed cancels that were queued behind another source's](held-exports-passed-cancels-behind-another-source.md)
 - [Exports that a cap held passed their cancels on the same drive](held-exports-passed-cancels-on-the-same-drive.md)
@@ -566,10 +570,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The demo's console ignored a second registrar's key](the-demos-console-ignored-a-second-key.md)
 - [The desk misled registrars and treasurers](the-desk-misled-registrars-and-treasurers.md)
 - [The example shop asked again for a payment that a correction had made good](the-example-shop-asked-again-after-a-correction.md)
+- [The follower hid a failed nightly backup](the-follower-hid-a-failed-nightly-backup.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
 - [The loop read some requests differently](the-loop-read-some-requests-differently.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
+- [The monitor served a closed node](the-monitor-served-a-closed-node.md)
 - [The network's report passed money that was never issued](the-networks-report-passed-money-that-was-never-issued.md)
 - [The rest of a corrected sale could not be refunded](the-rest-of-a-corrected-sale-could-not-be-refunded.md)
 - [The runbook said that a backup held no secret](the-runbook-said-a-backup-held-no-secret.md)
