@@ -8,8 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 202 | 2 | 6 |
-| Wrong answers | 360 | 1 | 2 |
-| Wrong answers | 364 | 1 | 2 |
+| Wrong answers | 365 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
