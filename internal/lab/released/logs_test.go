@@ -39,7 +39,12 @@ func sameLines(t *testing.T, what string, got, want []string) {
 
 func TestEachRecordedLogGivesTheAnswersAndDigestsThatItGaveTheRelease(t *testing.T) {
 	t.Parallel()
-	replay(t, recorded(t, ofLevel3, "logs"))
+	for _, release := range []string{ofLevel3, ofLevel4} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			replay(t, recorded(t, release, "logs"))
+		})
+	}
 }
 
 func TestBooksFromBeforeLevel3GoOnAsTheyDidUnderTheRelease(t *testing.T) {
@@ -75,10 +80,6 @@ func numbered(kind string, first, last int) (kinds []string) {
 // The numbers are all that the release had.
 func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) {
 	t.Parallel()
-	held := map[string]bool{}
-	for _, log := range recorded(t, ofLevel3, "logs") {
-		maps.Copy(held, log.Kinds())
-	}
 	wanted := slices.Concat(
 		numbered("proposal", 1, 12), numbered("order", 1, 10), numbered("order", 32, 39), numbered("order", 64, 66),
 		numbered("remedy", 1, 5), numbered("purpose", 0, 4), numbered("control", 1, 11), numbered("verdict", 0, 10),
@@ -87,6 +88,21 @@ func TestTheRecordedLogsHoldEveryKindOfEntry(t *testing.T) {
 	wanted = slices.Concat(wanted, []string{"proposal 16", "purpose 5"}, numbered("order", 12, 15), numbered("order", 40, 42), numbered("control", 12, 14))
 	for refusal := ledger.OverDailyLimit; refusal <= ledger.NeedsLimit; refusal++ {
 		wanted = append(wanted, "answer "+refusal.Code())
+	}
+	wantKinds(t, ofLevel3, wanted)
+}
+
+func TestTheRecordedLogsOfLevel4HoldWhatItBrought(t *testing.T) {
+	t.Parallel()
+	wantKinds(t, ofLevel4, slices.Concat(
+		numbered("order", 18, 20), numbered("order", 43, 45), numbered("control", 15, 20), []string{"order 68", "proposal 21", "proposal 26"},
+	))
+}
+
+func wantKinds(t *testing.T, release string, wanted []string) {
+	held := map[string]bool{}
+	for _, log := range recorded(t, release, "logs") {
+		maps.Copy(held, log.Kinds())
 	}
 	for _, kind := range wanted {
 		if !held[kind] {
