@@ -21,21 +21,46 @@ type Payment struct {
 
 // Repayments returns the later payments that went the other way and still stand, and so may have repaid this one by hand.
 // Its own account's are told from earlier ones by their numbers, and those of the holder's other accounts by their times.
-func (p *Payment) Repayments(own, elsewhere []*Payment) (found []*Payment) {
+func (p *Payment) Repayments(own, elsewhere []*Payment, homes Homes) (found []*Payment) {
 	for i, other := range slices.Concat(own, elsewhere) {
 		isLater := i < len(own) && other.Seq > p.Seq || i >= len(own) && other.Time > p.Time
-		if isLater && other.Left > 0 && other.Amount > 0 != (p.Amount > 0) && (other.Party == p.Party || p.isLike(other)) {
+		if isLater && other.Left > 0 && other.Amount > 0 != (p.Amount > 0) && (other.Party == p.Party || p.isLike(other, homes)) {
 			found = append(found, other)
 		}
 	}
 	return found
 }
 
-// isLike reports whether a payment of the same sum may be with the same person. Nobody is told whose a purse is, only
-// that it is in another region than its home.
-func (p *Payment) isLike(other *Payment) bool {
-	region, _, _ := strings.Cut(p.Party, "-")
-	return (other.Left == p.Left || other.Left == p.Named.Amount) && !strings.HasPrefix(other.Party, region+"-")
+// Homes has the region in which each address's holder lives, or nothing if that was asked and not told.
+// Any other address is taken for a home account.
+type Homes map[string]string
+
+func (h Homes) of(address string) string {
+	if home, asked := h[address]; asked {
+		return home
+	}
+	return RegionOf(address)
+}
+
+// RegionOf returns the name with which an address begins.
+func RegionOf(address string) string {
+	region, _, _ := strings.Cut(address, "-")
+	return region
+}
+
+// MayBePartOf reports whether a payment could have repaid some of another, to a second account of its payer's.
+func (p *Payment) MayBePartOf(whole *Payment) bool {
+	return p.Left < whole.Left && RegionOf(p.Party) != RegionOf(whole.Party)
+}
+
+// isLike reports whether a payment may be with the same person. Nobody is told whose
+// a purse is, only where its holder lives, and that it is in another region.
+func (p *Payment) isLike(other *Payment, homes Homes) bool {
+	if other.Left == p.Left || other.Left == p.Named.Amount {
+		return RegionOf(other.Party) != RegionOf(p.Party)
+	}
+	one, another := homes.of(p.Party), homes.of(other.Party)
+	return other.MayBePartOf(p) && (one == another || one == "" || another == "")
 }
 
 type claim struct {

@@ -2,6 +2,7 @@
 package returns
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -70,6 +71,8 @@ type Request struct {
 	PaidSince  charter.Amount     `json:"paid_since"`
 	Repayments []*payback.Payment `json:"-"`
 	Received   *payback.Payment   `json:"-"`
+
+	own []*payback.Payment // the account's
 }
 
 // Warning names the newest of some payments that may have repaid it.
@@ -92,7 +95,7 @@ func (f *Finder) OpenRequests(payee *keyring.Actor) ([]Request, error) {
 	for _, payment := range slices.Backward(payments) {
 		at := slices.IndexFunc(payment.Asked, func(asked charter.Time) bool { return asked-payment.Time <= ClaimLife && now-asked < ClaimLife })
 		if at >= 0 && payment.Amount > 0 && payment.Left > 0 {
-			request := Request{Payment: *payment.Line, Asked: payment.Asked[at], Left: payment.Left, Repayments: payment.Repayments(payments, nil), Received: payment}
+			request := Request{Payment: *payment.Line, Asked: payment.Asked[at], Left: payment.Left, Repayments: payment.Repayments(payments, nil, nil), Received: payment, own: payments}
 			for _, repayment := range request.Repayments {
 				request.PaidSince += repayment.Left
 			}
@@ -103,35 +106,80 @@ func (f *Finder) OpenRequests(payee *keyring.Actor) ([]Request, error) {
 }
 
 func (f *Finder) CheckNotRepaid(payee *keyring.Actor, request Request) error {
-	refund := fmt.Sprintf("islandline refund %s %s", request.Payment.Cursor(), f.Charter.Currency.Number(request.Left))
-	repayments := request.Repayments
-	if len(repayments) == 0 {
-		elsewhere, err := f.paymentsElsewhere(payee)
-		if err != nil {
-			return failure.Newf("your other accounts may have repaid it, and one cannot be read: %s. Nothing was sent.", failure.Cause(err)).Hinting("if you have not repaid it, run %q", refund)
-		}
-		repayments = request.Received.Repayments(nil, elsewhere)
+	refund := func(amount charter.Amount) string {
+		return fmt.Sprintf("islandline refund %s %s", request.Payment.Cursor(), f.Charter.Currency.Number(amount))
+	}
+	repayments, err := f.repayments(payee, request)
+	if err != nil && len(request.Repayments) == 0 {
+		return failure.Newf("your other accounts may have repaid it, and one cannot be read: %s. Nothing was sent.", failure.Cause(err)).Hinting("if you have not repaid it, run %q", refund(request.Left))
+	} else if err != nil {
+		repayments = request.Repayments
 	}
 	if len(repayments) == 0 {
 		return nil
 	}
-	return failure.Usagef("%s Nothing was sent.", request.Warning(f.Charter.Currency, repayments)).Hinting("if it was for something else, run %q", refund)
+	rest := request.Left
+	for _, repayment := range repayments {
+		rest -= repayment.Left
+	}
+	hint := fmt.Sprintf("if it was for something else, run %q", refund(request.Left))
+	if rest > 0 && err == nil {
+		hint = fmt.Sprintf("to return the rest, run %q; %s", refund(rest), hint)
+	}
+	return failure.Usagef("%s Nothing was sent.", request.Warning(f.Charter.Currency, repayments)).Hinting("%s", hint)
 }
 
-// paymentsElsewhere returns the recent payments of a member's other accounts: her home, her purses, and those that they have replaced.
-func (f *Finder) paymentsElsewhere(member *keyring.Actor) (payments []*payback.Payment, err error) {
+// repayments searches all a member's accounts: her home, her purses, and those that they have replaced.
+func (f *Finder) repayments(member *keyring.Actor, request Request) ([]*payback.Payment, error) {
 	accounts, err := f.keys.AccountsOf(member)
 	if err == nil {
 		accounts, err = f.withReplaced(accounts)
 	}
+	homes := payback.Homes{}
+	if err == nil {
+		err = f.askHomes(homes, member, request.Received, request.own)
+	}
+	var elsewhere []*payback.Payment
 	for _, other := range accounts {
 		if err == nil && other != member {
 			var more []*payback.Payment
-			more, _, err = f.PaymentsSince(other, 2*ClaimLife)
-			payments = append(payments, more...)
+			if more, _, err = f.PaymentsSince(other, 2*ClaimLife); err == nil {
+				elsewhere, err = append(elsewhere, more...), f.askHomes(homes, other, request.Received, more)
+			}
 		}
 	}
-	return payments, err
+	return request.Received.Repayments(request.own, elsewhere, homes), err
+}
+
+// mostHomesAsked is few, since a node tells a member only so many names at once.
+const mostHomesAsked = 8
+
+// askHomes asks an account's region which of a payment's payer, and the account's latest payees, are visitors there.
+func (f *Finder) askHomes(homes payback.Homes, account *keyring.Actor, received *payback.Payment, payments []*payback.Payment) error {
+	parties := []string{received.Party}
+	for _, payment := range slices.Backward(payments) {
+		if payment.Amount < 0 && payment.Time >= received.Time && payment.MayBePartOf(received) {
+			parties = append(parties, payment.Party)
+		}
+	}
+	asked := 0
+	for _, party := range parties {
+		address, err := f.Charter.ParseAddress(party)
+		if _, known := homes[party]; known || err != nil || address.Region != account.Region.ID {
+			continue
+		}
+		payee, err := account.Payee(f.Patience(), address.Account)
+		if err != nil {
+			return err
+		}
+		if homes[party] = payback.RegionOf(cmp.Or(payee.Visitor, party)); payee.NameWithheld {
+			homes[party] = ""
+		}
+		if asked++; asked == mostHomesAsked {
+			break
+		}
+	}
+	return nil
 }
 
 func (f *Finder) withReplaced(accounts []*keyring.Actor) ([]*keyring.Actor, error) {

@@ -7,7 +7,7 @@ import { plural } from "/console/words.js";
 import { largestPage } from "/lib/account.js";
 import { consentForm } from "/lib/consent.js";
 import { h, show } from "/lib/dom.js";
-import { canBeAskedBack, canBeGivenBack, claimOn, leastAmount, linesSince, readReturn, repaidWords, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimOn, leastAmount, linesSince, readReturn, repaidWords, requestIn, requestMemo, restAfter, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import * as orders from "/lib/orders.js";
 import { badge, facts, figure, heading, memoText, note } from "/lib/parts.js";
@@ -168,14 +168,24 @@ export async function askBack(app, { party, amount, reference }, signal) {
 /** @param {Console} app @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function giveBack(app, query, signal) {
   const account = await openTreasury(app.network, app.keys.treasurer);
-  const [{ request, standing, memoFor }, { generation }] = await app.network.here.pin(() => readReturn(account, query, signal));
+  const homes = new Map();
+  const read = () => readReturn(account, query, homes, signal);
+  const [{ request, standing, memoFor }, { generation }] = await app.network.here.pin(read);
   const title = heading(request ? "A request to return" : "Give it back", "#treasury");
   if (!standing) return [title, note("bad", "The treasury's history has no such payment from that account.")];
   const { payment, left } = standing;
   if (!left) return [title, note("good", "That payment has been returned.")];
-  const compose = () => refundOf(account, payment, { generation }, left, memoFor(left));
-  const order = { account, generation, signal, compose, amount: left, label: "Return it", done: "Returned." };
   const repaid = repaidWords("The treasury", standing);
-  const warning = repaid && note("bad", repaid, "If that was this money, returning it pays them twice.");
-  return [title, await orderCard(app, order, warning, h("div.centred", figure(left)), detailsOf(payment))];
+  const rest = query.whole ? 0 : restAfter(left, [standing]);
+  const amount = rest || left;
+  async function compose() {
+    const { standing: now } = await read(); // Another treasurer may have paid meanwhile.
+    if (!now || now.left !== left || now.paidSince !== standing?.paidSince || now.perhaps !== standing.perhaps)
+      throw new Error("This has changed since you opened it. Nothing has been sent. Open this page again to see where it stands.");
+    return refundOf(account, payment, { generation }, amount, memoFor(amount));
+  }
+  const order = { account, generation, signal, compose, amount, label: rest ? "Return the rest" : "Return it", done: "Returned." };
+  const warning = repaid && note("bad", repaid, rest ? `If that was this money, ${money.format(rest)} is left.` : "If that was this money, returning it pays them twice.");
+  const whole = rest > 0 && h("a.button.quiet", { href: link("give-back", { ...query, whole: "yes" }) }, "That was for something else");
+  return [title, await orderCard(app, order, warning, h("div.centred", figure(amount)), detailsOf(payment)), whole];
 }

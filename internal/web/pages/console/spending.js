@@ -22,7 +22,7 @@ export async function openTreasury({ here }, key) {
   const { addresses } = await here.ask("/v1/accounts", { key });
   const address = addresses.find((/** @type {string} */ address) => address.startsWith(`${here.name}-0-`));
   if (!address) throw new Error(`This key is no longer a treasurer's on ${here.title}.`);
-  return { address, region: here, ask: (/** @type {string} */ path) => here.ask(`/v1/accounts/${address}${path}`, { key }) };
+  return { address, key, region: here, ask: (/** @type {string} */ path) => here.ask(`/v1/accounts/${address}${path}`, { key }) };
 }
 
 /** @param {Uint8Array} body @returns {Part} */

@@ -8,7 +8,8 @@ import { t } from "/lib/words.js";
 
 /** @typedef {import("/lib/period.js").Line} Line */
 /** @typedef {{ party: string, amount: number, reference: string, asked?: number }} Claim A payment, as both its sides can name it, and when a request for it came. */
-/** @typedef {{ paidSince: number, alike?: Line }} Repaid What later payments have sent the other party, and the last that sent the same sum to an account that may be theirs too. */
+/** @typedef {{ paidSince: number, perhaps: number, alike?: Line }} Repaid What later payments have sent the other party, what they have sent to accounts that may be theirs too, and the last of those. */
+/** @typedef {Map<string, string | undefined>} Homes The island on which each address's holder lives, or nothing if that was asked and not told. */
 /** @typedef {Repaid & { payment: Line, isAsked: boolean, left: number }} Standing */
 
 export const leastAmount = 1;
@@ -71,21 +72,53 @@ export function standingIn(lines, { party, amount, reference, asked = 0 }, side)
   return { payment, isAsked, left, ...repaidBy(lines.filter(({ seq }) => seq > payment.seq), { payment, left }) };
 }
 
+const islandOf = (/** @type {string} */ address) => address.split("-")[0];
+
 /**
- * What may have repaid a payment by hand. Nobody is told whose a purse is, only that it is on another island than its home.
+ * What may have repaid a payment by hand. Nobody is told whose a purse is, only where its holder lives, and that it is on another island.
  *
  * @param {Line[]} later of any one of the holder's accounts, oldest first
  * @param {{ payment: Line, left: number }} standing
+ * @param {Homes} [homes]
  * @returns {Repaid}
  */
-export function repaidBy(later, { payment, left }) {
+export function repaidBy(later, { payment, left }, homes = new Map()) {
   const party = partyTo(payment);
-  const island = `${party.split("-")[0]}-`;
   const undoing = later.filter((line) => givesBack(line) || line.kind === "returned" || line.corrects);
   const stands = (/** @type {Line} */ line) => leftOf(line, { amount: Math.abs(line.amount), reference: referenceOf(line) }, undoing.filter((other) => partyTo(other) === partyTo(line)));
+  const total = (/** @type {Line[]} */ lines) => lines.reduce((all, line) => all + stands(line), 0);
   const others = later.filter(payment.amount < 0 ? canBeGivenBack : canBeAskedBack);
-  const isAlike = (/** @type {Line} */ line) => !partyTo(line).startsWith(island) && [left, Math.abs(payment.amount)].includes(Math.abs(line.amount)) && stands(line) > 0;
-  return { paidSince: others.reduce((total, line) => total + (partyTo(line) === party ? stands(line) : 0), 0), alike: others.findLast(isAlike) };
+  const homeOf = (/** @type {string} */ address) => (homes.has(address) ? homes.get(address) : islandOf(address));
+  const mayLiveTogether = (/** @type {string} */ address) => !homeOf(party) || !homeOf(address) || homeOf(party) === homeOf(address);
+  const fits = (/** @type {Line} */ line) => [left, Math.abs(payment.amount)].includes(Math.abs(line.amount)) || (Math.abs(line.amount) < left && mayLiveTogether(partyTo(line)));
+  const alike = others.filter((line) => islandOf(partyTo(line)) !== islandOf(party) && fits(line) && stands(line) > 0);
+  return { paidSince: total(others.filter((line) => partyTo(line) === party)), perhaps: total(alike), alike: alike.at(-1) };
+}
+
+// A node tells a member only so many names at once, and she needs the rest to pay.
+const mostHomesAsked = 8;
+
+/**
+ * Is repaidBy, once the account's region has said which of the payer and the latest payees are visitors there.
+ *
+ * @param {any} account @param {Line[]} later its own @param {{ payment: Line, left: number }} standing @param {Homes} homes is added to
+ */
+export async function readRepaid(account, later, standing, homes) {
+  const [party, here] = [partyTo(standing.payment), islandOf(account.address)];
+  const parts = later.filter((line) => canBeAskedBack(line) && -line.amount < standing.left && islandOf(partyTo(line)) !== islandOf(party));
+  const local = [party, ...parts.map(partyTo).reverse()].filter((address) => islandOf(address) === here);
+  const ask = async (/** @type {string} */ address) => {
+    const payee = await account.region.ask(`/v1/payees/${address}`, { key: account.key });
+    homes.set(address, payee.name_withheld ? undefined : islandOf(payee.visitor ?? address));
+  };
+  await Promise.all([...new Set(local)].slice(0, mostHomesAsked).filter((address) => !homes.has(address)).map(ask));
+  return repaidBy(later, standing, homes);
+}
+
+/** What is still owed if all that may have repaid a payment did, or else zero. @param {number} left @param {Repaid[]} repaid by each account */
+export function restAfter(left, repaid) {
+  const rest = repaid.reduce((owed, { paidSince, perhaps }) => owed - paidSince - perhaps, left);
+  return rest < left ? Math.max(rest, 0) : 0;
 }
 
 /** Says what may have repaid a payment, if anything. @param {string | undefined} account that paid, unless it is the reader's own @param {Partial<Repaid>} repaid */
@@ -113,15 +146,17 @@ function leftOf(payment, claim, lines) {
  *
  * @param {any} account
  * @param {{ seq?: string, history?: string }} query
+ * @param {Homes} homes
  * @param {AbortSignal} signal
  * @returns {Promise<{ request?: Line, standing?: Standing, memoFor: (part: number) => string | undefined }>}
  */
-export async function readReturn(account, query, signal) {
+export async function readReturn(account, query, homes, signal) {
   const line = await lineAt(account, query);
   const asked = requestIn(line);
   const lines = await linesSince(account, line.time, signal);
   const claim = asked ?? claimOn(line, lines);
   const standing = asked || canBeGivenBack(line) ? standingIn(lines, claim, "payee") : undefined;
+  if (standing?.left) Object.assign(standing, await readRepaid(account, lines.filter(({ seq }) => seq > standing.payment.seq), standing, homes));
   return { request: asked && line, standing, memoFor: (part) => (standing?.isAsked ? returnMemo(claim, part) : line.memo) };
 }
 

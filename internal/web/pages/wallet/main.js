@@ -11,7 +11,8 @@ import { alreadyEnrolled, enrol, join, recover, visitor, welcome } from "/wallet
 import { home, purse } from "/wallet/home.js";
 import { changeLimit } from "/wallet/limit.js";
 import { collect, endMandate, giveMandate, mandates, newMandate } from "/wallet/mandates.js";
-import { askBack, giveBack } from "/wallet/mistakes.js";
+import { giveBack } from "/wallet/give-back.js";
+import { askBack } from "/wallet/mistakes.js";
 import { Names } from "/wallet/names.js";
 import { newPayment, receive } from "/wallet/pay.js";
 import { loadPurse, sendHome } from "/wallet/purses.js";

@@ -1,16 +1,16 @@
 // @ts-check
-// Asking for a mistaken payment back, and giving one back. Only the payee can return it.
+// Asking for a mistaken payment back, and showing such requests. Only the payee can return it.
 
 import { cursor, largestPage } from "/lib/account.js";
 import { h, show } from "/lib/dom.js";
 import { identityOf } from "/lib/lines.js";
-import { canBeAskedBack, canBeGivenBack, claimLife, claimOn, leastAmount, linesSince, partyTo, readReturn, repaidBy, repaidWords, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
+import { canBeAskedBack, canBeGivenBack, claimLife, claimOn, leastAmount, linesSince, partyTo, requestIn, requestMemo, standingIn } from "/lib/mistakes.js";
 import * as money from "/lib/money.js";
 import { orderForm } from "/lib/order-form.js";
 import * as orders from "/lib/orders.js";
-import { facts, figure, form, heading, note } from "/lib/parts.js";
-import { lastLine, lineAt, readLines, refundOf } from "/lib/period.js";
-import { link, replace } from "/lib/router.js";
+import { facts, figure, heading, note } from "/lib/parts.js";
+import { lastLine, lineAt } from "/lib/period.js";
+import { link } from "/lib/router.js";
 import { inEnglish, moment, t } from "/lib/words.js";
 import { nameOn } from "/wallet/history.js";
 
@@ -22,6 +22,10 @@ import { nameOn } from "/wallet/history.js";
 const shelfName = (/** @type {any} */ { address }) => `requests/${address}`;
 const claimIn = (/** @type {Line} */ request) => /** @type {Claim} */ (requestIn(request));
 const isSame = (/** @type {Line} */ a, /** @type {Line} */ b) => a.counterparty === b.counterparty && a.memo === b.memo;
+
+/** Stops showing a request. @param {any} wallet @param {any} account @param {Line} request */
+export const dismissRequest = (wallet, account, request) =>
+  wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
 
 /** The link from a payment's details. @param {any} account @param {Line} line */
 export function mistakeLink(account, line) {
@@ -112,7 +116,7 @@ async function stillOpen(account, open, fresh, signal) {
 }
 
 /** The most that can leave an account now, and what to do for more. @param {any} account */
-async function roomIn(account) {
+export async function roomIn(account) {
   await account.refresh();
   const { balance, limit } = account.summary;
   if (!limit || balance <= limit.left) return { room: balance, advice: t("You have {amount} here, so more must come in first.", { amount: money.format(balance) }) };
@@ -153,68 +157,5 @@ export async function askBack(wallet, { address, seq, party, amount, reference }
         h("button", isAsked ? t("Ask again") : t("Send the request")),
       ),
     ),
-  ];
-}
-
-/**
- * Says what the member's other accounts have paid that may have repaid a payment, and which of them cannot be read.
- *
- * @param {any} wallet @param {any} account that received it @param {import("/lib/mistakes.js").Standing} standing @param {AbortSignal} signal
- */
-async function repaidElsewhere(wallet, account, standing, signal) {
-  const { home } = wallet;
-  await home.refresh().catch(console.debug); // Another device may have loaded a purse.
-  /** @param {any} region */
-  async function read(region) {
-    const present = region === home.region ? home : await wallet.purse(region);
-    const others = [present, ...(await wallet.earlierPurses(present))].filter((other) => other && other !== account);
-    const histories = await Promise.all(others.map((other) => readLines(other, { from: standing.payment.time }, signal)));
-    return histories.map(({ lines }) => repaidWords(wallet.describe(region), repaidBy(lines, standing))).join("");
-  }
-  const regions = [home.region, ...wallet.purseRegions];
-  const answers = await Promise.allSettled(regions.map(read));
-  return {
-    repaid: answers.map((answer) => (answer.status === "fulfilled" ? answer.value : "")).join(""),
-    unread: answers.map(({ status }, i) => (status === "rejected" ? `${t("{account} cannot be read just now.", { account: wallet.describe(regions[i]) })} ` : "")).join(""),
-  };
-}
-
-/** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
-export async function giveBack(wallet, query, signal) {
-  const account = await (wallet.owns(query.address) ? wallet.account(query.address) : wallet.home);
-  const [{ request, standing, memoFor }, pin] = await account.region.pin(() => readReturn(account, query, signal));
-  const title = heading(request ? t("A request to return") : t("Give it back"));
-  if (!standing) return [title, note("bad", t("Your history has no such payment from that account. Do not send them anything."))];
-  const { payment, left } = standing;
-  if (!left) return [title, note("good", t("You have returned that payment."))];
-  const details = [[inEnglish("From"), nameOn(wallet, payment)], [inEnglish("Address"), partyTo(payment)], [inEnglish("Paid you"), t("{amount}, {time}", { amount: money.format(payment.amount), time: moment(payment.time) })], [inEnglish("Memo"), payment.memo]];
-  const [{ room, advice }, elsewhere] = await Promise.all([roomIn(account), repaidElsewhere(wallet, account, standing, signal)]);
-  const repaid = repaidWords(undefined, standing) + elsewhere.repaid;
-  const amount = Math.min(left, room);
-  async function compose() {
-    const body = await refundOf(account, payment, pin, amount, memoFor(amount));
-    return [account, body, { title: inEnglish("Return"), done: inEnglish("Returned"), amount, facts: details, pin }];
-  }
-  async function keep() {
-    await wallet.network.shelf.update(shelfName(account), (/** @type {Requests | undefined} */ known) => known && { ...known, open: known.open.filter((other) => !isSame(other, request)) });
-    replace("");
-  }
-  return [
-    title,
-    repaid && note("bad", repaid, t("If that was this money, returning it pays them twice.")),
-    elsewhere.unread && note("wait", elsewhere.unread, t("If you have repaid this from there, returning it pays them twice.")),
-    amount < left && note("wait", amount ? t("You can return {part} of the {amount} now.", { part: money.format(amount), amount: money.format(left) }) : t("You can return none of the {amount} now.", { amount: money.format(left) }), " ", advice),
-    amount > 0 && h(
-      "section.card",
-      orderForm(
-        wallet,
-        { compose, consent: repaid ? t("What was paid since was for something else") : t("I mean to give this money back"), signal },
-        h("div.centred", figure(amount)),
-        facts(...details),
-        h("p", request && `${t("They say that they paid this by mistake. If it was due to you, keep it.")} `, t("It can go back only to the account that it came from.")),
-        h("button", amount < left ? t("Return that part") : t("Return it")),
-      ),
-    ),
-    request && form(keep, h("button.quiet", repaid ? t("Send nothing more") : t("Keep it"))),
   ];
 }
