@@ -21,6 +21,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Files that people save](files-that-people-save.md) | Tables, keys and rolls as they really arrive, and running a file twice |
 | [Suspensions](suspensions.md) | Stopping a stolen officer's key in a split, without letting two officers take a region |
 | [Mandates](mandates.md) | Collecting each period once, with bounded state and clocks that jump |
+| [Level 5](level-5.md) | Why the floor stayed, and what holds the gates |
 | [The floor](floor.md) | Dropping old levels, while their data still opens |
 | [One rule set](one-rule-set.md) | Deleting levels 1 and 2, and what had to stay |
 | [Levels](levels.md) | Changing the rules while old nodes and old regions run |

@@ -53,7 +53,8 @@ type Build string
 // The builds.
 const (
 	Current  Build = ""
-	Previous Build = "-previous" // the release before, of level 3
+	Previous Build = "-previous" // the release before, of level 4
+	Level3   Build = "-level3"   // the oldest whose nodes run beside this release's
 	Level1   Build = "-level1"   // the oldest release that upgrades in place
 	Format2  Build = "-format2"  // the second release, whose networks must migrate
 	Exporter Build = "-exporter" // reads that release's stores

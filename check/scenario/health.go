@@ -119,16 +119,19 @@ func (t *trial) watchByBoat(hq, island *rig.Region) {
 }
 
 // sailBetweenReleases has each of two regions unload the other's drive with its own release, while one still runs the previous.
-// Neither may skip anything, and the newer may not call the older silent, since that cannot speak.
-func (t *trial) sailBetweenReleases(newer, older *rig.Region) {
+// Neither may skip anything, and the newer may not call one of level 3 silent, since that cannot speak.
+func (t *trial) sailBetweenReleases(newer, older *rig.Region, old rig.Build) {
 	defer t.cutLinks(older)()
 	t.wait(1, 2)
-	oldOffice, drive := t.Office().Running(rig.Previous), t.NewFile("drive")
+	oldOffice, drive := t.Office().Running(old), t.NewFile("drive")
 	rig.Must(os.Mkdir(drive, 0o700))
 	succeed(oldOffice, "courier", "load", drive, "--region", older.Name)
 	in := t.unload(newer, drive)
 	out := runToAnAnswer(oldOffice, "courier", "unload", t.load(newer), "--region", older.Name)
 	t.expect([]int{promise.Switch, promise.Health}, in.Exit == 0 && out.Exit == record.ExitDone, "drives between two releases: %v, and %v", in, out)
+	if old != rig.Level3 {
+		return
+	}
 	for _, m := range newer.Machines() {
 		report, _ := reportAt(m, older, newer.Operator)
 		t.Record.Expect(promise.Health, len(report.Alarms) == 0, "%s shows %+v of a region that runs the previous release", m.Name, report)

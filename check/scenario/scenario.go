@@ -71,6 +71,7 @@ var All = []Scenario{
 	{Name: "sales", plan: rig.Plan{Regions: three}, play: sales},
 	{Name: "daily-limits", plan: rig.Plan{Regions: two}, play: dailyLimits},
 	{Name: "upgrade", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog, Build: rig.Previous}, play: upgrade},
+	{Name: "upgrade-level-3", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog, Build: rig.Level3}, play: upgrade},
 	{Name: "upgrade-level-1", plan: rig.Plan{Regions: two, Marks: one, Settings: shortLog, Build: rig.Level1}, play: upgrade},
 	{Name: "odd-node", plan: rig.Plan{Regions: two}, play: oddNode},
 	{Name: "treasury", plan: rig.Plan{Regions: two, TreasuryLimit: decimal(treasuryLimit)}, play: treasury},

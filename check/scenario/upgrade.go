@@ -44,8 +44,8 @@ func upgrade(t *trial) {
 	result = t.Run(draft...)
 	t.Record.Expect(promise.Switch, result.Exit != 0, "the switch, before %s has activated: %v", late.Name, result)
 	t.amidst(early, "it trades with a region of the previous release", promise.Switch, t.killSome, t.payAcross, func(*rig.Region) { t.payAcross(late) })
-	if old == rig.Previous {
-		t.sailBetweenReleases(early, late)
+	if old != rig.Level1 {
+		t.sailBetweenReleases(early, late, old)
 	}
 	for _, m := range t.shuffled(late) {
 		t.install(m, rig.Current, promise.Upgrades)
@@ -79,7 +79,7 @@ func upgrade(t *trial) {
 		}
 		t.amidst(r, "its log has entries of both levels", promise.Upgrades, t.killAll, t.emptySome)
 	})
-	if old == rig.Previous {
+	if old != rig.Level1 {
 		t.hearsOfADeadNode(early, late)
 	}
 	t.finish(promise.Upgrades, promise.Switch)
