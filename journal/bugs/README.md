@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 202 | 2 | 6 |
-| Wrong answers | 365 | 1 | 2 |
+| Money or keys lost, doubled or taken | 204 | 2 | 6 |
+| Wrong answers | 366 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
 | Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
@@ -81,6 +81,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A newer key cannot read a replaced purse](a-newer-key-cannot-read-a-replaced-purse.md)
 - [A paid payroll was paid again under its id, with its period respelt, or after wrong clocks](a-paid-payroll-was-not-recognised.md)
 - [A proposal that had been paid was called lapsed after a restore](a-paid-proposal-was-called-lapsed.md)
+- [A part that was repaid to the payer's other account was returned again](a-part-repaid-to-another-account-was-returned-again.md)
 - [A patch dropped the counts of budgets, and called the store mended](a-patch-dropped-the-counts-of-budgets.md)
 - [A payment that was repaid by hand was returned too](a-payment-repaid-by-hand-was-returned-too.md)
 - [A payment that was taken back, and given again, ignored its refund](a-payment-taken-back-and-given-again-ignored-its-refund.md)
@@ -110,6 +111,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`pay --id` paid a second time after a restore](a-retry-by-id-paid-again-after-a-restore.md)
 - [A retry from a replaced purse paid again](a-retry-from-a-replaced-purse-paid-again.md)
 - [A return missed what a replaced purse had repaid](a-return-missed-what-a-replaced-purse-had-repaid.md)
+- [A return was checked only as its screen opened](a-return-was-checked-only-as-its-screen-opened.md)
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A roll funded again what a forgotten account had spent abroad](a-roll-funded-a-forgotten-account-again.md)
@@ -360,6 +362,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A report of uncorrected books gave no warning](a-report-of-uncorrected-books-gave-no-warning.md)
 - [A request about a mistake matched the wrong payment](a-request-about-a-mistake-matched-the-wrong-payment.md)
 - [After a rollback the wallet had no note of a request to return](a-request-after-a-rollback-had-no-note.md)
+- [A request that was partly repaid offered all or nothing](a-request-that-was-partly-repaid-offered-all-or-nothing.md)
 - [A resaved roll left members with phones unfunded](a-resaved-roll-left-members-with-phones-unfunded.md)
 - [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
