@@ -144,6 +144,8 @@
 //     the destination's, by that signed order of at most 384 bytes.
 //   - 19, revocation decline: `home:n report:n key:[32]`. Home will not obey the report at that index.
 //   - 20, keyless report: `home:n anchor:[16]`. That purse has no key.
+//   - 21, from level 5, revocation report: `home:n heard:n order:bytes`. As 18. `heard` is one more than the
+//     rank of home's last word that the purse had followed.
 //
 // Four of those need more explanation:
 //
@@ -204,7 +206,8 @@
 //
 // A slice holds the 1 to 4,096 records from `first` on, all below the checkpoint's size. It is at
 // most 512 KiB, and its leaves together at most 256 KiB. A certificate is a slice of one export. A
-// signed refusal is a slice of one outcome. The version is 8 if any export has flag 256, or any control
+// signed refusal is a slice of one outcome. The version is 9 if any control record has the tag 21.
+// Otherwise it is 8 if any export has flag 256, or any control
 // record is a 17 to 20. Otherwise it is 6 if any export has an `id_hash`, 7 if any control record is a 16, and otherwise 5. A higher one is a newer format and a lower one an older,
 // to be refused as such.
 //

@@ -17,8 +17,10 @@ const (
 	// And this one if any of its cancel requests needs the slice.
 	secondRequestsVersion = 7
 	// And this one if any of its records marks a confined key, or is a purse's report or the answer to one.
-	reportsVersion   = 8
-	statementVersion = 5
+	reportsVersion = 8
+	// And this one if such a report says what its purse had heard.
+	rankedReportsVersion = 9
+	statementVersion     = 5
 	// A region at level 2 writes this one, and cuts lines from it. Both are read.
 	divisibleVersion    = 6
 	confirmationVersion = 7
@@ -39,7 +41,7 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 	current := byte(version)
 	switch tag {
 	case sliceTag:
-		if len(raw) > 1 && idHashesVersion <= raw[1] && raw[1] <= reportsVersion {
+		if len(raw) > 1 && idHashesVersion <= raw[1] && raw[1] <= rankedReportsVersion {
 			current = raw[1]
 		}
 	case statementTag:

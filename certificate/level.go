@@ -58,6 +58,9 @@ func (o Outcome) Level() charter.Level { return levelOf(o.anchored()) }
 
 // versionOfControl returns the lowest version of a slice that can carry a control leaf.
 func versionOfControl(leaf []byte) byte {
+	if len(leaf) > 0 && leaf[0] == rankedReportTag {
+		return rankedReportsVersion
+	}
 	if len(leaf) > 0 && leaf[0] >= confiningChangeTag {
 		return reportsVersion
 	}

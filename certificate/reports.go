@@ -12,15 +12,27 @@ import (
 type RevocationReport struct {
 	Home  charter.AccountID // at the destination
 	Order []byte            // a signed revoke_key of at most [MaxLinkBytes]
+	// Heard is one more than the rank of the last word of home's that the purse had followed. Below level 5 it is zero.
+	Heard uint64
 }
 
 // AppendLeaf implements [Control].
 func (r RevocationReport) AppendLeaf(b []byte) []byte {
+	if r.Heard != 0 {
+		return wire.AppendBytes(appendNumbers(b, rankedReportTag, uint64(r.Home), r.Heard), r.Order)
+	}
 	return wire.AppendBytes(appendNumbers(b, revocationReportTag, uint64(r.Home)), r.Order)
 }
 
-func readRevocationReport(r *wire.Reader) RevocationReport {
-	return RevocationReport{readAccount(r), bytes.Clone(r.Bytes(MaxLinkBytes))}
+func readRevocationReport(r *wire.Reader, ranked bool) RevocationReport {
+	report := RevocationReport{Home: readAccount(r)}
+	if ranked {
+		if report.Heard = r.Uvarint(); report.Heard == 0 {
+			r.Fail("a ranked report with no rank")
+		}
+	}
+	report.Order = bytes.Clone(r.Bytes(MaxLinkBytes))
+	return report
 }
 
 // A RevocationDecline says that home will not obey a [RevocationReport].
@@ -53,7 +65,12 @@ func (k KeylessReport) AppendLeaf(b []byte) []byte {
 }
 
 // Level returns the lowest level whose programs can read the record.
-func (RevocationReport) Level() charter.Level { return charter.GatePursesReportHome }
+func (r RevocationReport) Level() charter.Level {
+	if r.Heard != 0 {
+		return charter.GateReportsSayWhatWasHeard
+	}
+	return charter.GatePursesReportHome
+}
 
 // Level returns the lowest level whose programs can read the record.
 func (RevocationDecline) Level() charter.Level { return charter.GatePursesReportHome }

@@ -74,6 +74,27 @@ const (
 
 	// GateOneWayOut has top-ups, and purses that their holders send home, wait like payments until the trade is reconciled.
 	GateOneWayOut = Level5
+
+	// GateGrantsEndWithKeys records which key gave an allowance, a raise or another key, and ends the first two with it.
+	GateGrantsEndWithKeys = Level5
+
+	// GateRevocationsStand keeps, reports and obeys a revocation though its key is unknown or the account's last, or its signer has been confined since.
+	GateRevocationsStand = Level5
+
+	// GateEmptyPursesGoHome lets a purse that holds nothing be sent home, and has a top-up that was on its way follow it.
+	GateEmptyPursesGoHome = Level5
+
+	// GateEndedMandatesMakeRoom lets a mandate that has ended make room at once, whatever it has collected.
+	GateEndedMandatesMakeRoom = Level5
+
+	// GatePursesRationed bounds how often one member can have her purse replaced.
+	GatePursesRationed = Level5
+
+	// GateInvitationsWait leaves an invitation unused if it is tried while its registrar is suspended.
+	GateInvitationsWait = Level5
+
+	// GateBudgetsOnRecord puts the setting of an account's budget on the registrars' record.
+	GateBudgetsOnRecord = Level5
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.
@@ -102,4 +123,10 @@ const (
 	// GateCreditsUnderKeptRoots tells of a stranded credit in a lost slice under the root at that slice's end.
 	// A source that lacks that root asks again.
 	GateCreditsUnderKeptRoots = Level4
+
+	// GateReportsSayWhatWasHeard has a purse's report give the last word that it had heard, so that home can revoke the keys that were added unseen.
+	GateReportsSayWhatWasHeard = Level5
+
+	// GateDismissalsEndGrants ends a dismissed treasurer's allowances, and any dismissed officer's key that reads the treasury.
+	GateDismissalsEndGrants = Level5
 )

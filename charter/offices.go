@@ -19,6 +19,16 @@ func (r *Region) HasOfficer(key Key) bool {
 	return r.Approves(key) || slices.Contains(r.Operators, key)
 }
 
+// Dismissed returns a region's officers who have no office there any more, and its treasurers who have not that one.
+func (c *Charter) Dismissed(earlier *Charter, region RegionID) (officers, treasurers []Key) {
+	was, now := earlier.Region(region), c.Region(region)
+	if was == nil {
+		return nil, nil
+	}
+	officers = slices.DeleteFunc(slices.Concat(was.Registrars, was.Treasurers, was.Operators), now.HasOfficer)
+	return officers, slices.DeleteFunc(slices.Clone(was.Treasurers), func(key Key) bool { return slices.Contains(now.Treasurers, key) })
+}
+
 // Without returns the entry as if some keys held no office.
 func (r *Region) Without(keys []Key) *Region {
 	if r == nil || len(keys) == 0 {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/url"
 
 	"kestrelsound.coop/islandline/charter"
 )
@@ -100,6 +101,12 @@ func (c *Client) Account(ctx context.Context, account charter.AccountID) (Accoun
 // is how a new device finds its account, and a traveller their purse: see [Client.CheckPurse].
 func (c *Client) FindAccounts(ctx context.Context) ([]string, error) {
 	accounts, err := fetchJSON[Accounts](ctx, c, get("/v1/accounts"))
+	return accounts.Addresses, err
+}
+
+// FindPurse returns the address of a home account's current purse here, if the key is one of its own. It does so even while that is in doubt.
+func (c *Client) FindPurse(ctx context.Context, home string) ([]string, error) {
+	accounts, err := fetchJSON[Accounts](ctx, c, get("/v1/accounts?home="+url.QueryEscape(home)))
 	return accounts.Addresses, err
 }
 

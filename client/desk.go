@@ -42,7 +42,7 @@ type Note struct {
 	Number  uint64       `json:"number"`
 	Time    charter.Time `json:"time"`
 	By      charter.Key  `json:"by"`
-	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance,withdrawal,recovered,frozen,thawed,closed,claimed" doc:"The last five are recorded from level 3"`
+	Errand  string       `json:"errand" enum:"search,statement,recovery,inheritance,withdrawal,recovered,frozen,thawed,closed,claimed,budgeted" doc:"The last is recorded from level 5, and the five before it from level 3"`
 	With    *charter.Key `json:"with,omitempty" doc:"The other registrar, if two signed"`
 	Address string       `json:"address,omitempty"`
 	Name    string       `json:"name,omitempty" doc:"The account's"`

@@ -112,8 +112,8 @@ func (s *memberAPI) firstAccountOf(ctx context.Context, key charter.Key) (first 
 	}
 	err = s.peek(ctx, func(view *store.View) error {
 		if sound, _ := s.accountsOf(view, key); len(sound) > 0 {
-			first = sound[0]
-			found = true
+			account, _ := view.Account(sound[0])
+			first, found = account.FirstPurse(), true
 		}
 		return nil
 	})

@@ -153,7 +153,7 @@ func (s *memberAPI) receipt(signed *order.Signed, r ledger.Receipt) (client.Rece
 		receipt.Suspension = uint32(r.Number)
 	}
 	destination, err := s.destination(signed)
-	if destination != signed.Region {
+	if destination != signed.Region && r.Number != ledger.NoExport {
 		receipt.Export = &client.ExportID{Source: signed.Region, Destination: destination, Index: r.Number}
 	}
 	return receipt, err

@@ -30,6 +30,7 @@ type account struct {
 	debits         []debit        // under that, oldest first
 	debt           charter.Amount // to the treasury
 	briefings      []*briefing
+	due            []ledger.Posting // the lines that must follow the last report that it obeyed
 
 	purse *purse // nil unless the row says that it is one
 }
@@ -121,6 +122,11 @@ func (a *account) holds(key charter.Key) bool {
 	return slices.Contains(a.keys, key) || slices.Contains(a.readers, key)
 }
 
+// spenders returns those of some keys that may spend.
+func (a *account) spenders(keys ...charter.Key) []charter.Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key charter.Key) bool { return !slices.Contains(a.keys, key) })
+}
+
 func (a *account) drop(key charter.Key) {
 	same := func(held charter.Key) bool { return held == key }
 	a.keys = slices.DeleteFunc(a.keys, same)
@@ -175,7 +181,7 @@ func (d *deep) checkAccounts() {
 		switch {
 		case !a.opened:
 			d.find(ForgedAccount, "no order opened account %d, and no other region asked for it as a purse", a.row.ID)
-		case !a.matchesRow() || a.budget != a.row.Budget || a.limit != a.row.Limit:
+		case !a.matchesRow() || a.budget != a.row.Budget || a.limit != a.row.Limit || len(a.due) > 0:
 			d.find(ForgedAccount, "the keys or the state of account %d are not what its history makes them", a.row.ID)
 		case a.purse != nil && !(a.followsHome() && a.followsHomesLimit()):
 			d.find(ForgedAccount, "purse %d has not followed the last word of its home", a.row.ID)

@@ -15,6 +15,9 @@ func (d *deep) confineKey(r *ruling, confine order.ConfineKey, signers []charter
 	if !r.by.isConfined(confine.Key) {
 		r.by.passBriefings()
 		r.by.confined = append(r.by.confined, confine.Key)
+		if d.past5 {
+			d.noteSurvivors(r.by, confine.Key, true)
+		}
 	}
 }
 

@@ -99,6 +99,9 @@ func (s *siege) newDevice() charter.Key {
 func (s *siege) do(move string) {
 	s.told = append(s.told, move)
 	s.Now += 1000
+	if len(s.liveKeys()) == 0 { // A stop has taken her last, since home forgot the next.
+		s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.newDevice()})
+	}
 	s.ada.Secret = s.devices[oneOfThese(s.dice, s.liveKeys()...)]
 	if verb, at, found := strings.Cut(move, ":"); found {
 		s.doAt(verb, s.Ledgers[at[0]-'1'])

@@ -71,7 +71,10 @@ func (d *deep) checkImport(p *ledger.Posting) {
 		if export.Purse == nil {
 			load.purse.purse.noteLoadAtLevel1(p.Index, load.rank, export.Amount)
 		} else {
-			load.purse.purse.noteLoad(d.stampWithin(p.Counterparty.Region, p.Index, export.Trip()), export.Amount)
+			loaded := load.purse.purse
+			mayBeUnwanted := loaded.emptied && export.Purpose == certificate.Grant && d.level5At(p.Time)
+			loaded.noteLoad(d.stampWithin(p.Counterparty.Region, p.Index, export.Trip()), export.Amount)
+			loaded.emptied = loaded.emptied || mayBeUnwanted
 		}
 	}
 	t.in(generationOf(p.Index)).imported.Add(p.Index, p.Amount)

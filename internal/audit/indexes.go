@@ -32,6 +32,7 @@ func (d *deep) checkIndexes() {
 	demand(d.namedKeysStand(held.NamedKeys, homes), "the keys that purses' homes have revoked")
 	demand(d.memoriesStand(homes), "what purses remember for their homes")
 	demand(d.reportsStand(), "the revocations that purses report")
+	demand(d.giversStand(), "which key gave what")
 	demand(d.pastsStand(), "which regions were restored or robbed")
 	demand(!slices.ContainsFunc(held.Standings, d.exceedsItsTerms), "standing allowances")
 	demand(maps.EqualFunc(held.Invitations, d.invitations, func(withdrawn bool, i *invitation) bool { return withdrawn == i.withdrawn }), "invitations")

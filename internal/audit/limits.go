@@ -78,12 +78,17 @@ func (a *account) debit(amount charter.Amount, t today) {
 	a.debits = append(a.debits, latest)
 }
 
+func (a *account) isRaisedBy(set order.SetLimit, now charter.Time) bool {
+	inForce := a.limit.At(now)
+	lower := set.Daily != 0 && set.Daily <= inForce
+	return inForce != 0 && !lower
+}
+
 func (d *deep) setLimit(r *ruling, set order.SetLimit) {
 	d.maySpend(r)
 	limit := certificate.Limit{Daily: set.Daily}
-	inForce := r.by.limit.At(r.receipt.Time)
-	if lower := set.Daily != 0 && set.Daily <= inForce; inForce != 0 && !lower {
-		limit = certificate.Limit{Daily: inForce, Raised: set.Daily, From: (r.receipt.Time + day + minute - 1) / minute * minute}
+	if r.by.isRaisedBy(set, r.receipt.Time) {
+		limit = certificate.Limit{Daily: r.by.limit.At(r.receipt.Time), Raised: set.Daily, From: (r.receipt.Time + day + minute - 1) / minute * minute}
 	}
 	d.changeLimit(r, r.Account, limit)
 }

@@ -53,7 +53,9 @@ func (d *deep) disown(lines int, next *word) {
 				d.checkNewsFromHome(p, next)
 			}
 		case ledger.LimitSet:
-			d.checkLimitFromHome(p, next)
+			if a := d.account(p.Account); a == nil || !a.takeDue(p) {
+				d.checkLimitFromHome(p, next)
+			}
 		default:
 			d.unexplained(p)
 		}

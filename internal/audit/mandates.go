@@ -169,9 +169,16 @@ func (d *deep) mandatesStand() bool {
 			}
 		}
 	}
-	for of := range d.mandates.all {
-		if d.isLive(of) && !kept[of] {
+	for of, m := range d.mandates.all {
+		if kept[of] {
+			continue
+		}
+		filed, unlisted := d.view.Mandate(of.payer, of.payee, of.name)
+		if d.isLive(of) || unlisted && !(filed.Ended && m.matches(&filed)) {
 			return false
+		}
+		if unlisted {
+			kept[of] = true
 		}
 	}
 	return d.view.MandateRows() == len(kept)+len(payers)

@@ -26,13 +26,15 @@ func (d *deep) administer(r *ruling, signers []charter.Key) {
 	case order.RevokeKey:
 		d.forbid(r, !r.by.holds(body.Key), "the account had no such key")
 		r.by.passBriefings()
+		lost := r.by.spenders(body.Key)
 		if d.mayBeDisowned(r.by, signers) {
 			r.by.drop(body.Key)
 			r.by.purse.disowned = append(r.by.purse.disowned, body.Key)
 		} else {
-			d.revokeAtHome(r.by, body.Key, d.past4)
+			d.revokeAtHome(r.by, body.Key, d.past4, d.past5)
 		}
 		d.note(r, r.Account, ledger.KeyRevoked, body.Key.String())
+		d.endGrantsBy(r, r.by, lost)
 	case order.ConfineKey:
 		d.confineKey(r, body, signers)
 	case order.Open:

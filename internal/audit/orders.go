@@ -59,11 +59,12 @@ func (d *deep) checkOrder(signed *order.Signed, receipt ledger.Receipt) {
 	r.countsWhenDrawn = d.past4 && signed.Body.Kind() == order.KindStanding && d.isOneOfficers(signed)
 	if receipt.Refusal == ledger.Accepted {
 		d.spendAlone(&r)
+		d.noteGiver(&r, signed.Keys())
 		d.rule(&r, signed.Keys())
-		d.checkReported(&r, signed)
 	} else {
 		d.checkRefusal(&r)
 	}
+	d.checkReported(&r, signed)
 	d.noteSettings(&r)
 	d.reportExcess()
 	d.claimLines(&r)
@@ -94,7 +95,7 @@ func (d *deep) strangers(signed *order.Signed, receipt ledger.Receipt) int {
 		// An export is its order's only line. Those before it may be grants or recalls, which have
 		// no id, and so cannot be told by their id from an order whose id is zero.
 		_, recalls := signed.Body.(order.SendHome)
-		if a := d.account(signed.Account); recalls && (a == nil || a.purse == nil) {
+		if a := d.account(signed.Account); recalls && (a == nil || a.purse == nil || receipt.Number == ledger.NoExport) {
 			return lines
 		}
 		if lines > 0 && d.unclaimed[lines-1].Kind == ledger.Exported {
@@ -190,9 +191,7 @@ func (d *deep) followOffices() {
 		if d.view.InForceAfter(later.Number) > d.official {
 			break
 		}
-		if later.DropsTreasurer(d.inForce, d.report.Region) {
-			d.revokeReaders()
-		}
+		d.followDismissals(later)
 		d.inForce = later
 		d.suspensions.follow(later.Region(d.report.Region))
 	}

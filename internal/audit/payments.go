@@ -91,6 +91,10 @@ func (d *deep) sendHome(r *ruling, send order.SendHome) {
 	d.forbid(r, send.Region != d.report.Region, "the purse is not in that region")
 	d.forbid(r, r.by.frozen, "the account was frozen")
 	r.by.purse.emptied = true
+	if r.by.balance == 0 && d.past5 {
+		r.number = ledger.NoExport
+		return
+	}
 	d.export(r, r.by.row.Home.Region, r.by.homecoming())
 }
 

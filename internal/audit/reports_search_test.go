@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ var reportStories = flag.Int("reports", 90, "how many random stories of keys rev
 type handset struct {
 	*charter.Secret
 	added, confined, left int // at home
+	giver                 *handset
 }
 
 // A strike is a revocation that a purse accepted.
@@ -28,7 +30,8 @@ type strike struct {
 	by, of    *handset
 	purse     ledgertest.Member
 	at        int
-	forgotten bool // by the purse's region
+	forgotten bool       // by the purse's region
+	seen      []*handset // that the purse had then
 }
 
 // A feud is a random story in which any of Ada's keys may revoke any other, at home and at two purses, while cargo is slow.
@@ -82,6 +85,19 @@ func (f *feud) do(move string) {
 	}
 	f.watchHome()
 	f.checkStrikes()
+	f.awaitRegistrars()
+}
+
+// awaitRegistrars is all that she can do once a report has taken her last key.
+func (f *feud) awaitRegistrars() {
+	if len(f.managers()) > 0 {
+		return
+	}
+	if home, _ := f.skerry.Account(f.ada.Account); !home.Frozen || !home.MustRecover {
+		f.Fatal("the account has no key that can manage it, and does not wait for a recovery")
+	}
+	f.do("recover")
+	f.Settle()
 }
 
 func (f *feud) doAtHome(move string) {
@@ -107,6 +123,7 @@ func (f *feud) doAtHome(move string) {
 	case "settle":
 		f.Settle()
 		f.watchHome()
+		f.awaitRegistrars()
 		f.checkHeard()
 	case "backup":
 		for _, region := range f.Ledgers {
@@ -183,7 +200,10 @@ func (f *feud) newHandset() *handset {
 
 func (f *feud) add() *handset {
 	next := f.newHandset()
-	if len(f.handsets) >= certificate.MaxRevoked-3 || !carriedOut(f.manager(), order.AddKey{Key: next.Key()}) {
+	if len(f.handsets) >= certificate.MaxRevoked-3 {
+		return nil
+	}
+	if next.giver = oneOfThese(f.dice, f.managers()...); !carriedOut(with(f.ada, next.giver), order.AddKey{Key: next.Key()}) {
 		return nil
 	}
 	f.handsets = append(f.handsets, next)
@@ -224,23 +244,29 @@ func (f *feud) strike(in *ledgertest.Region) {
 			by, of := oneOfThese(f.dice, held...), oneOfThese(f.dice, held...)
 			if carriedOut(with(purse, by), order.RevokeKey{Key: of.Key()}) {
 				f.told = append(f.told, fmt.Sprintf("(%d revokes %d)", slices.Index(f.handsets, by), slices.Index(f.handsets, of)))
-				f.strikes = append(f.strikes, &strike{by: by, of: of, purse: purse, at: f.move})
+				f.strikes = append(f.strikes, &strike{by: by, of: of, purse: purse, at: f.move, seen: held})
 			}
 		}
 	}
 }
 
-// outlived reports whether a key could manage the account while another was the account's, had it never been confined.
-func (h *handset) outlived(other *handset) bool { return h.left == 0 || other.added < h.left }
+// outlived reports whether a key could still manage the account when another had been added.
+func (h *handset) outlived(other *handset) bool {
+	lost := cmp.Or(h.confined, h.left)
+	return lost == 0 || other.added < lost
+}
 
 // binds reports whether home must obey, whenever the report comes.
 func (f *feud) binds(s *strike) bool {
-	return !s.forgotten && s.by.confined == 0 && s.by.outlived(s.of) && (!f.forgot || s.by.left == 0)
+	return !s.forgotten && s.mayBeObeyed() && (!f.forgot || s.by.left == 0 && s.by.confined == 0)
 }
 
 // mayBeObeyed reports whether home can have had a reason to.
-func (s *strike) mayBeObeyed() bool {
-	return (s.by.confined == 0 || s.by.confined > s.at) && s.by.outlived(s.of)
+func (s *strike) mayBeObeyed() bool { return s.by.outlived(s.of) }
+
+// reaches reports whether a key is the one that was struck, or was added by it and through keys that the purse did not have.
+func (s *strike) reaches(h *handset) bool {
+	return h == s.of || h.giver != nil && !slices.Contains(s.seen, h) && s.reaches(h.giver)
 }
 
 // watchHome demands a reason for each key that leaves, and for a freeze.
@@ -250,14 +276,13 @@ func (f *feud) watchHome() {
 		if h.left != 0 || slices.Contains(live, h) {
 			continue
 		}
-		if !f.forgot && !slices.ContainsFunc(f.strikes, func(s *strike) bool { return s.of == h && s.mayBeObeyed() }) {
+		if !f.forgot && !slices.ContainsFunc(f.strikes, func(s *strike) bool { return s.reaches(h) && s.mayBeObeyed() }) {
 			f.Fatalf("home revoked handset %d, and nobody who could had asked", slices.Index(f.handsets, h))
 		}
 		h.left = f.move
 	}
-	standing := func(s *strike) bool { return s.mayBeObeyed() && slices.Contains(live, s.of) }
-	if home, _ := f.skerry.Account(f.ada.Account); home.Frozen && !f.forgot && !slices.ContainsFunc(f.strikes, standing) {
-		f.Fatal("home froze the account, and no key of it was rightly revoked anywhere")
+	if home, _ := f.skerry.Account(f.ada.Account); home.Frozen && !f.forgot && len(f.managers()) > 0 {
+		f.Fatal("home froze the account, and it has a key that can manage it")
 	}
 }
 
@@ -301,7 +326,7 @@ func (f *feud) forgeReport() {
 	target := oneOfThese(f.dice, f.live()...)
 	signers := []*charter.Secret{f.Secret("thief"), f.ben.Secret}
 	for _, h := range f.handsets {
-		if h.confined != 0 || !h.outlived(target) {
+		if !h.outlived(target) {
 			signers = append(signers, h.Secret, h.Secret)
 		}
 	}

@@ -184,6 +184,8 @@ func TestAHomeThatLearnsOfItsPurseAgainTakesItBackFromARecovery(t *testing.T) {
 		t.Errorf("the stranger is told %v", err)
 	}
 	d.recoverPurse(&stranger, "stranger again", ledger.NotForVisitors)
+	d.ada.Secret = d.Secret("her new phone") // The purse had revoked her key, and so home has.
+	d.skerry.AsRegistrars(order.Recover{Account: d.ada.Account, Key: d.ada.Secret.Key()})
 	d.ada.Order(order.SendHome{Region: 2})
 	d.Settle()
 	d.ends(100, 100, 100)

@@ -39,6 +39,8 @@ func (d *deep) checkNotLate(r *ruling) {
 	switch body := r.Body.(type) {
 	case order.AddKey:
 		d.forbid(r, d.settings.barred[barredKey{account: r.Account, key: body.Key}], "the key had been revoked beforehand")
+	case order.Recover:
+		d.forbid(r, d.past5 && d.settings.barred[barredKey{account: body.Account, key: body.Key}] && !d.inCare(r, body.Account).row.Visitor(), "the key had been revoked beforehand")
 	case order.Invite:
 		d.forbid(r, d.settings.barred[barredKey{key: body.Invitation, withdrawn: true}], "the invitation had been withdrawn beforehand")
 	}

@@ -91,7 +91,7 @@ func TestACapturedPeerCanOnlySendItsOwnVisitorsToARegistrar(t *testing.T) {
 	d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
 	d.ada.Pay(d.ben, 9)
 	d.Settle()
-	d.ends(90, 109, 100)
+	d.ends(91, 109, 100) // Her purse was left with no key, and came home.
 }
 
 func TestAThawDoesNotReviveTheKeyThatAForgottenRecoveryReplaced(t *testing.T) {

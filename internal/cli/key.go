@@ -184,7 +184,9 @@ func (c revokeKeyCommand) Run(s *session) error {
 	revoke := order.RevokeKey{Key: key}
 	if s.keys.AddressOf(member) != member.Key.Account {
 		account, err := member.Account(s.Patience(), member.AccountID)
-		if err != nil {
+		if keyring.IsInDoubt(err) {
+			account.Home = member.Key.Account
+		} else if err != nil {
 			return err
 		}
 		if account.Home != "" {
@@ -207,7 +209,8 @@ func isUnknownKey(err error) bool {
 	return err != nil && failure.Of(err).Code == client.Code(ledger.UnknownKey.Code())
 }
 
-const revoked = "Revoked. A travel purse hears of it by the next link or boat."
+const revoked = "Revoked. A travel purse hears of it by the next link or boat. " +
+	"Any standing allowance, mandate or waiting raise of the limit that the key gave has ended."
 
 // reportCameFirst reports whether home turned a revocation away because it had had it from the purse.
 func reportCameFirst(member *keyring.Actor, key charter.Key, err error) bool {

@@ -18,7 +18,7 @@ type Account struct {
 	// A frozen account cannot spend, and a closed one cannot be paid. What a
 	// closed account holds, or later gets back, its keys can still pay out.
 	Frozen, Closed bool
-	// MustRecover is set while a stop has left it keys that were revoked, or may have been. It cannot be thawed meanwhile.
+	// MustRecover is set while it has no key that can manage it, or has keys that may have been revoked. It cannot be thawed meanwhile.
 	MustRecover bool
 	// Budget is in standard budgets, or zero if no registrar has set it.
 	Budget uint16

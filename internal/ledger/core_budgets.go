@@ -78,7 +78,7 @@ func (l *Ledger) SendsPurseHome(now charter.Time, o *order.Order) bool {
 		return false
 	}
 	_, refusal := l.mayEmpty(account)
-	return refusal == Accepted
+	return refusal == Accepted && l.Balance(account.ID) > 0
 }
 
 // Protects reports whether an order is a revocation, a freeze or a cancel that would

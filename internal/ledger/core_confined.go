@@ -39,6 +39,9 @@ func (l *Ledger) confineKey(o *order.Order, confine order.ConfineKey) Refusal {
 	if refusal == Accepted && account.manages(confine.Key) {
 		account.key(confine.Key).Confined = true
 		l.saveAccount(account)
+		if l.Level() >= charter.GateRevocationsStand {
+			l.noteSurvivors(account, confine.Key)
+		}
 		if l.pursesReport() {
 			l.tellPurses(account)
 		}

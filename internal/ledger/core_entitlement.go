@@ -122,8 +122,7 @@ func signersAmong(signed *order.Signed, keys []charter.Key) (distinct int) {
 
 // MayRead reports whether a key may see the balance and history of an account in a region.
 func (a *Account) MayRead(in *charter.Region, key charter.Key) bool {
-	held := a.key(key)
-	return held != nil && !held.Revoked || a.ID == charter.Treasury && slices.Contains(in.Treasurers, key)
+	return a.holds(key) || a.ID == charter.Treasury && slices.Contains(in.Treasurers, key)
 }
 
 // An Access is what a key may do with an account's history.

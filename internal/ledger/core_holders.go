@@ -29,9 +29,16 @@ func (h *holders) remove(key charter.Key, account charter.AccountID) {
 }
 
 // SurelyHeldBy returns an account that is not in doubt, if memory alone shows that a key may
-// read it. It does for nearly every key that has one. For the rest, ask View.AccountsOf.
+// read it. For a purse it returns the first of the same member's, so that a new one is no new holder.
+// It does for nearly every key that has one. For the rest, ask View.AccountsOf.
 func (l *Ledger) SurelyHeldBy(key charter.Key) (charter.AccountID, bool) {
 	account, found := l.holders[startOf(key)]
 	access := l.Access(account, key)
-	return account, found && access.MayRead && !access.InDoubt
+	if !found || !access.MayRead || access.InDoubt {
+		return 0, false
+	}
+	if l.purses.visitors.Has(l.Slot(account)) {
+		account = l.accounts.get(account).FirstPurse()
+	}
+	return account, true
 }

@@ -44,6 +44,12 @@ func (a *Account) mayHaveSpent(key charter.Key) bool {
 	return len(a.Keys) == maxKeysInRow
 }
 
+// holds is for a key of any kind that has not been revoked.
+func (a *Account) holds(key charter.Key) bool {
+	held := a.key(key)
+	return held != nil && !held.Revoked
+}
+
 func (a *Account) spends(key charter.Key) bool {
 	held := a.key(key)
 	return held != nil && !held.ReadOnly && !held.Revoked
@@ -56,6 +62,20 @@ func (a *Account) spendingKeys() (keys []charter.Key) {
 		}
 	}
 	return keys
+}
+
+// founders are the keys on which a purse is founded now. An account that has none founds it on
+// a key that it has lost, which the purse is never given. So the purse waits for a recovery.
+func (a *Account) founders() []charter.Key {
+	if keys := a.spendingKeys(); len(keys) > 0 {
+		return keys
+	}
+	for _, held := range slices.Backward(a.Keys) {
+		if !held.ReadOnly {
+			return []charter.Key{held.Key}
+		}
+	}
+	return nil
 }
 
 // live returns a copy of the keys that are not revoked.
@@ -77,10 +97,11 @@ func (l *Ledger) addKey(signed *order.Signed, add order.AddKey) Refusal {
 		return KeyKnown
 	case l.view.barred(order.KindAddKey, account.ID, add.Key):
 		return KeyKnown
-	case len(account.live()) >= maxLiveKeys:
+	case len(account.live()) >= maxLiveKeys, !add.ReadOnly && l.replacesTooOften(account):
 		return TooManyKeys
 	}
 	link := l.linkOf(signed, 1)
+	l.noteGiver(grantOfKey(account.ID, add.Key), signed)
 	l.giveKey(account, AccountKey{Key: add.Key, ReadOnly: add.ReadOnly, Confined: add.Confined && !add.ReadOnly})
 	l.saveAccount(account)
 	l.note(account.ID, KeyAdded, o, add.Key.String())
@@ -96,21 +117,22 @@ func (l *Ledger) addKey(signed *order.Signed, add order.AddKey) Refusal {
 func (l *Ledger) revokeKey(signed *order.Signed, revoke order.RevokeKey) Refusal {
 	o := &signed.Order
 	account := l.accounts.edit(o.Account)
-	if refusal := account.mayRevoke(revoke.Key); refusal != Accepted {
-		return refusal
-	}
-	if account.Visitor() {
+	refusal := account.mayRevoke(revoke.Key)
+	switch {
+	case refusal == UnknownKey && account.Visitor():
+		l.reportUnknownKey(account, signed, revoke.Key)
+	case refusal != Accepted:
+	case account.Visitor():
 		signers := slices.DeleteFunc(signed.Keys(), func(key charter.Key) bool { return !account.spends(key) })
 		l.reportRevocation(account, signed, revoke.Key)
 		l.takeKey(account, revoke.Key, forEver)
 		l.noteRevokers(account, revoke.Key, signers)
-	} else {
-		l.revokeAtHome(account, revoke.Key)
+		l.saveAccount(account)
+		l.note(account.ID, KeyRevoked, o, revoke.Key.String())
+	default:
+		l.endGrants(account, l.revokeAtHome(account, []charter.Key{revoke.Key}, l.causedBy(o)), l.causedBy(o))
 	}
-	l.saveAccount(account)
-	l.note(account.ID, KeyRevoked, o, revoke.Key.String())
-	l.tellPurses(account)
-	return Accepted
+	return refusal
 }
 
 func (a *Account) mayRevoke(key charter.Key) Refusal {
@@ -123,8 +145,7 @@ func (a *Account) mayRevoke(key charter.Key) Refusal {
 	return Accepted
 }
 
-// recoverAccount gives an account to a new key alone, and says so in its history. Standing
-// allowances end too, and a raise of the daily limit that still waits, since a thief may have asked for them.
+// recoverAccount gives an account to a new key alone, and says so in its history. All that the old keys granted ends.
 func (l *Ledger) recoverAccount(signed *order.Signed, recovery order.Recover) Refusal {
 	o := &signed.Order
 	account, refusal := l.inCare(recovery.Account)
@@ -134,6 +155,8 @@ func (l *Ledger) recoverAccount(signed *order.Signed, recovery order.Recover) Re
 	case account.Visitor() && !l.orphaned(account):
 		return NotForVisitors
 	case l.view.everHad(account.ID, recovery.Key) || account.hasTwinOf(recovery.Key):
+		return KeyKnown
+	case l.Level() >= charter.GateRevocationsStand && l.view.barred(order.KindAddKey, account.ID, recovery.Key):
 		return KeyKnown
 	case l.superseded(recovery, recovery.Replaces):
 		return Superseded
@@ -150,34 +173,10 @@ func (l *Ledger) recoverAccount(signed *order.Signed, recovery order.Recover) Re
 		l.adoptPurse(account, o, recovery.Key)
 		return Accepted
 	}
-	if account.Limit.From > l.now {
-		account.Limit = certificate.Limit{Daily: account.Limit.Daily}
-		l.note(account.ID, LimitSet, o, account.Limit.Memo(l.charter.Currency))
-	}
-	l.saveAccount(account)
-	l.note(account.ID, Recovered, o, recovery.Key.String())
 	l.linkKey(account, l.linkOf(signed, order.RecoveryQuorum), true)
-	l.tellPurses(account)
-	l.endStandings(account.ID)
+	l.endGrants(account, everyKey, l.causedBy(o))
+	l.note(account.ID, Recovered, o, recovery.Key.String())
 	return Accepted
-}
-
-// followTreasurers revokes the keys that read the treasury, once a treasurer has left
-// office. Any of them may be his.
-func (l *Ledger) followTreasurers(was *charter.Charter) {
-	if l.charter.DropsTreasurer(was, l.summary.Region) {
-		l.revokeReaders(func(charter.Key) bool { return true })
-	}
-}
-
-func (l *Ledger) revokeReaders(doubted func(charter.Key) bool) {
-	treasury := l.accounts.edit(charter.Treasury)
-	for _, reader := range treasury.live() {
-		if doubted(reader.Key) {
-			l.takeKey(treasury, reader.Key, forEver)
-		}
-	}
-	l.saveAccount(treasury)
 }
 
 // A keyRecord is kept for every key that an account has ever had. It finds the account

@@ -23,7 +23,8 @@ const (
 )
 
 // setLimit makes a higher limit wait for a day, and then for the next whole minute.
-func (l *Ledger) setLimit(o *order.Order, set order.SetLimit) Refusal {
+func (l *Ledger) setLimit(signed *order.Signed, set order.SetLimit) Refusal {
+	o := &signed.Order
 	account, refusal := l.limitable(o.Account)
 	if refusal != Accepted {
 		return refusal
@@ -34,6 +35,7 @@ func (l *Ledger) setLimit(o *order.Order, set order.SetLimit) Refusal {
 	limit := certificate.Limit{Daily: set.Daily}
 	if inForce := account.Limit.At(l.now); inForce != 0 && (set.Daily == 0 || set.Daily > inForce) {
 		limit = certificate.Limit{Daily: inForce, Raised: set.Daily, From: (l.now + day + minute - 1) / minute * minute}
+		l.noteGiver(Grant{Account: account.ID, Kind: order.KindSetLimit}, signed)
 	}
 	l.changeLimit(account, limit, o)
 	return Accepted

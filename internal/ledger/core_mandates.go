@@ -22,7 +22,8 @@ import (
 //	the payee is a purse                            NotForVisitors
 //	it is a new one, and she has no room            TooManyMandates
 //
-// She keeps MaxMandates, live or ended. An ended one makes room once every period that it has collected is over.
+// She keeps MaxMandates, live or ended. An ended one makes room, and is forgotten if every period that it has collected
+// is over. Otherwise it only leaves her list, and its row stays in case it is given again. Below level 5 it then makes no room.
 // To give a mandate again changes its cap, interval and key, and keeps what it has collected.
 //
 // EndMandate names no version, works in a frozen or closed account, and passes a fence. With no such live mandate it
@@ -55,12 +56,13 @@ func (l *Ledger) giveMandate(signed *order.Signed, give order.GiveMandate) Refus
 	if refusal := l.mayGiveMandate(payer, give.Payee); refusal != Accepted {
 		return refusal
 	}
-	m, known := l.view.mandate(payer.ID, give.Payee, give.Name)
+	m, known := l.view.Mandate(payer.ID, give.Payee, give.Name)
+	forgotten, room := l.listMandate(payer.ID, mandateName{give.Payee, give.Name})
+	if !room {
+		return TooManyMandates
+	}
 	if !known {
-		var room bool
-		if m, room = l.newMandate(payer.ID, give); !room {
-			return TooManyMandates
-		}
+		m = Mandate{Payer: payer.ID, Payee: give.Payee, Name: give.Name, forgotten: forgotten}
 	}
 	signers := signed.Keys()
 	m.giver = signers[slices.IndexFunc(signers, payer.manages)]
@@ -91,22 +93,29 @@ func (l *Ledger) mayGiveMandate(payer *Account, payee charter.AccountID) Refusal
 	return Accepted
 }
 
-// newMandate adds one to the payer's list, if there is room or it can make some.
-func (l *Ledger) newMandate(payer charter.AccountID, give order.GiveMandate) (m Mandate, room bool) {
+// listMandate sees that one is in the payer's list, if there is room or it can make some. It returns the list's forgotten.
+func (l *Ledger) listMandate(payer charter.AccountID, name mandateName) (forgotten charter.Time, room bool) {
 	given := l.view.mandateList(payer)
+	if slices.Contains(given.names, name) {
+		return given.forgotten, true
+	}
 	if len(given.names) == MaxMandates {
 		kept := l.view.Mandates(payer)
 		spare := slices.IndexFunc(kept, func(m Mandate) bool { return m.Ended && m.collectedUntil() <= l.now })
-		if spare < 0 {
-			return m, false
+		if spare >= 0 {
+			given.forgotten = max(given.forgotten, kept[spare].collectedUntil())
+			l.books.Delete(mandateTable, kept[spare].key())
+		} else if l.Level() >= charter.GateEndedMandatesMakeRoom {
+			spare = slices.IndexFunc(kept, func(m Mandate) bool { return m.Ended })
 		}
-		given.forgotten = max(given.forgotten, kept[spare].collectedUntil())
+		if spare < 0 {
+			return 0, false
+		}
 		given.names = slices.Delete(given.names, spare, spare+1)
-		l.books.Delete(mandateTable, kept[spare].key())
 	}
-	given.names = append(given.names, mandateName{give.Payee, give.Name})
+	given.names = append(given.names, name)
 	l.put(mandateListTable, key(uint64(payer)), &given)
-	return Mandate{Payer: payer, Payee: give.Payee, Name: give.Name, forgotten: given.forgotten}, true
+	return given.forgotten, true
 }
 
 func (l *Ledger) endMandate(payer charter.AccountID, end order.EndMandate) Refusal {
@@ -120,6 +129,6 @@ func (l *Ledger) endMandate(payer charter.AccountID, end order.EndMandate) Refus
 }
 
 func (v View) liveMandate(payer charter.AccountID, end order.EndMandate) (m Mandate, live bool) {
-	m, found := v.mandate(payer, end.Payee, end.Name)
+	m, found := v.Mandate(payer, end.Payee, end.Name)
 	return m, found && !m.Ended
 }

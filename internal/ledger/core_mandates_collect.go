@@ -35,7 +35,7 @@ func (l *Ledger) collect(o *order.Order, body order.Collect) (taken uint64, refu
 }
 
 func (l *Ledger) collectRow(o *order.Order, body order.Collect, row order.Charge, memo string) Refusal {
-	m, found := l.view.mandate(row.From, o.Account, body.Name)
+	m, found := l.view.Mandate(row.From, o.Account, body.Name)
 	if !found {
 		return NoMandate
 	}

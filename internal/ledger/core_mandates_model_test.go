@@ -31,6 +31,8 @@ type modelMandate struct {
 	taken []ledger.Collection
 	// floor is what its payer had dropped when it was first given.
 	floor charter.Time
+	// unlisted is set if it has made room before its last period was over.
+	unlisted bool
 }
 
 type modelCollection struct {
@@ -84,13 +86,15 @@ func lastEndOf(taken []ledger.Collection) (last charter.Time) {
 	return last
 }
 
-func (s *mandateSearch) mayMakeRoom(p *modelPayer, m modelMandate) bool {
-	return !p.isLive(&m) && lastEndOf(m.taken) <= s.now()
+func (p *modelPayer) listed() []modelMandate {
+	return slices.DeleteFunc(slices.Clone(p.mandates), func(m modelMandate) bool { return m.unlisted })
 }
 
 func (s *mandateSearch) judgeGive(o delayedOrder, give order.GiveMandate) ledger.Refusal {
 	p, payee := s.model[o.signed.Account], s.model[give.Payee]
-	isNew := p.find(give.Payee, give.Name) == nil
+	was := p.find(give.Payee, give.Name)
+	isNew := was == nil
+	needsRoom := isNew || was.unlisted
 	switch {
 	case !o.signed.Seen.IsZero() && o.version != p.version:
 		return ledger.Superseded
@@ -102,15 +106,18 @@ func (s *mandateSearch) judgeGive(o delayedOrder, give order.GiveMandate) ledger
 		return ledger.UnknownPayee
 	case payee.closed:
 		return ledger.PayeeClosed
-	case isNew && len(p.mandates) == ledger.MaxMandates && !slices.ContainsFunc(p.mandates, func(m modelMandate) bool { return s.mayMakeRoom(p, m) }):
+	case needsRoom && len(p.listed()) == ledger.MaxMandates && !slices.ContainsFunc(p.listed(), func(m modelMandate) bool { return !p.isLive(&m) }):
 		return ledger.TooManyMandates
 	}
-	if isNew {
+	if needsRoom {
 		s.followRoom(o.signed.Account)
+	}
+	if isNew {
 		p.mandates = append(p.mandates, modelMandate{payee: give.Payee, name: give.Name, floor: p.dropped})
 	}
 	m := p.find(give.Payee, give.Name)
 	m.cap, m.every, m.key, m.ended = give.Cap, give.Every, o.signed.Signers[0].Key, false
+	m.unlisted = false
 	p.version++
 	return ledger.Accepted
 }
@@ -118,16 +125,21 @@ func (s *mandateSearch) judgeGive(o delayedOrder, give order.GiveMandate) ledger
 // followRoom lets the ledger choose which mandates make room, among those that may.
 func (s *mandateSearch) followRoom(payer charter.AccountID) {
 	p, kept := s.model[payer], s.real.View.Mandates(payer)
-	p.mandates = slices.DeleteFunc(p.mandates, func(m modelMandate) bool {
-		if slices.ContainsFunc(kept, func(k ledger.Mandate) bool { return k.Payee == m.payee && k.Name == m.name }) {
-			return false
-		}
-		if !s.mayMakeRoom(p, m) {
+	var remembered []modelMandate
+	for _, m := range p.mandates {
+		switch {
+		case m.unlisted || slices.ContainsFunc(kept, func(k ledger.Mandate) bool { return k.Payee == m.payee && k.Name == m.name }):
+		case p.isLive(&m):
 			s.fail("%+v may not make room", m)
+		case lastEndOf(m.taken) > s.now():
+			m.unlisted = true
+		default:
+			s.met["made room"], p.dropped = true, max(p.dropped, lastEndOf(m.taken))
+			continue
 		}
-		s.met["made room"], p.dropped = true, max(p.dropped, lastEndOf(m.taken))
-		return true
-	})
+		remembered = append(remembered, m)
+	}
+	p.mandates = remembered
 }
 
 func (s *mandateSearch) judgeCollect(signed *order.Signed, collect order.Collect, receipt ledger.Receipt, linesBefore int) (first ledger.Refusal) {
@@ -210,8 +222,8 @@ func (s *mandateSearch) compare() {
 			s.fail("account %d has %d, and should have %d", account, got, want)
 		}
 		shown := s.real.View.Mandates(account)
-		if len(shown) != len(p.mandates) {
-			s.fail("account %d is shown %d mandates, and has %d", account, len(shown), len(p.mandates))
+		if len(shown) != len(p.listed()) {
+			s.fail("account %d is shown %d mandates, and has %d", account, len(shown), len(p.listed()))
 		}
 		for _, got := range shown {
 			if m := p.find(got.Payee, got.Name); m == nil || got.Payer != account || got.Ended == p.isLive(m) || !m.isShownAs(got) {

@@ -19,7 +19,7 @@ const (
 	KeptCollections = 12
 )
 
-// A Mandate is one that is live, or has ended and not yet made room.
+// A Mandate is one that is live, or has ended and is not yet forgotten.
 type Mandate struct {
 	Payer, Payee charter.AccountID
 	Name         string
@@ -101,7 +101,8 @@ func (v View) mandateList(payer charter.AccountID) (given mandateList) {
 	return given
 }
 
-func (v View) mandate(payer, payee charter.AccountID, name string) (Mandate, bool) {
+// Mandate returns one that an account has given, even if it has ended and left her list.
+func (v View) Mandate(payer, payee charter.AccountID, name string) (Mandate, bool) {
 	m := Mandate{Payer: payer, Payee: payee, Name: name}
 	if !v.get(mandateTable, m.key(), &m) {
 		return Mandate{}, false
@@ -120,7 +121,7 @@ func (v View) followKey(m *Mandate) (payer Account) {
 // Mandates returns those that an account has given, oldest first.
 func (v View) Mandates(payer charter.AccountID) (all []Mandate) {
 	for _, named := range v.mandateList(payer).names {
-		m, _ := v.mandate(payer, named.payee, named.name)
+		m, _ := v.Mandate(payer, named.payee, named.name)
 		all = append(all, m)
 	}
 	return all

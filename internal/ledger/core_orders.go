@@ -38,6 +38,9 @@ type Receipt struct {
 	Number uint64
 }
 
+// NoExport is the Number of an order that sent an empty purse home.
+const NoExport = math.MaxUint64
+
 // Apply answers an order, or replays the answer that it already has. The caller
 // has verified members' and officers' signatures; Apply verifies the trustees'.
 func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, replayed bool, err error) {
@@ -96,6 +99,9 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 	if receipt.Refusal == noRule {
 		return Receipt{}, false, ErrNoRule
 	}
+	if l.awaitsReinstatement(&signed.Order, receipt.Refusal) {
+		return Receipt{}, false, ErrInviterSuspended
+	}
 	if l.waitsForFunds(&signed.Order, receipt.Refusal) {
 		return Receipt{}, false, ErrUnaffordable
 	}
@@ -103,7 +109,7 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 		l.spend(signed.Account, costOf(signed.Body))
 		l.spendAlone(signed)
 	}
-	if receipt.Refusal == InsufficientFunds {
+	if receipt.Refusal == InsufficientFunds && (costOf(signed.Body) > 0 || l.Level() < charter.GateEmptyPursesGoHome) {
 		l.askTopUps(signed.Account) // An empty purse has no spend to ask after.
 	}
 	if signed.Body.Kind() != order.KindEnrol { // A newcomer may not read the treasury.
@@ -214,7 +220,7 @@ func (l *Ledger) carryOut(signed *order.Signed, refunded *markedPosting) (number
 	case order.Standing:
 		return 0, l.beginStanding(signed, body)
 	case order.SetLimit:
-		return 0, l.setLimit(o, body)
+		return 0, l.setLimit(signed, body)
 	case order.Propose:
 		return 0, l.propose(signed)
 	case order.GiveMandate:

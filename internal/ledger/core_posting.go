@@ -115,5 +115,15 @@ func (l *Ledger) enter(p *Posting) {
 
 // note writes an event into an account's history.
 func (l *Ledger) note(account charter.AccountID, event PostingKind, cause *order.Order, memo string) {
-	l.post(Posting{Account: account, Kind: event, Counterparty: l.address(cause.Account), Order: cause.ID, Memo: memo})
+	l.post(l.causedBy(cause).event(account, event, memo))
+}
+
+// causedBy returns what all the events that an order causes have in common.
+func (l *Ledger) causedBy(o *order.Order) Posting {
+	return Posting{Counterparty: l.address(o.Account), Order: o.ID}
+}
+
+// event returns a line with the same cause.
+func (p Posting) event(account charter.AccountID, kind PostingKind, memo string) Posting {
+	return Posting{Account: account, Kind: kind, Counterparty: p.Counterparty, Order: p.Order, Memo: memo}
 }

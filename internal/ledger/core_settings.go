@@ -49,11 +49,11 @@ func (l *Ledger) noteDecided(o *order.Order, refusal Refusal) {
 	switch body := o.Body.(type) {
 	case order.RevokeKey:
 		if refusal == UnknownKey && !l.accounts.get(o.Account).Visitor() && !l.view.everHad(o.Account, body.Key) {
-			l.putCount(lastOrderTable, barKey(order.KindAddKey, o.Account, body.Key), 1)
+			l.bar(order.KindAddKey, o.Account, body.Key)
 		}
 	case order.Withdraw:
 		if refusal == UnknownInvitation {
-			l.putCount(lastOrderTable, barKey(order.KindInvite, charter.Treasury, body.Invitation), 1)
+			l.bar(order.KindInvite, charter.Treasury, body.Invitation)
 		}
 	default:
 		if o.Outdates() && (refusal == Accepted || refusal == NoStanding || refusal == NoPurse || refusal == NoMandate) {
@@ -65,6 +65,10 @@ func (l *Ledger) noteDecided(o *order.Order, refusal Refusal) {
 
 func barKey(kind order.Kind, account charter.AccountID, barred charter.Key) []byte {
 	return append(key(uint64(kind), uint64(account)), barred[:]...)
+}
+
+func (l *Ledger) bar(kind order.Kind, account charter.AccountID, barred charter.Key) {
+	l.putCount(lastOrderTable, barKey(kind, account, barred), 1)
 }
 
 // barred reports whether a key was revoked, or an invitation withdrawn, before the order of that kind came to give it.

@@ -454,23 +454,28 @@
 //
 // # A purse reports home
 //
-// From the switch to level 4, a purse that accepts a `revoke_key` sends home a report with that
+// From the switch to level 4, a purse that accepts a `revoke_key`, or from level 5 does not know its key, sends home a report with that
 // order. The key is then barred at every purse that the address has or gets in that region, unless
 // home declines. A cure of home voids a decline, and lifts the bar if home's new keys know
 // nothing of the signer. In each new generation, the report is repeated
-// if home's visitor change still lists the key. The purse that took the order never takes the key back.
+// if home's visitor change still lists the key, or home has lost history since. The purse that took the order never takes the key back.
 //
-// Home ignores a report of a key that it has revoked, and one that is not validly signed for the
-// reporting region. It obeys one whose signer
+// Home ignores a report that is not validly signed for the reporting region. It obeys one whose signer
 //
 //   - may manage the account: it spends, and is not confined; or
-//   - could manage it until a revocation at level 4, at which the reported key was already the
-//     account's. The account must have a purse in the reporting region. A recovery's key is newer
+//   - could manage it until a revocation, or from level 5 a confinement, and the reported key was the
+//     account's beside it. The account must have a purse in the reporting region. A recovery's key is newer
 //     than all that it revokes, so no report undoes a recovery.
 //
-// To obey is to revoke the key, and to tell every purse. But if that would leave no spending key, or only
-// confined ones, home freezes the account until two registrars recover it. So when two keys revoke each
-// other, one at home and one at a purse, neither spends. Home declines any other report, and restates the purse.
+// To obey is to revoke the key, to end its grants (see core_grants.go), and to tell every purse. A key that home never
+// had is barred. If no spending key is left, or only confined ones, home freezes the account until two registrars
+// recover it. So when two keys revoke each other, one at home and one at a purse, neither acts.
+// Home declines any other report of a key that it has not revoked, and restates the purse.
+//
+// From the switch to level 5, a report gives the rank of the last word that the purse had followed. Home also
+// revokes each key that the reported one added after that word, itself or through others, even if it has revoked that one already.
+//
+// Below level 5 home declines a report of a key that cannot spend, and freezes the account in place of revoking its last.
 //
 // A purse that a visitor change leaves with no key reports that too. If the account's keys are no
 // longer that purse's founders, home founds another on them, and so the old one's money comes home.
@@ -498,8 +503,8 @@
 // again, unless its holder had cancelled it and the purse does not forward. The same holds for a load of an ended trip that a
 // correction credits, and for what home pays for a debt that the purse no longer has.
 //
-// A recall ends a standing allowance. An order at the purse only stops the purse from asking: an
-// outstanding request is still answered, and later terms start it again.
+// A recall ends a standing allowance. An order at the purse only stops the purse from asking, until later terms.
+// An outstanding request is still answered. From level 5 that top-up goes home again, and an empty purse takes the order too.
 //
 // # Standing allowances
 //

@@ -188,7 +188,7 @@ func (l *Ledger) amend(raw []byte) (fresh bool, err error) {
 	// The fence comes first: books that it shuts must write nothing in the new generation.
 	l.noteRestart(amendment)
 	l.meetPeers()
-	l.followTreasurers(was)
+	l.followDismissals(was)
 	l.followSuspensions()
 	if amendment.Region != nil && was.Region(amendment.Region.ID) != nil {
 		l.followKeys(was.Region(amendment.Region.ID), amendment.Fence != 0)

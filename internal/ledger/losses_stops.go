@@ -48,16 +48,13 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 
 	revoked := slices.DeleteFunc(account.spendingKeys(), func(key charter.Key) bool { return !stop.Revokes(key) })
 	leavesNone := account.cannotSpare(revoked...)
-	if leavesNone {
+	if leavesNone && l.Level() < charter.GateRevocationsStand {
 		revoked = nil
 	}
 	mustRecover := leavesNone || stop.MustRecover
 	account.MustRecover = account.MustRecover || mustRecover
 	freezes := stop.Frozen || mustRecover
-	for _, key := range revoked {
-		l.revokeAtHome(account, key)
-		l.note(account.ID, KeyRevoked, o, key.String())
-	}
+	suspected := l.revokeAtHome(account, revoked, l.causedBy(o))
 	if freezes {
 		l.noteLastOf(order.Subject{Kind: order.KindFreeze, Number: uint64(account.ID)}, o)
 	}
@@ -65,8 +62,7 @@ func (l *Ledger) stop(o *order.Order, stop order.Stop) {
 		account.Frozen = true
 		l.note(account.ID, Frozen, o, StopMemo)
 	}
-	l.saveAccount(account)
-	l.tellPurses(account)
+	l.endGrants(account, suspected, l.causedBy(o))
 }
 
 // listPurses comes last, since it may shorten a page that is otherwise whole.

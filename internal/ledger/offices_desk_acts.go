@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 
 	"kestrelsound.coop/islandline/charter"
@@ -14,9 +15,10 @@ const (
 	actThawed
 	actClosed
 	actClaimed
+	actBudgeted
 )
 
-var acts = [...]string{"recovered", "frozen", "thawed", "closed", "claimed"}
+var acts = [...]string{"recovered", "frozen", "thawed", "closed", "claimed", "budgeted"}
 
 func (n *Note) isAct() bool { return n.Errand >= actRecovered }
 
@@ -45,6 +47,11 @@ func (l *Ledger) recordAct(signed *order.Signed) {
 		act = order.Note{Errand: actClosed, Account: body.Account}
 	case order.ClaimAccount:
 		act = order.Note{Errand: actClaimed, Account: body.Account}
+	case order.SetBudget:
+		if l.Level() < charter.GateBudgetsOnRecord {
+			return
+		}
+		act = order.Note{Errand: actBudgeted, Account: body.Account, Text: fmt.Sprintf("%d times the standard", max(body.Times, 1))}
 	default:
 		return
 	}

@@ -22,7 +22,16 @@ type Follower struct {
 	Recipients string
 	// Awaited is false from when an operator gives the follower up until one has caught up.
 	Awaited bool
+
+	// Earlier, from level 5, are the last Recipients to have stood for [provenAfter], or else the first. The present
+	// ones were named when the region had run for Changed milliseconds. The ledger alone sets these two.
+	Earlier string `json:",omitempty"`
+	Changed int64  `json:",omitempty"`
 }
+
+// provenAfter is how long backup keys must stand before a suspension of their operator leaves them alone.
+// By then a monthly `backup verify` would have found a thief's, and the office may have let the earlier ones go.
+const provenAfter = 31 * day
 
 func (f *Follower) code(c *coder) {
 	number(c, &f.Number, &f.Amendments)
@@ -31,6 +40,10 @@ func (f *Follower) code(c *coder) {
 	c.fixed(f.Operator[:])
 	c.text(&f.Recipients)
 	c.flag(&f.Awaited)
+	if c.more(f.Earlier != "") {
+		c.text(&f.Earlier)
+		number(c, &f.Changed)
+	}
 }
 
 // Follower returns zeros if none was ever recorded.
@@ -42,16 +55,33 @@ func (v View) Follower() (follower Follower) {
 // ReplaceFollower is a compare-and-swap, so that a proposal which comes late undoes nothing.
 func (l *Ledger) ReplaceFollower(was, next Follower) (replaced bool) {
 	if replaced = l.Level() >= charter.GateFollowerCard && l.view.Follower() == was; replaced {
+		next.Earlier, next.Changed = was.Earlier, was.Changed
+		if next.Recipients != was.Recipients && was.Recipients != "" && l.Level() >= charter.GateGrantsEndWithKeys {
+			if was.Earlier == "" || l.elapsed-was.Changed >= provenAfter {
+				next.Earlier = was.Recipients
+			}
+			next.Changed = l.elapsed
+		}
 		l.putFollower(next)
 	}
 	return replaced
 }
 
-// putFollower drops a stand-in that a suspended operator named, since it may be a thief's. The row
-// changes, so that the end of the suspension does not bring the stand-in back.
+// putFollower drops a stand-in that a suspended operator named, since it may be a thief's, and brings back the backup keys that
+// she replaced lately. Hers go with her stand-in. If she named none they stay too, since nothing else speaks against them.
+// The row changes, so that the end of the suspension brings nothing back.
 func (l *Ledger) putFollower(f Follower) {
-	if f.Key != f.Card && slices.Contains(l.Suspended(), f.Operator) {
-		f.Key, f.Awaited = f.Card, false
+	if slices.Contains(l.Suspended(), f.Operator) {
+		switch {
+		case f.Earlier == "" || l.elapsed-f.Changed >= provenAfter:
+		case f.Key != f.Card:
+			f.Recipients, f.Earlier = f.Earlier, ""
+		default:
+			f.Recipients, f.Earlier = f.Earlier+"\n"+f.Recipients, ""
+		}
+		if f.Key != f.Card {
+			f.Key, f.Awaited = f.Card, false
+		}
 	}
 	l.put(followerTable, key(1), &f)
 }

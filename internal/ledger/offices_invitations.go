@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
@@ -72,6 +73,18 @@ func (l *Ledger) enrol(o *order.Order, enrol order.Enrol) (uint64, Refusal) {
 		return 0, InvitationEnded
 	}
 	return l.open(order.Member{Key: enrol.Key, Name: invited.Name})
+}
+
+// ErrInviterSuspended is no refusal, since that would use up the invitation's one id, and a reinstatement makes it good again.
+var ErrInviterSuspended = fmt.Errorf("%w: the registrar who gave the invitation is suspended; ask a registrar for another", ErrNotEntitled)
+
+// awaitsReinstatement reports whether an enrolment was refused for nothing but a suspension.
+func (l *Ledger) awaitsReinstatement(o *order.Order, refusal Refusal) bool {
+	if refusal != InvitationEnded || o.Body.Kind() != order.KindEnrol || l.Level() < charter.GateInvitationsWait {
+		return false
+	}
+	var invited invitation
+	return l.view.get(invitationTable, o.ID[:], &invited) && !invited.ended(l.home(), l.now, l.elapsed)
 }
 
 // withdraw tells a registrar who comes too late, since a stranger may then hold

@@ -149,10 +149,8 @@ func (l *Ledger) beginSuspension(all Suspensions, begun Suspension) {
 	l.saveSuspensions(all)
 	l.putCount(suspensionTable, officer[:], uint64(begun.Number))
 	isTreasurer := slices.Contains(l.home().Treasurers, officer)
-	l.revokeReaders(func(reader charter.Key) bool { return reader == officer || isTreasurer })
-	if isTreasurer {
-		l.endStandings(charter.Treasury) // Any may be the thief's, and there may be nobody left to end it.
-	}
+	// Any allowance may be a thief's who has a treasurer's key, and there may be nobody left to end it.
+	l.endOffice([]charter.Key{officer}, isTreasurer, func(charter.Key) bool { return isTreasurer })
 	if follower := l.view.Follower(); follower.Operator == officer {
 		l.putFollower(follower)
 	}

@@ -145,11 +145,11 @@ func (l *Ledger) inheritRevocations(purse *Account, w word) {
 func (l *Ledger) linkKey(account *Account, link []byte, replacesAll bool) {
 	for _, abroad := range l.pursesOf(account) {
 		if replacesAll {
-			abroad.deed.Links = nil
+			abroad.deed.Links, abroad.replacedUntil = nil, 0
 		}
 		abroad.deed.Links = append(abroad.deed.Links, link)
 		if len(abroad.deed.Links) > certificate.MaxLinks {
-			abroad.deed = certificate.Deed{Founders: account.spendingKeys()}
+			l.replaceDeed(&abroad, account)
 		}
 		l.savePurse(abroad)
 	}

@@ -20,11 +20,15 @@ type Report struct {
 	First, Last uint64 // the indexes of the control records that told of it
 	// DeclinedAt is the rank of home's refusal to obey, or zero. A cure of home voids that.
 	DeclinedAt uint64
+	Heard      uint64 // as in [certificate.RevocationReport]
 }
 
 func (r *Report) code(c *coder) {
 	c.bytes(&r.Order)
 	number(c, &r.First, &r.Last, &r.DeclinedAt)
+	if c.more(r.Heard != 0) {
+		number(c, &r.Heard)
+	}
 }
 
 func reportKey(home charter.Address, revoked charter.Key) []byte {
@@ -57,14 +61,27 @@ func (l *Ledger) pursesReport() bool { return l.NetworkLevel() >= charter.GatePu
 
 // reportRevocation must come before the order takes effect, since a key may revoke itself.
 func (l *Ledger) reportRevocation(purse *Account, signed *order.Signed, revoked charter.Key) {
-	if l.pursesReport() {
-		home := l.peer(purse.Home.Region)
-		l.sendReport(home, purse.Home, revoked, Report{Order: l.linkOf(signed, 1), First: home.sizes[certificate.Controls]})
+	if !l.pursesReport() {
+		return
+	}
+	home := l.peer(purse.Home.Region)
+	r := Report{Order: l.linkOf(signed, 1), First: home.sizes[certificate.Controls]}
+	if l.NetworkLevel() >= charter.GateReportsSayWhatWasHeard {
+		r.Heard = purse.keysAsOf + 1
+	}
+	l.sendReport(home, purse.Home, revoked, r)
+}
+
+// reportUnknownKey is for a key that the purse does not have: its word may be at sea, or it may only read at home.
+func (l *Ledger) reportUnknownKey(purse *Account, signed *order.Signed, revoked charter.Key) {
+	home := l.peer(purse.Home.Region)
+	if l.Level() >= charter.GateRevocationsStand && !l.view.isRevokedAtHome(&home.Peer, purse.FirstPurse(), revoked.Hash()) {
+		l.reportRevocation(purse, signed, revoked)
 	}
 }
 
 func (l *Ledger) sendReport(home *peer, of charter.Address, revoked charter.Key, r Report) {
-	r.Last = l.tell(home, certificate.RevocationReport{Home: of.Account, Order: r.Order})
+	r.Last = l.tell(home, certificate.RevocationReport{Home: of.Account, Order: r.Order, Heard: r.Heard})
 	l.put(reportTable, reportKey(of, revoked), &r)
 }
 
@@ -77,6 +94,15 @@ func (l *Ledger) answerChange(home *peer, purse *Account, listed []charter.Key) 
 	for _, key := range listed {
 		if r, stands := l.standingReport(home, purse.Home, key); stands && r.Last < home.floor() {
 			l.sendReport(home, purse.Home, key, r)
+		}
+	}
+	// After a restore a stop may have revoked the key, and knew nothing of the keys that it had added.
+	for _, held := range purse.Keys {
+		if !held.Revoked || home.vouching.forgotBelow == 0 {
+			continue
+		}
+		if r, stands := l.standingReport(home, purse.Home, held.Key); stands && r.Heard != 0 && r.Last < home.vouching.forgotBelow {
+			l.sendReport(home, purse.Home, held.Key, r)
 		}
 	}
 	if !purse.Retired && !slices.ContainsFunc(listed, purse.spends) {

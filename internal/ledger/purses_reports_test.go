@@ -106,10 +106,10 @@ func TestARestoredHomeIsToldOfARevocationAgain(t *testing.T) {
 	s.passesTheDeepAudit()
 }
 
-// A gateway's thief strikes at a purse that has yet to hear that his key is confined.
+// A gateway's thief strikes at a purse that has yet to hear that his key is confined. From level 5 home obeys that.
 func TestADeclinedReportBarsNoLaterPurseInWhateverOrderHomeIsHeard(t *testing.T) {
 	for _, backwards := range []bool{false, true} {
-		s := tell(t)
+		s := tellOf(t, ledgertest.NewAtLevel4(2))
 		gateway := s.travelWithTwoPhones()
 		s.accepted(s.ada.Order(order.AddKey{Key: s.Secret("tablet").Key()}))
 		s.accepted(gateway.Order(order.ConfineKey{Key: gateway.Secret.Key()}))

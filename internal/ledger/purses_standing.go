@@ -60,6 +60,7 @@ func (l *Ledger) beginStanding(signed *order.Signed, terms order.Standing) Refus
 		firstExport: holder.sizes[certificate.Exports], number: holder.sizes[certificate.Controls],
 	}
 	l.saveStanding(&standing)
+	l.noteGiver(Grant{Account: o.Account, Kind: order.KindStanding, Region: holder.Region}, signed)
 	l.notePurse(o.Account, holder)
 	// A grant would bring the keys, but a purse that is above its low mark asks for none.
 	switch {

@@ -84,10 +84,23 @@ func (l *Ledger) admitLoad(from *peer, index uint64, load *certificate.Export) c
 	l.followHome(from, visitor, wordOf(index, load))
 	if visitor.Anchor.IsZero() {
 		l.noteEarlyLoad(from, visitor, index, load)
-	} else {
-		l.countLoad(visitor, index, load.Trip(), load.Amount)
+		return visitor.ID
+	}
+	unwanted := l.isUnwantedTopUp(visitor, load)
+	l.countLoad(visitor, index, load.Trip(), load.Amount)
+	if unwanted {
+		l.editRegister(visitor, func(r *recallRegister) { r.emptied = true })
 	}
 	return visitor.ID
+}
+
+// isUnwantedTopUp reports whether a load answers a request that the purse made before its holder sent it home.
+func (l *Ledger) isUnwantedTopUp(purse *Account, load *certificate.Export) bool {
+	if load.Purpose != certificate.Grant || l.Level() < charter.GateEmptyPursesGoHome {
+		return false
+	}
+	held := l.allowance(purse.ID, purse.Home.Region)
+	return held != nil && held.Ended && l.register(purse).emptied
 }
 
 func wordOfChange(at uint64, change certificate.VisitorChange) word {
@@ -235,6 +248,9 @@ func (l *Ledger) emptyPurse(visitor *Account, id order.ID) (uint64, Refusal) {
 	if l.hasLevel4Register(visitor) {
 		l.editRegister(visitor, func(r *recallRegister) { r.emptied, r.refused = true, false })
 	}
+	if l.Balance(visitor.ID) == 0 {
+		return NoExport, Accepted
+	}
 	return l.lockByOrder(home, asEmptied, homecoming(visitor, l.balances[l.Slot(visitor.ID)], id)), Accepted
 }
 
@@ -246,7 +262,7 @@ func (l *Ledger) mayEmpty(visitor *Account) (*peer, Refusal) {
 		return nil, refusal
 	case visitor.Frozen:
 		return nil, AccountFrozen
-	case l.balances[l.Slot(visitor.ID)] == 0:
+	case l.Balance(visitor.ID) == 0 && l.Level() < charter.GateEmptyPursesGoHome:
 		return nil, InsufficientFunds
 	}
 	return home, Accepted

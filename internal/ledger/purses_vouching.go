@@ -93,14 +93,5 @@ func (v View) InDoubt(account Account) bool {
 	return home.awaitsWordOf(&account)
 }
 
-// MayBeAThiefs reports whether an account is in doubt because keys that are now void gave it its own.
-func (v View) MayBeAThiefs(account Account) bool {
-	if !v.InDoubt(account) {
-		return false
-	}
-	home, _ := v.Peer(account.Home.Region)
-	return home.doubts(&account)
-}
-
 // awaitsCure reports whether a purse has followed no word since its home's last cure. It takes no order meanwhile.
 func (p *Peer) awaitsCure(purse *Account) bool { return purse.keysAsOf < p.vouching.robbedBelow }

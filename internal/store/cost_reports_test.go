@@ -23,7 +23,7 @@ func reportToHome(v *victim) {
 	for _, region := range v.network.Charter.Regions[1:] {
 		v.as(mallory, order.LoadPurse{Region: region.ID, Amount: 1})
 	}
-	report := func(key charter.Key, signer *charter.Secret) certificate.Control {
+	report := func(key charter.Key, signer *charter.Secret) certificate.RevocationReport {
 		revoke := v.unsigned(7, order.RevokeKey{Key: key})
 		revoke.Region = abroad
 		return certificate.RevocationReport{Home: mallory, Order: check(revoke.Sign(signer)).Bytes()}
@@ -31,6 +31,10 @@ func reportToHome(v *victim) {
 	var obeyed []certificate.Control
 	for _, key := range keys {
 		obeyed = append(obeyed, report(key, v.keeper()))
+		if ranked := report(key, v.keeper()); v.network.Charter.NetworkLevel() >= charter.GateReportsSayWhatWasHeard {
+			ranked.Heard = 1
+			obeyed = append(obeyed, ranked)
+		}
 	}
 	declined := report(keyOf(mallory, 0), v.network.Secret("stranger"))
 	v.allow(costOfAStep, func() {

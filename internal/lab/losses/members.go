@@ -119,7 +119,7 @@ func (w *world) addDevice() bool { return w.addDeviceBy(w.atHome()) }
 
 // addDeviceByOldest uses the key that a loss is likeliest to have revived.
 func (w *world) addDeviceByOldest() bool {
-	return w.addDeviceBy(person{w.ada.Address, w.liveDevices()[0]})
+	return w.addDeviceBy(person{w.ada.Address, w.ownDevices()[0]})
 }
 
 func (w *world) addDeviceBy(ada person) bool {
@@ -132,7 +132,7 @@ func (w *world) swapDevice() bool {
 }
 
 func (w *world) revokeOldest() bool {
-	return w.tell("revoke", 0, w.sign(w.atHome(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
+	return w.tell("revoke", 0, w.sign(w.atHome(), order.RevokeKey{Key: w.ownDevices()[0].Key()}))
 }
 
 // swapDevices does so four times, which half fills the deed of her purse.
@@ -146,7 +146,7 @@ func (w *world) swapDevices() bool {
 }
 
 func (w *world) revokeAtPurse() bool {
-	return w.tell("drop", 0, w.sign(w.purse(), order.RevokeKey{Key: w.liveDevices()[0].Key()}))
+	return w.tell("drop", 0, w.sign(w.purse(), order.RevokeKey{Key: w.ownDevices()[0].Key()}))
 }
 
 func (w *world) asRegistrars(verb string, body order.Body) bool {

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -20,19 +19,6 @@ import (
 //
 // A pass is good only while its key may read, so the rows that read stand for it. Requests that are
 // under way when a key is lost, such as feeds and uploads, are a node's, and package api tests them.
-
-// outlivingRows are those that still fail, as regular expressions.
-var outlivingRows = []string{
-	`(allowance|allowance-in-place-of-hers)/(revoked-.*|confined-and-revoked)`,
-	`(raise-of-the-limit|lifting-of-the-limit)/(revoked-at-home|revoked-by-itself|revoked-at-the-purse(-by-.*)?|confined-and-revoked)`,
-	`full-list-of-mandates/(revoked-.*|confined-and-revoked|recovered)`,
-	`(spending|reading|managing|cancelling|mandate)/revoked-at-the-purse.*`,
-	`(added-key|confined-key|reading-key|added-keys-key|added-keys-mandate|added-keys-allowance)/revoked-at-the-purse.*`,
-	`added-keys-raise/revoked-at-the-purse(-by-.*)?`,
-	`(reading|added-key|confined-key|added-keys-key)/recovered`,
-	`(treasurys-allowance|treasurys-approved-allowance|registrars-key-as-the-treasurys-reader)/dismissed`,
-	`backup-key/suspended.*`,
-}
 
 // A legacy is a lasting thing that a key can make.
 type legacy struct {
@@ -225,9 +211,6 @@ func (tr troupe) judge(t *testing.T) {
 			staged := tr.stage(l)
 			for _, loss := range append([]keyLoss{noLoss}, tr.losses...) {
 				t.Run(loss.name, func(t *testing.T) {
-					if isMarked(outlivingRows, l.name+"/"+loss.name) && knownbug.StillFails(t, "a-right-outlives-the-key-that-gave-it", "should have ended") {
-						return
-					}
 					tr.judgeRow(t, staged, l, loss)
 				})
 			}

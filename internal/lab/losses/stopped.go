@@ -32,7 +32,7 @@ func (w *world) refound() bool {
 }
 
 func (w *world) revokeNewest() bool {
-	oldest := person{w.ada.Address, w.liveDevices()[0]}
+	oldest := person{w.ada.Address, w.ownDevices()[0]}
 	return w.tell("revoke", 0, w.sign(oldest, order.RevokeKey{Key: w.atHome().secret.Key()}))
 }
 

@@ -150,9 +150,17 @@ func (w *world) liveDevices() []*charter.Secret {
 	})
 }
 
+// ownDevices are those that she would try. If a stop or a report has taken her last, none can give an order.
+func (w *world) ownDevices() []*charter.Secret {
+	if live := w.liveDevices(); len(live) > 0 {
+		return live
+	}
+	return w.devices
+}
+
 // atHome is Ada with her newest device.
 func (w *world) atHome() person {
-	live := w.liveDevices()
+	live := w.ownDevices()
 	return person{w.ada.Address, live[len(live)-1]}
 }
 

@@ -14,7 +14,9 @@ import (
 // If none is, the actor comes back as it was, beside the error.
 func (k *Keyring) FindPurse(traveller *Actor, addresses []string) (*Actor, error) {
 	for purse, err := range k.pursesAmong(traveller, addresses, traveller.Key.Account) {
-		if err != nil {
+		if IsInDoubt(err) {
+			return k.purseInDoubt(traveller, err)
+		} else if err != nil {
 			return nil, err
 		}
 		traveller.AccountID = purse.id
@@ -25,6 +27,20 @@ func (k *Keyring) FindPurse(traveller *Actor, addresses []string) (*Actor, error
 		return traveller, none.Hinting("a travel purse opens when its first money arrives. To use %s, name it with --account", strings.Join(addresses, " or "))
 	}
 	return traveller, none.Hinting("a travel purse opens when its first money arrives, by link or by boat")
+}
+
+// IsInDoubt reports whether an error says that a purse is shown to nobody. A key can still be revoked there.
+func IsInDoubt(err error) bool { return err != nil && failure.Of(err).Code == client.CodeInDoubt }
+
+// purseInDoubt finds a purse that cannot be read.
+func (k *Keyring) purseInDoubt(traveller *Actor, unread error) (*Actor, error) {
+	addresses, err := traveller.FindPurse(k.Patience(), traveller.Key.Account)
+	if err != nil || len(addresses) == 0 {
+		return nil, unread
+	}
+	address, err := k.Charter.ParseAddress(addresses[0])
+	traveller.AccountID = address.Account
+	return traveller, err
 }
 
 type foundPurse struct {

@@ -110,6 +110,7 @@ const errands = {
   frozen: "Froze",
   thawed: "Thawed",
   closed: "Closed",
+  budgeted: "Set a budget",
 };
 
 /** @param {Console} app @param {{ before?: string }} query */

@@ -43,8 +43,12 @@ async function spreadTo(wallet, region) {
     // Every tab derives the same id, so they give one order between them.
     const id = (await sha256(`remove too ${key.id} ${about.removes} ${account.address} ${generation}`)).slice(0, 32);
     if (outbox.get(id) || (account.summary && !lists(account, about.removes))) continue;
-    await account.refresh();
-    if (!lists(account, about.removes)) continue;
+    // A purse in doubt cannot be read, and its restore may have forgotten this very removal.
+    const inDoubt = await account.refresh().then(
+      () => false,
+      (/** @type {{ code?: string }} */ problem) => problem.code === "in_doubt" || Promise.reject(problem),
+    );
+    if (!inDoubt && !lists(account, about.removes)) continue;
     const facts = [...(about.facts ?? []).filter(([label]) => label !== "Removed from"), [inEnglish("Removed from"), wallet.describe(region)]];
     await outbox.give(account, id, revokeKey(about.removes), { ...about, facts, spread: true }, new AbortController().signal);
   }
