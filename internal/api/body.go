@@ -107,6 +107,21 @@ func (r streamReader) Read(into []byte) (int, error) {
 	return r.body.Read(into)
 }
 
+// upload returns the body of an officer's request that streams. It fails once she has left office.
+func (s *Server) upload(ctx context.Context, w http.ResponseWriter, r *http.Request) io.Reader {
+	return readerFunc(func(into []byte) (int, error) {
+		n, err := streamReader{r.Body, w}.Read(into)
+		if err := s.stillInOffice(ctx); err != nil {
+			return 0, err
+		}
+		return n, err
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(into []byte) (int, error) { return read(into) }
+
 type writerFunc func([]byte) (int, error)
 
 func (write writerFunc) Write(data []byte) (int, error) { return write(data) }

@@ -118,7 +118,7 @@ type monitor interface {
 // controls are the commands that need an operator's key.
 type controls interface {
 	HandOver(ctx context.Context) error
-	SetPaused(ctx context.Context, paused bool, peers ...charter.RegionID) error
+	SetPaused(ctx context.Context, by charter.Key, paused bool, peers ...charter.RegionID) error
 	Activate(ctx context.Context) error
 	Reopen(ctx context.Context) error
 	SwapIn(ctx context.Context, dead, spare charter.NodeID) error

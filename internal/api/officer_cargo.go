@@ -37,7 +37,7 @@ func (s *officerAPI) loadCargo(ctx context.Context, w http.ResponseWriter, r *ht
 }
 
 func (s *officerAPI) unloadCargo(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
-	delivery, err := s.courier.Unload(ctx, streamReader{r.Body, w})
+	delivery, err := s.courier.Unload(ctx, s.upload(ctx, w, r))
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpd.Stall))
 	if err != nil {
 		s.log.Warn("unloading cargo stopped part of the way", "error", err)

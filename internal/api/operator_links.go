@@ -13,9 +13,12 @@ func (s *operatorAPI) addLinkRoute() {
 }
 
 func (s *operatorAPI) setLinks(ctx context.Context, in *struct{ Body client.Links }) (done, error) {
-	err := s.node.SetPaused(ctx, in.Body.Paused, in.Body.Peers...)
+	err := s.node.SetPaused(ctx, bearer(ctx), in.Body.Paused, in.Body.Peers...)
 	if errors.Is(err, node.ErrNoSuchPeer) {
 		return done{}, refuse(client.CodeNotFound, "%v", err)
+	}
+	if errors.Is(err, node.ErrNoOperator) {
+		return done{}, refuse(client.CodeForbidden, "%v", err)
 	}
 	s.log.Info("an operator set the links", "paused", in.Body.Paused, "peers", in.Body.Peers, "key", bearer(ctx))
 	return done{}, err

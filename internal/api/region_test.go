@@ -104,7 +104,9 @@ func startRegionsAt(t testing.TB, level charter.Level, chartered, running int) (
 			beneath: func(n api.Node) api.Node { return n }, servers: map[charter.NodeID]*api.Server{},
 		}
 		r.Populate(dave, opening)
-		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool { return r.Any().SetPaused(ctx, true) == nil })
+		nodetest.Eventually(t, "the links to pause", func(ctx context.Context) bool {
+			return r.Any().SetPaused(ctx, r.Any().Charter().Region(r.Any().Region()).Operators[0], true) == nil
+		})
 		for id := range r.Nodes {
 			r.serve(id)
 		}

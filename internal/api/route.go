@@ -79,11 +79,13 @@ func (s *Server) admit(ctx context.Context, route route, r *http.Request) (conte
 
 // inTurn runs an admitted request's work once it has passed the route's limiter.
 func (s *Server) inTurn(ctx context.Context, route route, work func() error) error {
-	return limited(ctx, route.limiter, func() error {
-		if err := s.inOffice(ctx); err != nil {
-			return err
-		}
-		return work()
+	return limited(ctx, s.shareOf(route, bearer(ctx)), func() error {
+		return limited(ctx, route.limiter, func() error {
+			if err := s.inOffice(ctx); err != nil {
+				return err
+			}
+			return work()
+		})
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
 	"kestrelsound.coop/islandline/internal/store"
 )
@@ -11,6 +12,24 @@ import (
 // routeConcurrency is how many requests one limiter lets run at once. Limiters are for the rare routes
 // that hold memory while they wait for the region. All else waits only for a core.
 const routeConcurrency = 32
+
+// officersShare is how many of one limiter's turns one key may hold, so that it takes four stolen keys to keep another officer waiting.
+const officersShare = routeConcurrency / 4
+
+// A share names one officer's part of a limiter.
+type share struct {
+	limiter *schedule.Turns
+	key     charter.Key
+}
+
+// shareOf returns the limiter that an officer must pass before a route's own, or nil.
+func (s *Server) shareOf(route route, key charter.Key) *schedule.Turns {
+	if route.limiter == nil || route.access < overseer {
+		return nil
+	}
+	turns, _ := s.shares.LoadOrStore(share{route.limiter, key}, schedule.NewTurns(officersShare))
+	return turns.(*schedule.Turns)
+}
 
 // jobOf puts the host first, because anyone can sign passes with any number of keys.
 func jobOf(ctx context.Context, class schedule.Class) schedule.Job {

@@ -120,7 +120,7 @@ func check(t testing.TB, err error) {
 // setPaused returns once every courier has obeyed.
 func (i *island) setPaused(paused bool, peers ...charter.RegionID) {
 	nodetest.Eventually(i.t, "the links to be set", func(ctx context.Context) bool {
-		return i.Any().SetPaused(ctx, paused, peers...) == nil
+		return i.Any().SetPaused(ctx, i.Any().Charter().Region(i.Any().Region()).Operators[0], paused, peers...) == nil
 	})
 	for _, n := range i.Nodes {
 		nodetest.Eventually(i.t, "each node to hear", func(ctx context.Context) bool { return n.CatchUp(ctx) == nil })

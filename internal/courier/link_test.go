@@ -235,7 +235,9 @@ func TestNothingPaidAfterAPauseLeavesOnALinkThatIsStillClosing(t *testing.T) {
 	away.setPaused(false)
 	home.setPaused(false)
 	nodetest.Eventually(t, "the link to open", linked)
-	nodetest.Eventually(t, "the pause", func(ctx context.Context) bool { return home.Any().SetPaused(ctx, true) == nil })
+	nodetest.Eventually(t, "the pause", func(ctx context.Context) bool {
+		return home.Any().SetPaused(ctx, home.Any().Charter().Region(home.Any().Region()).Operators[0], true) == nil
+	})
 	home.export(away.ID, 1, noMemo)
 	nodetest.Eventually(t, "the link to close", func(ctx context.Context) bool { return !linked(ctx) })
 	if away.taken().Credited > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
@@ -13,8 +14,12 @@ import (
 // ErrNoSuchPeer means that a region is this one, or is not in the charter.
 var ErrNoSuchPeer = errors.New("no such peer")
 
-// SetPaused pauses or resumes the region's links to the peers named, or else all.
-func (n *Node) SetPaused(ctx context.Context, paused bool, peers ...charter.RegionID) error {
+// ErrNoOperator means that a key is not that of an operator who serves.
+var ErrNoOperator = errors.New("the key is no serving operator's")
+
+// SetPaused pauses or resumes the region's links to the peers named, or else all, on an operator's word. She is judged anew
+// with each count of changes that it names. The last operator's suspension is such a change, so no pause of hers can follow it.
+func (n *Node) SetPaused(ctx context.Context, by charter.Key, paused bool, peers ...charter.RegionID) error {
 	if err := n.CatchUp(ctx); err != nil {
 		return err
 	}
@@ -24,7 +29,11 @@ func (n *Node) SetPaused(ctx context.Context, paused bool, peers ...charter.Regi
 		}
 	}
 	for {
-		result, err := n.runner.Propose(ctx, replica.ProposePause(n.Pauses().Changes, paused, peers), consensus.Urgent)
+		changes := n.Pauses().Changes
+		if !slices.Contains(n.Charter().Region(n.Region()).Without(n.Suspended()).Operators, by) {
+			return ErrNoOperator
+		}
+		result, err := n.runner.Propose(ctx, replica.ProposePause(changes, paused, peers), consensus.Urgent)
 		if err != nil {
 			return replica.ErrUnknown
 		} else if result.(bool) {

@@ -50,6 +50,10 @@ func (t *Tracker) readFollower() (stored, inForce ledger.Follower, err error) {
 	return stored, inForce, err
 }
 
+func (t *Tracker) serves(operator charter.Key) bool {
+	return !slices.Contains(t.replica.Suspended(), operator) && t.isOperator(operator)
+}
+
 // wasSuspended is for a grant of level 3 that the ledger has yet to record, and which is thus older than any suspension.
 func (t *Tracker) wasSuspended(operator charter.Key) (was bool) {
 	_ = t.replica.ViewStale(func(view ledger.View) error {
@@ -100,7 +104,7 @@ func (t *Tracker) AllowFollower(ctx context.Context, grant client.FollowerGrant)
 	if t.replica.Charter().InOffice(grant.Follower) {
 		return errors.New("that key holds an office, and whoever takes the follower's machine would have it: make the follower a key of its own")
 	}
-	if !t.isOperator(grant.Operator) || !grant.Verify(t.replica.Charter().Network, t.replica.Region()) {
+	if !t.serves(grant.Operator) || !grant.Verify(t.replica.Charter().Network, t.replica.Region()) {
 		return errors.New("the grant must be signed by a serving operator")
 	}
 	if err := t.host.CatchUp(ctx); err != nil {

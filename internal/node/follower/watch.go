@@ -98,8 +98,8 @@ func followerAdvice(named ledger.Follower, isFed bool) string {
 // BackupWarnings gives those that are due.
 func (t *Tracker) BackupWarnings(warn func(code, text string)) {
 	named, feed := t.inForce()
-	if feed != nil && !t.isOperator(named.Operator) { // Her key may have been stolen, and the copy open only for the thief.
-		warn("follower_keys_inherited", "the follower's copy is encrypted to keys that were chosen by an operator who has left office")
+	if feed != nil && !t.serves(named.Operator) { // Her key may have been stolen, and the copy open only for the thief.
+		warn("follower_keys_inherited", "the follower's copy is encrypted to keys that were chosen by an operator who has left office or is suspended")
 	}
 	switch {
 	case t.config.NoFollower:
