@@ -205,6 +205,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The hostile flood](hostile-flood.md) | Every known attack at once, and what each does to nodes that lack its defence |
 | [Telling a USSD repeat from a new session](ussd-sessions.md) | Why a phone's file lists its sessions |
 | [A purse reports home](purse-reports.md) | Why home obeys a purse's revocation even from a key that it has since revoked |
+| [Grants end with their keys](grants-end-with-their-keys.md) | What ends when a key is lost, and how home knows which keys the revoker could not see |
 | [The gateway's keys](gateway-keys.md) | Why a phone's key confines itself, and one master key encrypts them all |
 | [Measuring with members' own clients](phones.md) | Why the drills missed what a wallet costs, and how phones and tills are played |
 | [Drills on the runbook's set-up](drill-set-up.md) | Marks, a following backup, phones on a slow network, and what a payment costs |

@@ -50,3 +50,5 @@ The planted bug `report-by-any-signer` fails 23 of its 90 stories. It misses `re
 - A thief who adds a key at home before the report arrives keeps it, until she removes that too.
 - A key that was confined only after it was added can strike at a purse that has not heard. Home declines, but that purse never takes her key back. She recalls it, or adds a key.
 - Each revocation at home keeps eight bytes for every key that it leaves. Payments read none of this.
+
+Level 5 changed what home obeys, and ended the fourth and fifth of those costs. See [Grants end with their keys](grants-end-with-their-keys.md).

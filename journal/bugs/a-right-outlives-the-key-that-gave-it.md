@@ -1,21 +1,21 @@
 # A right outlives the key that gave it
 
 - Kind: security
-- State: open
+- State: fixed
 - Test: `losses.TestNoRightOutlivesAMembersKey`, `losses.TestNoRightOutlivesAnOfficersKey`
 
 ## How it showed
 
-Testers, which were models, found single cases. The judge then played every lasting thing against every way to lose a key. Its list `outlivingRows` has the rows that still fail.
+Testers, which were models, found single cases. A judge, written by another model, then played every lasting thing against every way to lose a key.
 
 ## What caused it
 
-Most grants do not record the key that made them, and each way to lose a key has its own list of what it ends.
+Most grants did not record the key that made them, and each way to lose a key had its own list of what it ends.
 
-## What was tried
+## How it was fixed
 
-Nothing yet, for the rows that are listed.
+From level 5 each grant records its giver, and a revocation, a recovery, a suspension and a dismissal all pass through `endGrants`. See [the decision](../grants-end-with-their-keys.md).
 
-## Known issue
+## What it cost
 
-After a theft, have two registrars recover the account. Suspend an officer before dismissing her.
+One table. Each case has its own file, with what it cost.
