@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 204 | 2 | 6 |
-| Wrong answers | 366 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 174 | 6 | 0 |
-| Security | 105 | 4 | 2 |
+| Money or keys lost, doubled or taken | 209 | 2 | 6 |
+| Wrong answers | 368 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 177 | 6 | 0 |
+| Security | 114 | 3 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -63,6 +63,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A half-copied follower passed as a nightly backup](a-half-copied-follower-passed-as-a-nightly.md)
 - [A hand-over that was run again confirmed what the follower lacked](a-hand-over-run-again-confirmed-what-the-follower-lacked.md)
+- [A key that a removed phone added still spends](a-key-added-by-a-removed-phone-still-spends.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
@@ -90,6 +91,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Another region's word took money from a member's home account](a-peers-word-took-money-from-a-home-account.md)
 - [A proposal whose answer was lost was made again after its approval](a-proposal-in-doubt-was-made-again.md)
 - [A proposal that races a payroll under another name pays it again](a-proposal-that-races-a-payroll-pays-it-again.md)
+- [A purse takes a key that was revoked first](a-purse-takes-a-key-that-was-revoked-first.md)
 - [A refund of a stolen payment whose refusal was forged was kept twice](a-refund-after-a-forged-refusal-was-kept-twice.md)
 - [A refund forged to another account hid a theft](a-refund-forged-to-another-account-hid-a-theft.md)
 - [A refund in doubt across a rollback paid another buyer](a-refund-in-doubt-outlived-a-rollback.md)
@@ -160,6 +162,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A wallet called a standing payment undone, and paid it again](a-wallet-called-a-standing-payment-undone.md)
 - [A wallet forgot a removal that it had shown](a-wallet-forgot-a-removal-that-it-had-shown.md)
 - [A payroll whose every sum and memo is corrected is paid again](a-wholly-corrected-payroll-is-paid-again.md)
+- [An allowance outlasts the key that set it](an-allowance-outlasts-the-key-that-set-it.md)
 - [An answer about a corrected credit named no purse](an-answer-about-a-corrected-credit-named-no-purse.md)
 - [`excuse` lost a payment with no alarm](an-excuse-can-lose-a-payment-with-no-alarm.md)
 - [An old excuse let two old disks erase a payment](an-excuse-outlived-its-occasion.md)
@@ -177,6 +180,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A forged payment that is given back after the cure is taken again](forgery-refunded-after-the-cure-is-taken-again.md)
 - [The purse of a forgotten account was frozen for good](forgotten-accounts-purse-frozen.md)
 - [An account and its travel purse could each pay the same payroll at once](home-and-a-purse-each-pay-one-run.md)
+- [Home declines a revocation once its signer is confined](home-declines-a-revocation-once-its-signer-is-confined.md)
 - [Home pays the debt of a thief's purse, if it once booked his load](home-pays-a-thiefs-purse-whose-load-it-booked.md)
 - [Known rot was forgotten at a restart](known-rot-was-forgotten-at-a-restart.md)
 - [A long absent node gave up the only record of a forgotten history](long-absent-node-loses-the-other-history.md)
@@ -218,6 +222,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The console paid twice after a lost answer](the-console-paid-twice-after-a-lost-answer.md)
 - [The example shop lost a paid order in a power cut](the-example-shop-lost-a-paid-order-in-a-power-cut.md)
 - [The follower adopted rot in a file whose checksum was lost](the-follower-adopted-rot-with-no-checksum.md)
+- [The follower copies for a suspended operator alone](the-follower-copies-for-a-suspended-operator-alone.md)
 - [The follower vouched for files that were rotten or gone](the-follower-vouched-for-files-that-were-rotten-or-gone.md)
 - [The follower went back to an earlier history](the-follower-went-back-to-an-earlier-history.md)
 - [The Go client's `Send` paid a second time after a restore](the-go-client-paid-again-after-a-restore.md)
@@ -442,6 +447,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An address with one digit too many was said to have the wrong form](an-extra-digit-was-not-called-a-typo.md)
 - [An heir was told "inherited", and could not pay](an-heir-was-told-inherited-and-could-not-pay.md)
 - [An inheritance that was run again froze the heir out](an-inheritance-run-again-froze-the-heir-out.md)
+- [An invitation that is tried during a suspension is burnt](an-invitation-tried-during-a-suspension-is-burnt.md)
 - [The last release's closing missed a sale after a rollback, and counted a corrected one twice](an-old-closing-was-trusted-after-a-loss.md)
 - [Of two confirmations, the older could be taken for the newer](an-old-confirmation-was-taken-for-the-newer.md)
 - [An old drive raised `charter_forked` after a migration](an-old-drive-forked-a-migrated-charter.md)
@@ -542,6 +548,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that was rolled back with no fence gave out an account number again](rollback-gives-out-a-number-again.md)
 - [Rows that a cap held were called on their way](rows-that-a-cap-held-were-called-on-their-way.md)
 - [One sale was paid from home and from a purse](sale-paid-from-home-and-purse.md)
+- [Sending an empty purse home draws a top-up](sending-an-empty-purse-home-draws-a-top-up.md)
 - [Some headings in other units were read as sums](some-headings-in-other-units-are-read-as-sums.md)
 - [A sound drive was called damaged, and lost its newest notices](sound-drive-dropped-its-notices.md)
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
@@ -703,6 +710,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
 - [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
+- [A thief blocks mandates until the year ends](a-thief-blocks-mandates-until-the-year-ends.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
 - [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
 - [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
@@ -717,6 +725,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An inheritance could not begin while the follower was away](an-inheritance-waited-for-the-follower.md)
 - [An interrupted import could not be repeated once the node had started](an-interrupted-import-could-not-be-repeated.md)
 - [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
+- [One officer's uploads hold up backups and drives](an-officers-uploads-hold-up-backups-and-drives.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
@@ -743,6 +752,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Keys that left home at level 1 do not reach a purse after the switch](keys-of-level-1-do-not-land-after-the-switch.md)
 - [A killed founding or restore could not be repeated](killed-founding-or-restore-could-not-be-repeated.md)
 - [A key whose making was killed could not be made again](killed-key-could-not-be-made-again.md)
+- [Links are paused again after the last operator is suspended](links-stay-paused-after-the-last-operator-is-suspended.md)
 - [Loads kept failing behind inbound cargo, and --new failed for good](loads-failed-behind-inbound-cargo.md)
 - [Lost machines that heard of a restore halted the living region's trade](lost-machines-halted-the-living-region.md)
 - [An empty start wiped the mark, and a power cut could tear it](marks-failed-when-needed.md)
@@ -810,7 +820,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
-- [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 
@@ -830,9 +839,11 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A contact could be changed without the PIN](a-contact-could-be-changed-without-the-pin.md)
 - [A crowd of accounts fills a region's disks](a-crowd-of-accounts-fills-a-disk.md)
 - [A dismissed follower came back, with a dropped backup key](a-dismissed-follower-came-back.md)
+- [A dismissed registrar's key goes on reading the treasury](a-dismissed-registrars-key-reads-the-treasury.md)
 - [A dismissed treasurer still read the treasury](a-dismissed-treasurer-still-read-the-treasury.md)
 - [A drafter could hide parts of a reconciliation from its signers](a-drafter-hid-parts-of-a-reconciliation.md)
 - [What a false key history did outlived the next cure](a-false-key-history-outlived-the-next-cure.md)
+- [A feed outlasts the suspension of its key](a-feed-outlasts-the-suspension-of-its-key.md)
 - [A few accounts fill a region's disks](a-few-accounts-fill-a-disk.md)
 - [A forger joins an honest sender's line](a-forger-joins-an-honest-senders-line.md)
 - [A forgotten purse kept its keys, if its successor's first load was refused](a-forgotten-purse-outlived-a-successor-whose-load-was-refused.md)
@@ -846,12 +857,15 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A purse does not know that a key is confined](a-purse-does-not-know-that-a-key-is-confined.md)
 - [A purse of level 1 keeps its old rules for as long as it lies idle](a-purse-of-level-1-keeps-its-old-rules.md)
 - [A purse that was named again revived a revoked key](a-purse-that-was-named-again-revived-a-key.md)
+- [A raised budget is on no record](a-raised-budget-is-on-no-record.md)
+- [A recovery adds a key that was revoked first](a-recovery-adds-a-key-that-was-revoked-first.md)
 - [A refusal named the purses that other people had paid](a-refusal-named-other-peoples-purses.md)
 - [A refused order dropped a saved revocation](a-refused-order-dropped-a-saved-revocation.md)
 - [A registrar saw the treasury's balance](a-registrar-saw-the-treasurys-balance.md)
 - [A registrar's retry dropped her saved lowering](a-registrars-retry-dropped-her-saved-lowering.md)
 - [A replaced authority came back, if it was written differently](a-replaced-authority-returned.md)
 - [A hand-over's first signature still counts after it is replaced](a-replaced-first-signature-still-counts.md)
+- [A replaced purse buys more names, and uses up its region's purses](a-replaced-purse-buys-more-names.md)
 - [A replaced purse forgets a revocation](a-replaced-purse-forgets-a-revocation.md)
 - [In a region that had once been restored, every later restart let a forged statement set its caps](a-restart-let-a-forged-statement-set-caps.md)
 - [A restore could double the charter's cap on inflow](a-restore-doubles-the-charters-cap.md)
@@ -860,7 +874,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restore revives a revoked plain phone](a-restore-revives-a-revoked-plain-phone.md)
 - [A restore revokes a plain phone that nobody revoked](a-restore-revokes-a-plain-phone-that-nobody-revoked.md)
 - [A revived purse escaped a freeze](a-revived-purse-escaped-a-freeze.md)
+- [A revoked key reads a purse that is in doubt](a-revoked-key-reads-a-purse-in-doubt.md)
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
+- [A revoked key reads and cancels if it was the last](a-revoked-last-key-still-reads-and-cancels.md)
+- [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
@@ -872,6 +889,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thief can bring back a cap while a region is being restored, and it outlasts the cure](a-thief-can-revive-a-cap-during-a-restore.md)
 - [A thief reads a purse after the cure](a-thief-reads-a-purse-after-the-cure.md)
 - [A thief's standing allowance outlived the recovery](a-thiefs-allowance-outlived-the-recovery.md)
+- [A thief's raise of the limit outlasts his key](a-thiefs-raise-of-the-limit-outlasts-his-key.md)
 - [A thief's request to end the daily limit outlasted the recovery](a-thiefs-raise-outlasted-the-recovery.md)
 - [A thief's revocation at a purse froze the account at home](a-thiefs-revocation-froze-the-home-account.md)
 - [A thief's revocation at a purse stands if its home was restored too](a-thiefs-revocation-stands-if-home-was-restored-too.md)
