@@ -50,3 +50,21 @@ Three stored things were made from typed text, and none goes through it:
 So no rule of the ledger changed, and no level is needed.
 
 A roll and a payroll were also saved in 63 and 60 ways, as spreadsheets and people do. None was misread. Both refuse a column that they would not use, and amounts with exponents.
+
+## At 300,000 rows
+
+`go test ./internal/sheet/roll -run XXX -bench Read -benchtime 1x`, three times each in turn, on four cores of an AMD EPYC that other work was overloading. The figures are the process's CPU seconds.
+
+| Reading | Before | After |
+|---|---|---|
+| A roll | 6.6, 7.0, 6.7 | 6.4, 5.8, 6.1 |
+| A payroll | 6.8, 6.5, 7.0 | 5.9, 5.3, 5.3 |
+
+The new checks cost about a second. Dropping the patterns that stripped carriage returns and separators gained a little more.
+
+Whole commands ran once against `islandline demo --regions 1`, under a load of four times the machine's cores. So these show only that each ends, and cannot be compared with [earlier ones](roll.md).
+
+| Seconds | Preview | Open | Preview again | Fund | Approve | List | A payroll's preview |
+|---|---|---|---|---|---|---|---|
+| Before | 11 | 117 | 9 | 14 | 68 | 42 | 51 |
+| After | 8 | 153 | 29 | 21 | 53 | 28 | 43 |

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A tester, which was a model, guessed it from the code, and a developer, also a model, showed it on a region of five nodes. A treasurer paid 0.01 in the run `#opening balances`, within her own limit. The roll then called the member funded.
+A tester, which was a model, had a treasurer pay 0.01 in the run `#opening balances`, within her own limit. The roll then called the member funded.
 
 ## What caused it
 
