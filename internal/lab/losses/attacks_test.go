@@ -351,7 +351,7 @@ func TestAPursesDebtIsCollectedThoughItIsClosedOrFrozen(t *testing.T) {
 	for _, how := range []string{"closed", "frozen"} {
 		t.Run(how, func(t *testing.T) {
 			stage(t, 2, func(a attack) {
-				a.play(abroad + " spend:1 settle reopened:2 settle home settle")
+				a.play(abroad + " spend:1 settle reopened:2 settle trust:2 home settle")
 				if how == "closed" {
 					a.holm.AsRegistrars(order.Close{Account: a.purse().Account})
 				} else {

@@ -117,7 +117,7 @@ var families = []*family{
 		more: "pay purse part whole cancel bank correct:1 correct:2 correct:2 runbook runbook" + twoForks + twoLosses,
 	},
 	{
-		name: "debt", found: ledgertest.New, regions: 2, opening: abroad + " spend:1 settle reopened:2 settle home backup",
+		name: "debt", found: ledgertest.New, regions: 2, opening: abroad + " spend:1 settle reopened:2 settle trust:2 home backup",
 		few:  "load ask spend:1 exports:1 exports:2 correct:1 correct:2 reopened:1 reopened:2",
 		more: "load ask home spend:2 freeze thaw swap correct:1 correct:2 correct:2 runbook runbook" + twoForks + twoLosses,
 	},

@@ -94,6 +94,7 @@ var regionMoves = map[string]func(*world, *ledgertest.Region) bool{
 	"cure":     (*world).cure,
 	"lift":     (*world).liftFence,
 	"correct":  func(w *world, r *ledgertest.Region) bool { return w.correct(r, false) },
+	"trust":    (*world).markReconciled,
 	"half":     func(w *world, r *ledgertest.Region) bool { return w.correct(r, true) },
 	"cap":      func(w *world, r *ledgertest.Region) bool { return w.setCap(r, tightCap) },
 	"uncap":    func(w *world, r *ledgertest.Region) bool { return w.setCap(r, 0) },

@@ -28,6 +28,12 @@ func (w *world) book(r *ledgertest.Region, body order.Body) {
 	demand(refusal == ledger.Accepted, "the trustees' order is refused as "+refusal.Code(), r.ID, body)
 }
 
+// markReconciled lets money leave before any correction, as trustees may if a region never confirms.
+func (w *world) markReconciled(r *ledgertest.Region) bool {
+	w.book(r, r.Reconciled())
+	return true
+}
+
 func (w *world) setCap(r *ledgertest.Region, limit charter.Amount) bool {
 	source := home + holder - r.ID
 	if peer, _ := r.View.Peer(source); r.View.OwnCap(peer) == limit && w.fate(r.ID).cap == limit {
