@@ -15,8 +15,6 @@ const (
 	maxBackupAge = 26 * time.Hour
 	// maxFollowerLag allows for a restart of the follower's program.
 	maxFollowerLag = time.Minute
-	// backupRenewal is how often a follower that keeps up is written down as the newest backup.
-	backupRenewal = 5 * time.Minute
 )
 
 // NoteBackup records that a backup has just been made durable.
