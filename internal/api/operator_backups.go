@@ -13,6 +13,7 @@ import (
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/httpd"
+	"kestrelsound.coop/islandline/internal/node"
 	"kestrelsound.coop/islandline/internal/store"
 	"kestrelsound.coop/islandline/internal/store/chunked"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -62,6 +63,8 @@ func (s *operatorAPI) takeVolume(ctx context.Context, w http.ResponseWriter, r *
 	err = s.node.ReceiveVolume(number, streamReader{r.Body, w})
 	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(httpd.Stall))
 	switch {
+	case errors.Is(err, node.ErrNoRoom):
+		return refuse(client.CodeDiskFull, "volume %d was not taken: %v", number, err)
 	case errors.Is(err, chunked.ErrDamaged):
 		return refuse(client.CodeCannot, "that is not volume %d of this node's history, or not all of it", number)
 	case err != nil:

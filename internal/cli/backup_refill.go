@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
@@ -32,7 +34,7 @@ func (c refillBackupCommand) Run(s *session) error {
 	if err != nil {
 		return err
 	}
-	sent, nodes, err := s.refiller.Refill(by, from, func(uint64) bool { return true })
+	sent, nodes, err := c.refill(s, by, from)
 	if err != nil {
 		return err
 	}
@@ -50,6 +52,21 @@ func (c refillBackupCommand) Run(s *session) error {
 	return s.report(fields{"sent": sent, "nodes": nodes},
 		"Sent %s to %s. Any other node fetches them from those, and \"islandline status\" says when all are whole.",
 		describe.Count(sent, "volume"), describe.Count(nodes, "node"))
+}
+
+// refill goes at the pace at which volumes leave for the archive, if the disks cannot hold them all.
+func (refillBackupCommand) refill(s *session, by *keyring.Actor, from *backup.Backup) (total, nodes int, _ error) {
+	for {
+		sent, nodes, err := s.refiller.Refill(by, from, func(uint64) bool { return true })
+		if total += sent; !errors.Is(err, recover.ErrAwaitsRoom) {
+			return total, nodes, err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-s.Ctx.Done():
+			return total, nodes, s.Ctx.Err()
+		}
+	}
 }
 
 // refillFromLog sends the volumes that were closed after a follower's base, which only a replay of its log makes.

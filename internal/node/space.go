@@ -76,6 +76,10 @@ func (n *Node) diskAlarms(disk datadir.Space, raise func(code, format string, ar
 	if disk.Level() == consensus.Exhausted && n.runner.Need().Index > 0 {
 		raise("disk_full", "catching up needs more room for a copy of the ledger, and will go on when there is")
 	}
+	lacked, _ := n.Store.LackedVolumes() // A store that has stopped raises an alarm.
+	if len(lacked) > 0 && disk.Less(lacked[0].File().Size).Level() != consensus.Ample {
+		raise("disk_filling", "this node has no room to spare for the %d volumes that it lacks: give it a larger disk, or the \"archive\" setting", len(lacked))
+	}
 	if rotten := n.Store.CorruptFiles(); len(rotten) > 0 {
 		raise("store_damaged", "%s has rotted, and is mended as soon as a node in reach has a sound copy of the bad part", rotten[0].Name)
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -48,8 +47,3 @@ func (r *Replica) SignSeal(seal certificate.VolumeSeal) (certificate.Signature, 
 
 // ClosedVolumes returns how many volumes the ledger has closed, whether or not their files are here.
 func (r *Replica) ClosedVolumes() uint64 { return uint64(len(r.Store.Volumes())) }
-
-// ReceiveVolume is [store.Store.ReceiveVolume].
-func (r *Replica) ReceiveVolume(number uint64, from io.Reader) error {
-	return r.Store.ReceiveVolume(number, from)
-}

@@ -38,6 +38,15 @@ func (s Space) Level() consensus.Room {
 	return consensus.Ample
 }
 
+// Less is the space once so many bytes have been written.
+func (s Space) Less(bytes int64) Space {
+	s.Free -= min(s.Free, uint64(bytes))
+	return s
+}
+
+// TakesHistory reports whether an old volume of some size would leave a quarter of the floor for members' orders.
+func (s Space) TakesHistory(bytes int64) bool { return s.Less(bytes).Free >= s.Floor*5/4 }
+
 // SpareBytes is the space above the floor. It is zero only if the disk could not be measured.
 func (s Space) SpareBytes() uint64 {
 	if s.Floor == 0 {

@@ -38,6 +38,8 @@ type Repairer struct {
 	replica  *replica.Replica
 	region   Region
 	backfill backfill
+	// disk is as StepWithin was last told. One with no floor has room for anything.
+	disk datadir.Space
 
 	copy *store.Copy // nil unless one is under way
 	// verdict is the one under which that began.

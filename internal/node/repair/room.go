@@ -7,6 +7,7 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/store"
+	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A copy comes beside the stale hot state that it replaces, and a disk may have room for only one.
@@ -15,6 +16,7 @@ import (
 // StepWithin is Step on a disk with so much free space. It lets no repair take the last of that: what has
 // come is kept until there is more. It does nothing but say so if the store should be given up.
 func (r *Repairer) StepWithin(disk datadir.Space) (pause time.Duration, superseded bool, err error) {
+	r.disk = disk
 	need := r.need()
 	if need.Index != 0 && r.copy != nil && !r.copyFits(disk) {
 		if r.isSuperseded(need) {
@@ -28,6 +30,14 @@ func (r *Repairer) StepWithin(disk datadir.Space) (pause time.Duration, supersed
 	}
 	pause, err = r.Step()
 	return pause, false, err
+}
+
+// volumeFits lets only a volume with too few copies elsewhere make the disk low, which holds imports up.
+func (r *Repairer) volumeFits(label volume.Label, isScarce bool) bool {
+	if isScarce {
+		return r.disk.TakesHistory(label.File().Size)
+	}
+	return r.disk.Less(label.File().Size).Level() == consensus.Ample
 }
 
 // copyFits allows for the open volume, which comes as rows, and is then written again.

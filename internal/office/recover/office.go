@@ -37,6 +37,7 @@ type Recoverer struct {
 	history *backup.Backup
 	// triedVolumes were in a turn that failed.
 	triedVolumes []uint64
+	outOfRoom    bool
 	// unread counts the volumes whose only copies have yet to be read back, as it has since unreadSince.
 	unread      int
 	unreadSince time.Time

@@ -1,11 +1,13 @@
 package recover
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/survey"
 	"kestrelsound.coop/islandline/internal/store/volume"
@@ -14,14 +16,16 @@ import (
 // hasHistoryToSend reports whether the backup may have a volume that the region is without, and that this run has not failed to send.
 func (r *Recoverer) hasHistoryToSend() bool {
 	best := r.ready()
-	if best == nil || !r.flags.historyComesLater() {
+	if best == nil || !r.flags.historyComesLater() || r.outOfRoom {
 		return false
 	}
 	if r.history == nil {
 		return best.LackedCount() > 0
 	}
+	disk := datadir.Space{Free: best.DiskFreeBytes, Floor: best.DiskFloorBytes}
 	return slices.ContainsFunc(r.history.Volumes, func(label volume.Label) bool {
-		return r.canSend(label.Number) && LacksVolume(best.Status, label.Number)
+		return r.canSend(label.Number) && LacksVolume(best.Status, label.Number) &&
+			(disk.TakesHistory(label.File().Size) || survey.CopiesOf(label.Number, r.nodes) == 0)
 	})
 }
 
@@ -49,9 +53,12 @@ func (r *Recoverer) sendHistory() (err error) {
 		}
 		return wanted
 	})
-	if err == nil || len(tried) == 0 {
+	if errors.Is(err, ErrAwaitsRoom) {
+		return nil
+	} else if err == nil || len(tried) == 0 {
 		return err
 	}
+	r.outOfRoom = r.refiller.isOutOfRoom()
 	r.triedVolumes = append(r.triedVolumes, tried...)
 	fmt.Fprintf(r.Stderr, "Not all of the history could be sent: %v\n", err)
 	return nil

@@ -3,12 +3,15 @@ package recover
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/office"
 	"kestrelsound.coop/islandline/internal/office/describe"
 	"kestrelsound.coop/islandline/internal/office/failure"
@@ -22,6 +25,8 @@ import (
 type Refiller struct {
 	*office.Office
 	streams *transfer.Streams
+	// fullSince is when the nodes ran out of room, unless one has taken a volume since.
+	fullSince time.Time
 }
 
 // NewRefiller reads nothing yet.
@@ -56,7 +61,28 @@ func (r *Refiller) Absence(by *keyring.Actor) survey.Absence {
 	return survey.AbsenceOf(volumes, nodes)
 }
 
-// Refill sends each wanted volume to the nodes that lack it, newest first.
+// ErrAwaitsRoom says that a refill should go on in a moment, when some volumes may have left for the archive.
+var ErrAwaitsRoom = errors.New("no node has room for the next volume yet")
+
+// awaitRoom returns ErrAwaitsRoom for as long as a transfer may stand still.
+func (r *Refiller) awaitRoom(number uint64) error {
+	if r.fullSince.IsZero() {
+		r.fullSince = time.Now()
+	}
+	if !r.isOutOfRoom() {
+		return ErrAwaitsRoom
+	}
+	return failure.Newf("no node has room for volume %d above its disk's floor, so that and older ones were not sent", number).
+		Hinting(`keep the backup. Give the nodes an archive or larger disks, and run "islandline backup refill"`)
+}
+
+// isOutOfRoom reports whether it has given up waiting for room.
+func (r *Refiller) isOutOfRoom() bool {
+	return !r.fullSince.IsZero() && time.Since(r.fullSince) >= transfer.StallTimeouts*r.Timeout
+}
+
+// Refill sends each wanted volume to the nodes that lack it and have room, newest first.
+// It stops at one that no node has, or has room for.
 func (r *Refiller) Refill(by *keyring.Actor, from *backup.Backup, wanted func(number uint64) bool) (sent, nodes int, err error) {
 	if from.Network != r.Charter.Network || from.Region != by.Region.ID {
 		return 0, 0, failure.Newf("that is a backup of another region or network")
@@ -71,18 +97,31 @@ func (r *Refiller) Refill(by *keyring.Actor, from *backup.Backup, wanted func(nu
 		if !wanted(label.Number) {
 			continue
 		}
+		held, full := false, false
 		for node, status := range lacking {
 			if !LacksVolume(status, label.Number) || r.Ctx.Err() != nil {
+				held = held || label.Number <= status.Volumes
 				continue
 			}
-			if err := r.giveVolume(by.Pin(node), from, label); err != nil { // One bad file holds up no other.
+			disk := datadir.Space{Free: status.DiskFreeBytes, Floor: status.DiskFloorBytes}
+			if !disk.TakesHistory(label.File().Size) { // The node would say so only once it had been sent.
+				full = true
+			} else if err := r.giveVolume(by.Pin(node), from, label); client.CodeOf(err) == client.CodeDiskFull {
+				full = true
+			} else if err != nil { // One bad file holds up no other.
 				firstFailure = cmp.Or(firstFailure, err)
 				failed++
 			} else {
+				status.DiskFreeBytes = disk.Less(label.File().Size).Free
+				lacking[node], held, r.fullSince = status, true, time.Time{}
 				sent++
 			}
 		}
+		if full && !held {
+			return sent, len(lacking), r.awaitRoom(label.Number)
+		}
 	}
+	r.fullSince = time.Time{}
 	if err := cmp.Or(r.Ctx.Err(), firstFailure); err != nil {
 		return sent, len(lacking), failure.Newf("the nodes took %s, and %d failed: %v", describe.Count(sent, "volume"), failed, err).
 			Hinting("run it again, with another copy of the backup if this one is damaged; it sends only what is still lacking")
