@@ -41,6 +41,8 @@ type call struct {
 	doubt bool
 	// uncopied is a node's word that the order is in force, which says more than any other node's failure.
 	uncopied *Problem
+	// archived is an answer that named an archive out of reach.
+	archived *Problem
 }
 
 type reply struct {
@@ -58,6 +60,9 @@ func (c *Client) call(ctx context.Context, r *request) (body []byte, doubt bool,
 	answer := attempts.run(ctx)
 	if answer.problem != nil && answer.problem.Answer == Busy && attempts.old.isMostOfARegion() {
 		answer.problem = NewProblem(CodeFenced, "the region has been restored from a backup, and only its old machines answer at its addresses")
+	}
+	if CodeOf(failure(answer.problem)) == CodeUnavailable && attempts.archived != nil {
+		answer.problem = attempts.archived // That says more than a node that is down.
 	}
 	if answer.problem != nil && attempts.uncopied != nil {
 		answer.problem = attempts.uncopied
@@ -213,6 +218,9 @@ func (c *call) settles(r reply) bool {
 	}
 	if r.problem.LeftBehind {
 		c.old |= r.from.alone()
+	}
+	if r.problem.Archived {
+		c.archived = r.problem
 	}
 	if r.problem.Code == CodeNotCopied {
 		c.uncopied = r.problem

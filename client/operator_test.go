@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -58,5 +59,24 @@ func TestABackupGoesOnAtAnotherNodeIfOneLacksAVolume(t *testing.T) {
 	}
 	if err := closed(script(t, lacking, lacking).Backup(t.Context())); client.CodeOf(err) != client.CodeUnavailable {
 		t.Errorf("with no sound node: %v", err)
+	}
+}
+
+func TestAnArchiveOutOfReachIsTheAnswerThoughAnotherNodeIsDown(t *testing.T) {
+	away := inTurn(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		json.NewEncoder(w).Encode(client.Problem{Answer: client.Busy, Code: client.CodeUnavailable, Archived: true})
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var deaths atomic.Int32
+	down := func(w http.ResponseWriter, r *http.Request) {
+		if deaths.Add(1) == 5 {
+			cancel()
+		}
+		dies(w, r)
+	}
+	_, err := script(t, away, down).Status(ctx)
+	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || !problem.Archived {
+		t.Errorf("got %v", err)
 	}
 }

@@ -66,6 +66,7 @@ type Problem struct {
 	Time       charter.Time `json:"time,omitempty" doc:"With pass_expired, the region's time. With not_copied, when the order was applied"`
 	RetryAfter int          `json:"retry_after,omitempty" doc:"With over_budget, the seconds to wait. The Retry-After header says the same"`
 	LeftBehind bool         `json:"left_behind,omitempty" doc:"With unavailable: the node is in an earlier generation than the request's Region-Generation"`
+	Archived   bool         `json:"archived,omitempty" doc:"With unavailable: what was asked for exists, in an archive that is out of reach"`
 	Corrected  bool         `json:"corrected,omitempty" doc:"With before_restore: a correction shows that an order under this id sent money to another region"`
 	Differs    Difference   `json:"differs,omitempty" enum:"deadline,content" doc:"With id_conflict, for an order that was sent alone: how the order that has the id differs from it"`
 	Earlier    *Receipt     `json:"earlier,omitempty" doc:"If only a deadline differs, that order's receipt. It is the answer to a retry that was dated afresh"`

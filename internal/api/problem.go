@@ -140,7 +140,9 @@ func archiveAway(number uint64, isRetry bool) *problem {
 		return newProblem(client.CodeUnknown, "this id was decided long ago, and its receipt cannot be read: "+away).
 			hint("ask the region's operator to connect the archive, and then send exactly the same again; it is never applied twice")
 	}
-	return newProblem(client.CodeUnavailable, away).hint("ask the region's operator to connect the archive; newer history and payments do not need it")
+	p := newProblem(client.CodeUnavailable, away)
+	p.Archived = true
+	return p.hint("ask the region's operator to connect the archive; newer history and payments do not need it")
 }
 
 func overBudget(over ingress.OverBudget) *problem {

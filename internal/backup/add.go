@@ -117,7 +117,8 @@ func (d Dir) prepare() (io.Closer, error) {
 	if slices.Contains(names, logDir) || d.IsFollowers() {
 		return nil, errors.New("it is a follower's copy, and a backup needs a directory of its own")
 	}
-	if len(names) > 0 && !slices.Contains(names, volumesDir) || slices.Contains(names, volumesDir) && d.isForeign() {
+	// Some tools copy no empty folder, so the note of its keys vouches for a directory too.
+	if len(names) > 0 && !slices.Contains(names, volumesDir) && !slices.Contains(names, keyIDName) || d.isForeign() {
 		return nil, errors.New("it holds other things than backups")
 	}
 	if err := d.makeDirs(volumesDir, idsDir); err != nil {

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -12,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelsound.coop/islandline/internal/backup"
+	"kestrelsound.coop/islandline/internal/ledger"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/store"
 )
 
@@ -96,5 +99,15 @@ func TestABackupThatLacksAVolumeMayBeInterruptedAtAnyStep(t *testing.T) {
 			}
 		}
 		must(d.Add(source, always))
+	}
+}
+
+func TestADirectoryThatWasCopiedWithoutItsEmptyFoldersIsAddedTo(t *testing.T) {
+	r, d := newRegion(t), newDir(vfs.NewMem())
+	must(0, r.Apply(store.Position{Index: 1}, func(l *ledger.Ledger) { l.AddEntropy(ledgertest.Entropy(1)) }))
+	must(d.Add(r.source, always))
+	must(0, errors.Join(d.FS.Remove("/nightly/volumes"), d.FS.Remove("/nightly/ids")))
+	if _, err := d.Add(r.source, always); err != nil || !bytes.Equal(must(restore(d)), r.whole()) {
+		t.Errorf("the next backup gave %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,6 +31,20 @@ func (n *Node) lostVolumes(ctx context.Context, held store.Held) (store.Held, er
 // lostForGood is lostVolumes, less those that are only in an archive out of reach. No rule may go without those.
 func (n *Node) lostForGood(ctx context.Context) (store.Held, error) {
 	return n.volumesThatNoneHas(ctx, nil, func(h store.Holdings, number uint64) bool { return !h.Lacks(number) })
+}
+
+// noneCanRead reports whether an error is of a volume that is among the lostVolumes, so that no other node would do better.
+func (n *Node) noneCanRead(ctx context.Context, err error) bool {
+	var number uint64
+	if absent, is := errors.AsType[volume.OutOfReach](err); is {
+		number = absent.Volume
+	} else if damaged, is := errors.AsType[volume.Damaged](err); is {
+		number = damaged.Volume
+	} else {
+		return false
+	}
+	lost, _ := n.lostVolumes(ctx, nil)
+	return slices.ContainsFunc(n.Store.Volumes(), func(label volume.Label) bool { return label.Number == number && lost[label.Root] })
 }
 
 func (n *Node) volumesThatNoneHas(ctx context.Context, held store.Held, has func(store.Holdings, uint64) bool) (store.Held, error) {

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/node/nodetest"
 	"kestrelsound.coop/islandline/order"
 )
@@ -61,4 +62,26 @@ func TestACancelOfAnExportThatWaitsInALostVolumeIsAnswered(t *testing.T) {
 			c.wantReturned()
 		})
 	}
+}
+
+func TestAnOvertakenSliceIsADuplicateThoughNoNodeCanReadTheOneThatOvertookIt(t *testing.T) {
+	home := village(t)
+	away := withTinyVolumes(nodetest.Found(t, home.Network, 2))
+	away.Populate(1, 1000)
+	var slices [][]byte
+	for range 2 {
+		home.Do(1, order.Pay{To: charter.Address{Region: 2, Account: 1}, Amount: 100}, home.Member(1))
+		slices = append(slices, cut(t, home, away, certificate.Exports))
+	}
+	if _, err := away.Any().Import(nodetest.Patience(t), slices[1]); err != nil {
+		t.Fatal(err)
+	}
+	awaitSeal(t, away)
+	for id := range away.Nodes {
+		away.LoseVolumes(id)
+	}
+	if counts, err := away.Any().Import(nodetest.Patience(t), slices[0]); err != nil || counts != (ledger.Counts{Duplicates: 1}) {
+		t.Errorf("it got %+v and %v", counts, err)
+	}
+	wantBalance(t, away.Any().Node, 1, 1200)
 }

@@ -77,7 +77,7 @@ func (n *Node) diskAlarms(disk datadir.Space, raise func(code, format string, ar
 		raise("disk_full", "catching up needs more room for a copy of the ledger, and will go on when there is")
 	}
 	lacked, _ := n.Store.LackedVolumes() // A store that has stopped raises an alarm.
-	if len(lacked) > 0 && disk.Less(lacked[0].File().Size).Level() != consensus.Ample {
+	if len(lacked) > 0 && disk.LevelWithSlack() != consensus.Ample {
 		raise("disk_filling", "this node has no room to spare for the %d volumes that it lacks: give it a larger disk, or the \"archive\" setting", len(lacked))
 	}
 	if rotten := n.Store.CorruptFiles(); len(rotten) > 0 {

@@ -170,3 +170,32 @@ func TestASnapshotThatWouldFillTheDiskWaitsForRoom(t *testing.T) {
 	roomy.Store(true)
 	wantBalance(t, cramped, 1, 200)
 }
+
+func TestOldVolumesTakeNoneOfTheRoomThatMembersNeed(t *testing.T) {
+	region := withTinyVolumes(village(t))
+	d := pretendDisks(t, region)
+	region.Submit(pay(region, 1, 2, 300))
+	awaitSeal(t, region)
+	bare := region.Nodes[1]
+	give := func() error {
+		file, err := region.Nodes[2].Store.OpenVolume(1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		return bare.ReceiveVolume(1, file)
+	}
+
+	d.leave(floor*5/4, consensus.Ample, 1)
+	allow := region.LoseVolumes(1)
+	if err := give(); !errors.Is(err, node.ErrNoRoom) || !warns(bare, "disk_filling", "volumes that it lacks") {
+		t.Errorf("a refill got %v, and the alarms are %v", err, bare.Status().Alarms)
+	}
+	d.leave(floor*3/2, consensus.Ample, 1)
+	if err := give(); err != nil {
+		t.Errorf("with room, a refill got %v", err)
+	}
+	allow()
+	d.leave(2*floor, consensus.Ample, 1)
+	nodetest.Eventually(t, "the rest to be fetched", func(context.Context) bool { return !bare.Incomplete() })
+}

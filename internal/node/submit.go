@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/limit/schedule"
@@ -60,11 +62,37 @@ func (n *Node) withhold(ctx context.Context, since Standing, orders []*order.Sig
 // Import takes in one slice, or certificate, and returns when it is applied. It
 // waits its turn behind other imports, and behind every payment.
 func (n *Node) Import(ctx context.Context, raw []byte) (ledger.Counts, error) {
-	return n.imports.Import(ctx, raw)
+	counts, err := n.imports.Import(ctx, raw)
+	if !n.noneCanRead(ctx, err) {
+		return counts, err
+	}
+	// A slice with nothing new is opened only to look for a fork, which its stream's next new one would show too.
+	if header, _ := certificate.Peek(raw); counts == (ledger.Counts{}) && n.hasReceived(header) {
+		return ledger.Counts{Duplicates: int(header.Records.Len())}, nil
+	}
+	return counts, errAwaitsVolume
+}
+
+// errAwaitsVolume leaves some cargo for later, as a gap before it would, so that other cargo goes on.
+var errAwaitsVolume = replica.Skipped(fmt.Errorf("%w: it needs a volume that no node in reach can read", ledger.ErrAwaitsGap))
+
+func (n *Node) hasReceived(header certificate.Header) (has bool) {
+	_ = n.ViewStale(func(view ledger.View) error { // If it cannot be read, the slice waits.
+		received := view.Received(header.Checkpoint.Stream)
+		has = received.Covers(header.Records)
+		return nil
+	})
+	return has
 }
 
 // Notice takes in an amendment or a statement.
-func (n *Node) Notice(ctx context.Context, raw []byte) error { return n.notices.Notice(ctx, raw) }
+func (n *Node) Notice(ctx context.Context, raw []byte) error {
+	err := n.notices.Notice(ctx, raw)
+	if n.noneCanRead(ctx, err) {
+		return errAwaitsVolume
+	}
+	return err
+}
 
 // startIngress needs consensus to have started.
 func (n *Node) startIngress() {

@@ -84,8 +84,8 @@ type member struct {
 	wallet    *client.Client // her other device, which is the shop's too
 	own, shop charter.Address
 	// submit, if set, stands between the gateway and the region.
-	submit func(*order.Signed) (client.Receipt, error)
-	cutOff bool
+	submit              func(*order.Signed) (client.Receipt, error)
+	cutOff, archiveAway bool
 }
 
 type line struct {
@@ -98,6 +98,15 @@ func (l line) Submit(ctx context.Context, signed *order.Signed) (client.Receipt,
 		return l.m.submit(signed)
 	}
 	return l.Client.Submit(ctx, signed)
+}
+
+func (l line) Order(ctx context.Context, account charter.AccountID, id order.ID) (client.Receipt, error) {
+	receipt, err := l.Client.Order(ctx, account, id)
+	if err == nil && l.m.archiveAway {
+		<-ctx.Done() // The client asks until then.
+		return client.Receipt{}, &client.Problem{Answer: client.Busy, Code: client.CodeUnavailable, Archived: true}
+	}
+	return receipt, err
 }
 
 func (l line) Time(ctx context.Context) (client.Readiness, error) {
@@ -253,6 +262,16 @@ func TestACallerWhoseLastScreenWasDroppedIsToldAndDoesNotPayAgainByHabit(t *test
 	m.has(95_00)
 	m.offer("5").types("9").sees("^END Paid")
 	m.has(90_00)
+}
+
+func TestAPhonePaysThoughItsLastReceiptIsInAnArchiveOutOfReach(t *testing.T) {
+	m := newMember(t)
+	m.offer("5").types("1")
+	m.archiveAway = true
+	m.dial("2580").sees("^CON Last: Paid 5.00")
+	m.offer("5").sees("JUST PAID 5.00").types("1").sees("Cancelled")
+	m.offer("7").types("1").sees("^END Paid")
+	m.has(88_00)
 }
 
 var errSilence = client.NewProblem(client.CodeUnknown, "no answer")

@@ -108,9 +108,9 @@ func (c *call) repeatsLast(next *offer) (bool, error) {
 	} else if !last.Paid {
 		return last.Forgotten, nil
 	}
-	receipt, err := c.ledger.Order(c.ctx, c.own.Account, last.ID)
-	if err != nil {
-		return false, err
+	receipt, err := c.lastReceipt()
+	if err != nil || receipt.Time == 0 { // One in the archive may stand whole.
+		return true, err
 	}
 	refunded, err := c.refundsOf(receipt)
 	return refunded < last.Amount, err

@@ -2,6 +2,7 @@ package ussd
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -160,7 +161,7 @@ func (c *call) review() error {
 	} else if c.Last == nil || !c.Last.Paid || !c.Last.isRecent() && c.Last.Session != c.dialled.ID {
 		return nil
 	}
-	receipt, err := c.ledger.Order(c.ctx, c.own.Account, c.Last.ID)
+	receipt, err := c.lastReceipt()
 	if client.CodeOf(err) == client.CodeNotFound || receipt.Refusal != "" {
 		return c.forgotten()
 	} else if err != nil {
@@ -169,18 +170,50 @@ func (c *call) review() error {
 	return c.followExport(receipt)
 }
 
+// lastReceipt is the zero Receipt if that is in an archive out of reach.
+func (c *call) lastReceipt() (client.Receipt, error) {
+	return unlessArchived(c.ctx, func(ctx context.Context) (client.Receipt, error) {
+		return c.ledger.Order(ctx, c.own.Account, c.Last.ID)
+	})
+}
+
 // followExport corrects the last payment if its money has come back from another region.
 func (c *call) followExport(receipt client.Receipt) error {
 	if receipt.Export == nil {
 		return nil
 	}
-	switch sent, err := c.ledger.Export(c.ctx, c.own.Account, *receipt.Export); {
+	sent, err := unlessArchived(c.ctx, func(ctx context.Context) (client.Export, error) {
+		return c.ledger.Export(ctx, c.own.Account, *receipt.Export)
+	})
+	switch {
 	case err != nil || sent.State != client.ExportRefunded:
 		return err
 	case sent.Reason == alreadyPaid:
 		return c.conclude(false, c.t("Came back: {payment}. You had already paid it.", c.Last.Words))
 	}
 	return c.conclude(false, c.t("Came back unpaid: {payment}.", c.Last.Words))
+}
+
+// archivePatience lets each node say that it cannot reach the archive, and leaves most of a callback's time.
+const archivePatience = 500 * time.Millisecond
+
+// unlessArchived returns the zero Answer for what is in an archive out of reach. The ledger has not forgotten that.
+func unlessArchived[Answer any](ctx context.Context, read func(context.Context) (Answer, error)) (none Answer, _ error) {
+	brief, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	answer, err := read(brief)
+	if err != nil && brief.Err() != nil && !isArchived(err) {
+		answer, err = read(ctx)
+	}
+	if isArchived(err) {
+		return none, nil
+	}
+	return answer, err
+}
+
+func isArchived(err error) bool {
+	problem, ok := errors.AsType[*client.Problem](err)
+	return ok && problem.Archived
 }
 
 // forgotten ends a payment of which a restored ledger knows nothing. Another region may have it all the same.

@@ -44,6 +44,9 @@ func (s Space) Less(bytes int64) Space {
 	return s
 }
 
+// LevelWithSlack is Level with a quarter of the floor written, which by default is four volumes.
+func (s Space) LevelWithSlack() consensus.Room { return s.Less(int64(s.Floor / 4)).Level() }
+
 // TakesHistory reports whether an old volume of some size would leave a quarter of the floor for members' orders.
 func (s Space) TakesHistory(bytes int64) bool { return s.Less(bytes).Free >= s.Floor*5/4 }
 

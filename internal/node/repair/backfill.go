@@ -106,7 +106,7 @@ func (r *Repairer) nextDownload(need consensus.Need) (*store.Download, error) {
 		return cmp.Or(cmp.Compare(peers.copies(a.Number), peers.copies(b.Number)), cmp.Compare(b.Number, a.Number))
 	})
 	for _, label := range missing {
-		if r.volumeFits(label, peers.isScarce(label.Number)) && r.backfill.takeTurn(label.File().Name) {
+		if r.volumeFits(peers.isScarce(label.Number)) && r.backfill.takeTurn(label.File().Name) {
 			return books.FetchVolume(label.Number, r.region, peers.holders(label.Number))
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/store"
-	"kestrelsound.coop/islandline/internal/store/volume"
 )
 
 // A copy comes beside the stale hot state that it replaces, and a disk may have room for only one.
@@ -33,11 +32,9 @@ func (r *Repairer) StepWithin(disk datadir.Space) (pause time.Duration, supersed
 }
 
 // volumeFits lets only a volume with too few copies elsewhere make the disk low, which holds imports up.
-func (r *Repairer) volumeFits(label volume.Label, isScarce bool) bool {
-	if isScarce {
-		return r.disk.TakesHistory(label.File().Size)
-	}
-	return r.disk.Less(label.File().Size).Level() == consensus.Ample
+func (r *Repairer) volumeFits(isScarce bool) bool {
+	level := r.disk.LevelWithSlack()
+	return level == consensus.Ample || isScarce && level == consensus.Low
 }
 
 // copyFits allows for the open volume, which comes as rows, and is then written again.

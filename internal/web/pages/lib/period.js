@@ -30,7 +30,7 @@ import { latinNumber, t } from "/lib/words.js";
  * @property {boolean} [incomplete] set if the node lacks the volume that tells its purpose, or what it is about
  */
 
-/** @typedef {{ from?: number, until?: number, after?: number, before?: number, history?: string }} Bounds */
+/** @typedef {{ from?: number, until?: number, after?: number, before?: number, history?: string, in_reach?: boolean }} Bounds */
 /** @typedef {{ q?: string, first?: string, last?: string }} Search Words, and the first and last dates as "2027-01-31". */
 
 // A cheap phone holds this many with ease. A flood can bring a million.

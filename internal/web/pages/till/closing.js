@@ -109,8 +109,8 @@ export async function closeDay(till, _, signal) {
   const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
   async function close() {
     const inherited = last && whole ? digestsUpTo(last, after) : [];
-    // A restore may reach back beyond the beginning of a first closing.
-    const before = last || !after || !whole ? [] : (await readLines(day.account, { before: after + 1, history }, signal)).lines;
+    // A restore may reach back beyond the beginning of a first closing, though not into the archive.
+    const before = last || !after || !whole ? [] : (await readLines(day.account, { before: after + 1, history, in_reach: true }, signal)).lines;
     const digests = inherited.concat(await Promise.all([...before, ...lines].map(digestOf))).slice(-mostLines);
     const crossings = [...counted, ...[...sales, ...refunds].map(crossingOf).filter(Boolean)].slice(-mostLines);
     const repeats = lines.filter(isRepeat).map((line) => line.seq);
