@@ -6,19 +6,21 @@ func TestAFirstClosingNeedsNoArchive(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
 	till := bram.till()
-	// The first two lines are of an earlier day, and a page that goes back to them meets an archive that is out of reach.
-	till.beforeEachPage(`{
-		const real = window.fetch;
+	w.pays(ada, bram, 12_40, "herring")
+	// All but the newest line are of an earlier day, and a page that goes back to them meets an archive that is out of reach.
+	till.await(`const real = fetch;
+		let today;
 		window.fetch = async (url, options) => {
-			const query = new URL(url, location.href).searchParams;
-			if (query.has("until")) return real(url.replace(/&before=\d+/, "").replace(/&until=\d+/, "&before=3"), options);
-			if (query.get("before") === "3" && query.get("limit") !== "1" && query.get("in_reach") !== "true")
-				return Response.json({ answer: "busy", code: "unavailable", archived: true }, { status: 503 });
+			const query = new URL(url, location).searchParams;
+			if (query.has("until")) {
+				today = String(query.get("before") - 1);
+				return real(url.replace(/&until=\d+/, "").replace(/&before=\d+/, "&before=" + today), options);
+			}
+			if (query.get("before") === today && query.get("limit") !== "1" && query.get("in_reach") !== "true")
+				return Response.json({ answer: "not_now", code: "cannot", detail: "The archive is away." }, { status: 422 });
 			return real(url, options);
 		};
-	}`)
-	till.reload()
-	w.pays(ada, bram, 12_40, "herring")
+		return true`)
 	till.press("Close the day")
 	till.see("1 payment 12.40", "Opening balance 100.00")
 	till.press("Close it now")
