@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 209 | 2 | 6 |
 | Wrong answers | 368 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 177 | 6 | 0 |
+| Crashes, hangs, and what stays stuck | 182 | 6 | 0 |
 | Security | 114 | 3 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -640,6 +640,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A backlog never crossed a relay that was switched off between its windows](a-backlog-never-crossed-a-forgetful-relay.md)
 - [A backup failed at one node that lacked a volume](a-backup-failed-at-a-node-that-lacked-a-volume.md)
 - [A backup failed at one corrupt volume, though other nodes had it](a-backup-failed-at-one-corrupt-volume.md)
+- [A backup that was copied without its empty folders was disowned](a-backup-without-its-empty-folders-was-disowned.md)
 - [A bad block was not mended until a whole sound store could replace it](a-bad-block-waits-for-a-whole-sound-store.md)
 - [A long blackout stopped a region whose only operator was suspended](a-blackout-stopped-a-region-whose-operator-was-suspended.md)
 - [After a blackout that wiped the clocks, a phone with no signal could not pay by code](a-blackout-stops-phones-with-no-signal.md)
@@ -687,8 +688,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A patch deleted a volume that was arriving](a-patch-deleted-a-volume-that-was-arriving.md)
 - [A phone that a revived key added could not spend the purse](a-phone-added-by-a-revived-key-cannot-spend-the-purse.md)
 - [A phone with no signal could not pay after its region's time was put back](a-phone-with-no-signal-forgot-the-era.md)
+- [A plain phone could not pay without the archive](a-plain-phone-could-not-pay-without-the-archive.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
+- [A refill filled every disk, and shut members out](a-refill-filled-every-disk.md)
 - [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
 - [A relay cleared its hold by an older charter, and kept parcels that nobody could open](a-relay-cleared-its-hold-by-an-older-charter.md)
@@ -712,6 +715,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
 - [A thief blocks mandates until the year ends](a-thief-blocks-mandates-until-the-year-ends.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
+- [A till's first closing needed the archive](a-tills-first-closing-needed-the-archive.md)
 - [A volume that had rotted alike on all five nodes stopped `confirm`](a-volume-rotten-on-all-five-nodes-stopped-confirm.md)
 - [A wallet could not pay once its storage was closed](a-wallet-could-not-pay-once-its-storage-was-closed.md)
 - [A wallet stays in doubt once its purse is replaced](a-wallet-stays-in-doubt-once-its-purse-is-replaced.md)
@@ -727,6 +731,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An interrupted inheritance hid how to finish it](an-interrupted-inheritance-hid-how-to-finish.md)
 - [One officer's uploads hold up backups and drives](an-officers-uploads-hold-up-backups-and-drives.md)
 - [An operator could not decide for a node of the previous release](an-operator-could-not-decide-for-an-old-node.md)
+- [An overtaken boat was never unloaded while a volume could not be read](an-overtaken-boat-was-never-unloaded.md)
 - [An unreadable sector kept a node down](an-unreadable-sector-kept-a-node-down.md)
 - [The certificate authority could not be replaced, and nothing warned that certificates would lapse](authority-could-not-be-replaced.md)
 - [A backup waited for ever on a silent node](backup-waited-for-a-silent-node.md)
