@@ -63,19 +63,17 @@ func TestABackupGoesOnAtAnotherNodeIfOneLacksAVolume(t *testing.T) {
 }
 
 func TestAnArchiveOutOfReachIsTheAnswerThoughAnotherNodeIsDown(t *testing.T) {
-	away := inTurn(func(w http.ResponseWriter, _ *http.Request) {
+	away := func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		json.NewEncoder(w).Encode(client.Problem{Answer: client.Busy, Code: client.CodeUnavailable, Archived: true})
-	})
+	}
 	ctx, cancel := context.WithCancel(t.Context())
-	var deaths atomic.Int32
-	down := func(w http.ResponseWriter, r *http.Request) {
-		if deaths.Add(1) == 5 {
-			cancel()
-		}
+	givenUp := func(w http.ResponseWriter, r *http.Request) {
+		cancel()
 		dies(w, r)
 	}
-	_, err := script(t, away, down).Status(ctx)
+	either := inTurn(away, dies, dies, dies, dies, givenUp)
+	_, err := script(t, either, either).Status(ctx)
 	if problem, _ := errors.AsType[*client.Problem](err); problem == nil || !problem.Archived {
 		t.Errorf("got %v", err)
 	}
