@@ -70,7 +70,7 @@ func DescribeAmendment(before *charter.Charter, amendment charter.Amendment) str
 	if amendment.Level != 0 {
 		p.Line("It SWITCHES THE NETWORK to level %d, which cannot be undone.", amendment.Level)
 	}
-	if amendment.Level == charter.GateOldPursesRetired && before.FoundedAtLevel1() {
+	if amendment.Level >= charter.GateOldPursesRetired && before.NetworkLevel() < charter.GateOldPursesRetired && before.FoundedAtLevel1() {
 		p.Line(`Travel purses from before level 2 are retired, and their money goes home. Each operator's "islandline upgrade" counts them.`)
 	}
 	if amendment.InflowCap != 0 {
