@@ -10,6 +10,8 @@ import (
 type Manifest struct {
 	// Charter is the number of the charter that its parcels are now sealed under.
 	Charter uint64 `json:"charter"`
+	// Epoch is that of the keys which now sign them. A swap changes it under the same charter.
+	Epoch uint32 `json:"epoch,omitempty"`
 	// Unsettled is every record that its destination has not yet certified
 	// receiving, control first.
 	Unsettled []Span `json:"unsettled"`

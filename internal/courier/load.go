@@ -30,6 +30,9 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 	err = c.node.ViewStale(func(view ledger.View) error {
 		unsettled := Unsettled(view, network, c.node.Region())
 		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.spool.Spans()}
+		if own := network.Region(c.node.Region()); own != nil {
+			manifest.Epoch = own.Epoch
+		}
 		return nil
 	})
 	return manifest, err

@@ -11,6 +11,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 368 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 182 | 6 | 0 |
 | Security | 114 | 3 | 2 |
+| Money or keys lost, doubled or taken | 204 | 2 | 6 |
+| Wrong answers | 366 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 176 | 6 | 0 |
+| Security | 105 | 4 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -654,6 +658,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A current disk was taken for an old one, and its region stayed stopped](a-current-disk-was-taken-for-an-old-one.md)
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
 - [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
+- [A drive that was loaded before a swap never delivered](a-drive-loaded-before-a-swap-never-delivered.md)
 - [After many power cuts, most of a sound drive was skipped](a-drive-was-half-skipped-after-many-power-cuts.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
@@ -803,6 +808,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The source's load did not mend a relay's damaged control](the-sources-load-did-not-mend-a-relays-file.md)
 - [The till asked for a code again, and its camera ignored it](the-tills-camera-ignored-a-code-shown-again.md)
 - [The time stayed ahead for good after clocks were set one at a time](the-time-stayed-ahead-of-clocks-that-were-set-in-steps.md)
+- [The TypeScript client never left a silent node](the-typescript-client-never-left-a-silent-node.md)
 - [The upgrade drill waited for a retired purse to be topped up](the-upgrade-drill-waited-at-a-retired-purse.md)
 - [The wallet threw an error while a purse was replaced](the-wallet-threw-while-a-purse-was-replaced.md)
 - [Three intact nodes paid nothing after a blackout](three-nodes-paid-nothing-after-a-blackout.md)

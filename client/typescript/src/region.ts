@@ -116,11 +116,11 @@ export class Region {
       const declined = reply.answer === "refused" || (reply.answer === "not_now" && reply.code !== "pass_expired");
       // No later attempt can do better, so the caller must be able to tell this doubt from one that will end.
       if (inDoubt && reply.code === "before_restore") return { ...reply, answer: "unknown" };
+      if (!declined) this.#node = (node + 1) % this.nodes.length; // Even if this call ends, the next must begin elsewhere.
       if (declined || performance.now() + pause >= end)
         return inDoubt && reply.answer !== "unknown"
           ? { answer: "unknown", code: "unknown", detail: `one attempt may have been applied, and another got ${reply.code}: ${reply.detail}` }
           : reply;
-      this.#node = (node + 1) % this.nodes.length;
       await sleep(pause);
     }
   }
@@ -142,7 +142,7 @@ export class Region {
       });
       return this.#read(response, JSON.parse(await text(response)) as Partial<Problem & Receipt>, order?.id);
     } catch (error) {
-      const detail = `${this.nodes[node]}: ${(error as Error).message}`;
+      const detail = `${this.#ring[node]}: ${(error as Error).message}`;
       return order && connected ? { answer: "unknown", code: "unknown", detail } : { answer: "busy", code: "unavailable", detail };
     }
   }

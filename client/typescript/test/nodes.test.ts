@@ -75,6 +75,39 @@ test("clients that leave a dead node spread over the others", async (t) => {
   assert.deepEqual([...heirs].sort(), [1, 2]);
 });
 
+/** Starts five servers that answer alike, each knowing its number. */
+const fiveThat = (t: TestContext, answer: (n: number, response: ServerResponse) => unknown) =>
+  Promise.all([0, 1, 2, 3, 4].map(async (n) => {
+    const pem = readFileSync(world.certificate);
+    const server = createServer({ cert: pem, key: pem }, (_, response) => answer(n, response));
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    t.after(() => server.close().closeAllConnections());
+    return `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }));
+
+test("calls that have patience for one try take the nodes in turn", async (t) => {
+  const asked: number[] = [];
+  // An answer that names a long wait ends a call at once, as silence does in the end.
+  const nodes = await fiveThat(t, (n, response) => (asked.push(n), response.writeHead(503).end(JSON.stringify({ answer: "busy", code: "busy", detail: "", retry_after: 1000 }))));
+  const region = new Region(nodes, readFileSync(world.certificate), 120_000, 0);
+  t.after(() => region.close());
+  while (asked.length < nodes.length) await region.call({ path: "/v1/status" });
+  assert.equal(new Set(asked).size, nodes.length);
+});
+
+test("a failure names the node that was asked", async (t) => {
+  const nodes = await fiveThat(t, (n, response) => response.writeHead(590 + n).end("{}"));
+  for (let [told, patience] = [0, 100]; told < 10; ) {
+    const region = new Region(nodes, readFileSync(world.certificate), patience, 0);
+    const { detail } = (await region.call({ path: "/v1/status" })) as { detail?: string };
+    region.close();
+    const [, named, n] = /^(.*): HTTP status 59(\d)/.exec(detail ?? "") ?? [];
+    if (named) assert.equal(named, nodes[Number(n)]);
+    if (named) told++;
+    else patience += 100; // The last try ran out of time.
+  }
+});
+
 test("a payment goes round a dead node, is paid once, and can be refunded", async (t) => {
   const [ada, bram] = [await open(t), await open(t, { address: world.bram })];
   const before = await bram.summary();

@@ -39,6 +39,7 @@ type Loaded struct {
 	Unsettled cargo.Spans `json:"-"`
 
 	madeRoom bool
+	epoch    uint32 // the manifest's
 	// A parcel that a relay left may be junk that a stolen key has labelled. So only the records that
 	// their own source left are not asked for again. Of the rest, the very same frames are left out.
 	fromSource cargo.Spans
@@ -101,7 +102,8 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	earlier = earlier.without(stuck).without(d.controlOfExports(earlier, unsettled))
+	loaded.epoch = manifest.Epoch
+	earlier = earlier.in(manifest.Epoch).without(stuck).without(d.controlOfExports(earlier, unsettled))
 	for _, parcel := range earlier.Relayed {
 		loaded.relayedEarlier[parcel] = true
 	}
@@ -177,6 +179,7 @@ func (d *Drive) fetch(ctx context.Context, region charter.RegionID, harbour Harb
 
 // review reads what the region put on this drive before. A parcel sealed under
 // an older charter is loaded afresh, since its keys may all have been replaced.
+// So is one that retired keys signed, since its destination takes only a little of that at a time.
 // So is one that a relay left, which may be junk that a stolen key has labelled.
 // It returns the damaged control that must stay until it has been replaced.
 func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, stuck map[certificate.Stream]bool, loaded *Loaded) (damaged []file) {
@@ -189,7 +192,8 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, stuck m
 		if parcel.Stream.Source == region && unsettled.Count(parcel.Span) == 0 {
 			return false
 		}
-		if parcel.Stream.Source == region && !f.isRelayed() && parcel.Charter == manifest.Charter && parcel.Verify(network) == nil {
+		isFresh := parcel.Charter == manifest.Charter && parcel.Epoch >= manifest.Epoch
+		if parcel.Stream.Source == region && !f.isRelayed() && isFresh && parcel.Verify(network) == nil {
 			found.Add(parcel.Span)
 			loaded.fromSource.Add(parcel.Span)
 		}

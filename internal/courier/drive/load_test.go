@@ -229,3 +229,24 @@ func TestALoadGivesUpOnlyWhenItsBrokenStreamsBringNothingNew(t *testing.T) {
 		t.Errorf("%d of %d exports were loaded: %v", onBoard, parcels, err)
 	}
 }
+
+// A swap begins an epoch, and leaves the charter's number as it was.
+func TestCargoThatRetiredKeysSignedIsLoadedAfresh(t *testing.T) {
+	home, away, sailed := voyage(t)
+	home.export(away.ID, 3)
+	first := home.load(sailed, cargo.Wanted{})
+	logbook := first.Logbook(Logbook{})
+	manifest, err := home.Manifest(t.Context())
+	check(t, err)
+	var stream bytes.Buffer
+	check(t, home.Load(t.Context(), &stream, cargo.Wanted{}))
+	for swaps, want := range []uint64{0, 3} {
+		manifest.Epoch += uint32(swaps)
+		for name, drive := range map[string]*Drive{"the same drive": sailed, "a drive of only what is new": home.newDrive()} {
+			loaded, err := drive.LoadNew(t.Context(), home.ID, recordedHarbour{manifest: manifest, stream: stream.Bytes()}, cargo.Wanted{}, logbook, nil)
+			if got := cargo.Records(loaded.Written); err != nil || got != want || loaded.Logbook(logbook).Epoch != manifest.Epoch {
+				t.Errorf("after %d swaps, %s was given %d records, want %d: %v", swaps, name, got, want, err)
+			}
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 type Logbook struct {
 	// FromSource has the records that their own source put there.
 	FromSource []cargo.Span `json:"from_source"`
+	// Epoch is that of the keys which signed those.
+	Epoch uint32 `json:"epoch,omitempty"`
 	// Relayed has the other parcels. One may be junk that a stolen key has labelled,
 	// so it stands only for its very bytes, and not for its records.
 	Relayed []ParcelName `json:"relayed"`
@@ -29,7 +31,7 @@ func nameParcel(piece cargo.Piece) ParcelName {
 
 // Logbook returns what is still unsettled of an earlier logbook, and all that this load wrote or found.
 func (l *Loaded) Logbook(earlier Logbook) Logbook {
-	fromSource := cargo.Spans{}
+	earlier, fromSource := earlier.in(l.epoch), cargo.Spans{}
 	fromSource.Add(l.StillUnsettled(earlier.FromSource)...)
 	fromSource.Add(l.fromSource.List()...)
 	relayed := slices.DeleteFunc(slices.Clone(earlier.Relayed), func(parcel ParcelName) bool {
@@ -38,7 +40,15 @@ func (l *Loaded) Logbook(earlier Logbook) Logbook {
 	for parcel := range l.relayed {
 		relayed = append(relayed, parcel)
 	}
-	return Logbook{fromSource.List(), relayed}
+	return Logbook{fromSource.List(), earlier.Epoch, relayed}
+}
+
+// in returns a logbook that has forgotten what keys of an earlier epoch signed.
+func (l Logbook) in(epoch uint32) Logbook {
+	if l.Epoch < epoch {
+		l.FromSource, l.Epoch = nil, epoch
+	}
+	return l
 }
 
 // without returns a logbook that has forgotten some streams.
