@@ -18,7 +18,7 @@ const (
 	firstPause, longestPause = 50 * ms, 3 * time.Second
 	// A phone stands back once a dial that had queued is reset, or mostRefusals are while another waits.
 	firstCrushPause, laterCrushPause = 6 * time.Second, 12 * time.Second
-	queuedAfter, mostRefusals        = 500 * ms, 2
+	queuedAfter, mostRefusals        = 500 * ms, 3
 	// After leastLife a copy no longer keeps another from being sent.
 	leastLife                        = 12 * time.Second
 	readLasts, scanLasts, orderLasts = 8 * time.Second, 30 * time.Second, 2 * time.Minute

@@ -90,13 +90,13 @@ export class Hedge {
 
   /**
    * Whether a dial that fails now has most likely been reset by a region that is overloaded. That is so if a dial had queued,
-   * or if two nodes have turned hedges away while a copy still waits. Were both of them down, that copy would be at a live one.
+   * or if three nodes have turned hedges away while a copy still waits. Two may be no more than the closed ports of nodes that are down.
    */
   get #seemsCrushed() {
     const { backoff, signal } = this.#manner;
     const [oldest] = this.#inFlight.values();
     const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
-    const isTurnedAway = backoff.isStandingBack || (this.#failedAtOnce.size >= nodesAsked - 1 && this.#inFlight.size > 1);
+    const isTurnedAway = backoff.isStandingBack || (this.#failedAtOnce.size >= nodesAsked && this.#inFlight.size > 1);
     if (signal?.aborted || !this.#doors.regionReadsLabels) return false;
     return (hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels);
   }
@@ -163,8 +163,8 @@ export class Hedge {
       this.#doors.heard(door, origin, { node, level });
       if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
     } else if (door !== front && wait < queuedAfter) {
-      // So many cannot all be down, so the labels may be to blame.
-      if (this.#failedAtOnce.add(door).size >= nodesAsked) this.#doors.doubtLabels();
+      // That is more than it takes to find a crush, so the labels may be to blame.
+      if (this.#failedAtOnce.add(door).size > nodesAsked) this.#doors.doubtLabels();
     }
     if (fromRegion(reply)) {
       const asked = [...this.#inFlight.keys()];
