@@ -104,6 +104,10 @@ func (h *hedge) step() {
 	if h.over = h.over || h.now > h.until; h.over {
 		return
 	}
+	if oldest := h.oldestInFlight(); !h.isOld && h.pause > longestPause && oldest != never && h.now-oldest < leastLife {
+		h.stepAfter(oldest + leastLife - h.now)
+		return
+	}
 	if h.hasRoom() && len(h.untried) > 0 {
 		h.sendNext(nil)
 	}

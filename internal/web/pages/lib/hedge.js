@@ -127,8 +127,23 @@ export class Hedge {
     this.#timer = setTimeout(step, delay);
   }
 
+  /**
+   * How much longer a request that stands back relies on its place in a queue. Its next dial would be labelled as spare,
+   * and only add to the crush. That place may be at a silent node, though, so it counts for no longer than a stall.
+   */
+  get #patienceLeft() {
+    const [oldest] = this.#inFlight.values();
+    const wouldBeSpare = this.#doors.usesLabels && !this.#free.some((door) => this.#doors.hasIdle(door));
+    return oldest && wouldBeSpare && this.#manner.backoff.isStandingBack ? oldest.sent + longestStall - performance.now() : 0;
+  }
+
   #hedge() {
     if (this.#manner.signal?.aborted) return;
+    const patience = this.#patienceLeft;
+    if (patience > 0) {
+      this.#after(patience, () => this.#hedge());
+      return;
+    }
     if (this.#free.length && this.#hasRoom) this.#sendCopy();
     this.#awaitStep();
   }
