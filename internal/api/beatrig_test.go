@@ -40,6 +40,7 @@ type phone struct {
 func (p *phone) Host() fair.Host        { return p.host }
 func (*phone) Context() context.Context { return context.Background() }
 func (p *phone) ClaimUrgency() bool     { return !p.isOld }
+func (*phone) ExpectMore()              {}
 func (*phone) ExpectNoMore()            {}
 func (*phone) Refund()                  {}
 func (p *phone) Flow() httpd.Flow       { return p.Send(nil) }

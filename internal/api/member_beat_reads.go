@@ -123,6 +123,7 @@ func (m *batcher) look(c *call) (err error) {
 	case err != nil:
 		return err
 	case c.route.isScan():
+		c.client.ExpectMore() // The tap follows, and would need a handshake anywhere else.
 		return m.scan(c)
 	case c.route.room != nil:
 		return m.askForFeed(c)

@@ -54,6 +54,15 @@ func (c *Core) CallRoll() {
 	}
 }
 
+// Leave has the others count this node absent from now on, since it takes no new clients. It goes on voting.
+func (c *Core) Leave() {
+	c.leaving, c.self.Load = true, flow.Load{}
+	c.report()
+}
+
+// Leave is as in Core.
+func (r *Runner) Leave() { r.step((*Core).Leave) }
+
 // Serving is as in Core, and first calls the roll if call is set.
 func (r *Runner) Serving(call bool) (serving []NodeID) {
 	r.step(func(c *Core) {

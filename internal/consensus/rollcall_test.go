@@ -109,3 +109,32 @@ func TestARollCallMissesTwoNodesThatAreCatchingUp(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatLeavesIsMissedAtOnceAndGoesOnVoting(t *testing.T) {
+	t.Parallel()
+	for _, leads := range []bool{false, true} {
+		r := newRegion(t, 1)
+		leader, caller, leaver, silent, alsoSilent := r.settle()
+		for _, n := range r.nodes[1:] {
+			n.withProcessor(1, 0)
+		}
+		r.run(warmUpMs + 700)
+		if leads {
+			leaver = leader
+		}
+		leaver.step((*Core).Leave)
+		for _, ms := range []int64{10, 3000} {
+			r.run(ms)
+			if serving := caller.core.Serving(); len(serving) != 4 || slices.Contains(serving, leaver.id) {
+				t.Errorf("%d ms on, %v serve, and node %d is leaving", ms, serving, leaver.id)
+			}
+		}
+		freeze(silent)
+		freeze(alsoSilent)
+		before := caller.core.commit
+		r.payEvery(5)
+		if r.run(500); caller.core.commit <= before {
+			t.Errorf("nothing was committed by the three that are left, of which node %d is leaving", leaver.id)
+		}
+	}
+}

@@ -50,6 +50,8 @@ type Call interface {
 	// ClaimUrgency reports whether the request may go ahead of handshakes. Only a connection's
 	// first two claims succeed, so that it gains little more than its own handshake waited for.
 	ClaimUrgency() bool
+	// ExpectMore says, before the answer, that another request is likely to follow within seconds. Leave waits for that.
+	ExpectMore()
 	// ExpectNoMore says, before the answer, that the request is likely its connection's last. If so
 	// the connection is closed soon, and before any other when room is short.
 	ExpectNoMore()

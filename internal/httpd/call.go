@@ -13,8 +13,13 @@ type caller struct{ conn *conn }
 
 func (c caller) Host() fair.Host    { return c.conn.host }
 func (c caller) ClaimUrgency() bool { return c.conn.urgencies.Add(1) <= 2 }
-func (c caller) ExpectNoMore()      { c.conn.finished.Store(true) }
 func (c caller) Refund()            { c.conn.refund() }
+func (c caller) ExpectMore()        { c.conn.expectsMore.Store(true) }
+
+func (c caller) ExpectNoMore() {
+	c.conn.expectsMore.Store(false)
+	c.conn.finished.Store(true)
+}
 
 // A call is a Call whose answer goes straight to its socket, from the goroutine that gives it.
 type call struct {

@@ -58,6 +58,7 @@ func (c *conn) checkDeadline() {
 	case c.wait.then == retireIt:
 		c.retire(headTime - firstCall)
 	case c.wait.then == sidelineIt:
+		c.expectsMore.Store(false)
 		s.connections.Sideline(c.permit)
 		c.allow(Stall-s.thinking, closeIt)
 	default:

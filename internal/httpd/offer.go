@@ -59,6 +59,7 @@ func isPlainHost(host []byte) bool { return httpguts.ValidHostHeader(string(host
 // offer reports whether the Batcher has taken what the connection has brought.
 func (c *conn) offer() bool {
 	l, s, in := c.loop, c.loop.server, c.inbox
+	c.expectsMore.Store(false)
 	if s.config.Batcher == nil || len(in.raw()) > 0 {
 		return false
 	}
