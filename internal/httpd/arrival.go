@@ -3,6 +3,7 @@ package httpd
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"kestrelsound.coop/islandline/internal/httpd/door"
 	"kestrelsound.coop/islandline/internal/httpd/poller"
@@ -55,7 +56,17 @@ func (c *conn) enter() {
 	s.connections.Sideline(c.permit)
 }
 
-// knock puts a connection before the door, if its hello has begun to come. It judges by what
+// freeLooks are for a hello that comes in pieces. A browser's takes two segments, or four on the narrowest
+// path, and its name may be in any. Whoever sends more pieces waits at the door for each further so many looks.
+const freeLooks = 8
+
+// isCut reports whether more of a hello must come before its name is known. Only an ordinary one's length is looked at.
+func isCut(peeked []byte) bool {
+	_, _, err := cutRecord(peeked)
+	return err == errShort && peeked[0] == handshakeContent && len(peeked) < ordinaryHelloBytes
+}
+
+// knock puts a connection before the door, once its hello has come. It judges by what
 // the kernel knows, and leaves the hello there, so that a dial which waits holds little.
 func (c *conn) knock() {
 	l := c.loop
@@ -74,17 +85,42 @@ func (c *conn) knock() {
 		return
 	case l.forProxies:
 		hello = nil
+	case c.session == nil && c.inbox == nil && !c.isReadyForTheDoor(hello):
+		return
 	}
 	c.state, l.lastDialWaited = dialling, c.socket.Age()
 	c.dial = l.server.dials.add(c, hello, l.lastDialWaited)
 	l.hasDials = true
 }
 
+// isReadyForTheDoor deals with a connection of which nothing has been read, if that is not.
+func (c *conn) isReadyForTheDoor(hello []byte) bool {
+	l := c.loop
+	switch c.isCut = isCut(hello); {
+	case c.isCut && c.hungUp:
+		c.shut()
+		return false
+	case c.isCut:
+		if c.cutLooks++; c.cutLooks%freeLooks == 0 {
+			return true
+		}
+		c.readable = false
+		c.awaitHandshake(arriving)
+		return false
+	case c.cutLooks > 0 && l.server.dials.isSwamped() && l.refusesAtOnce(c.socket):
+		c.shut()
+		return false
+	case c.wait.until != 0: // The wait at the door is not of the client's making.
+		c.wait.spent, c.wait.until = headTime-time.Duration(c.wait.until-l.server.table.now()), 0
+	}
+	return true
+}
+
 // awaitHandshake gives a client its one allowance of time, unless that has begun.
 func (c *conn) awaitHandshake(next state) {
 	c.state = next
 	if c.wait.until == 0 {
-		c.allow(headTime, closeIt)
+		c.allow(headTime-c.wait.spent, closeIt)
 	}
 	if c.socket.Watch(c.token, false) != nil {
 		c.shut()
@@ -97,6 +133,11 @@ func (c *conn) shakeHands() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.dial = nil; c.dropped.Load() {
+		return
+	}
+	if c.isCut { // Its turn was for more looks, and its name is yet to be read.
+		c.state, c.readable = arriving, true
+		c.loop.post(c)
 		return
 	}
 	c.touch()

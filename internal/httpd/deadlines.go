@@ -22,6 +22,8 @@ type wait struct {
 	then  sanction
 	// reminder is when the table will have the connection looked at. Most deadlines are put off, so it is left early.
 	reminder instant
+	// spent is how much of its time for the handshake went on its hello.
+	spent time.Duration
 }
 
 type sanction uint8

@@ -15,16 +15,17 @@ type pumped struct {
 	source *portable
 	conn   net.Conn
 
-	mu       sync.Mutex
-	emptied  sync.Cond
-	token    Token
-	watched  bool
-	closed   bool
-	unread   []byte
-	readErr  error
-	writing  bool
-	written  int // and not yet reported
-	writeErr error
+	mu          sync.Mutex
+	emptied     sync.Cond
+	token       Token
+	watched     bool
+	closed      bool
+	hasBeenRead bool
+	unread      []byte
+	readErr     error
+	writing     bool
+	written     int // and not yet reported
+	writeErr    error
 }
 
 func newPumped(source *portable, conn net.Conn) *pumped {
@@ -44,14 +45,15 @@ func (p *pumped) Watch(token Token, _ bool) error {
 	return nil
 }
 
+// pump waits until its bytes are taken, except before the first Read: whoever only peeks may be waiting for the rest of a hello.
 func (p *pumped) pump() {
 	room := make([]byte, readAhead)
 	for goOn := true; goOn; {
 		n, err := p.conn.Read(room)
 		p.mu.Lock()
-		p.unread, p.readErr = room[:n], err
+		p.unread, p.readErr = append(p.unread, room[:n]...), err
 		p.source.post(Event{Token: p.token, Readable: true, HungUp: err != nil})
-		for len(p.unread) > 0 && !p.closed {
+		for len(p.unread) > 0 && !p.closed && (p.hasBeenRead || len(p.unread) >= readAhead) {
 			p.emptied.Wait()
 		}
 		goOn = err == nil && !p.closed
@@ -75,7 +77,7 @@ func (p *pumped) Read(into []byte) (int, error) {
 	n, err := p.Peek(into)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unread = p.unread[n:]
+	p.unread, p.hasBeenRead = p.unread[n:], true
 	p.emptied.Signal()
 	return n, err
 }
