@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"fmt"
 	"net"
 
 	"kestrelsound.coop/islandline/internal/home"
@@ -31,6 +32,20 @@ func (d *Drill) planMobile(plan *localnet.Plan) (err error) {
 		}
 	}
 	return nil
+}
+
+// leastMTU is the size of packet that every host must take, by RFC 791.
+const leastMTU = 576
+
+func (d *Drill) narrowPackets() error {
+	switch {
+	case d.MTU == 0:
+		return nil
+	case d.MTU < leastMTU:
+		return fmt.Errorf("--mtu is %d, and must be at least %d", d.MTU, leastMTU)
+	}
+	d.machine.set(Figure{"mtu", int(d.MTU)})
+	return sky.NarrowLoopback(d.MTU)
 }
 
 func (d *Drill) mobileFigures(others Figures) (figures Figures) {

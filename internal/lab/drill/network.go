@@ -77,7 +77,7 @@ func (d *Drill) launch(ctx context.Context, plan localnet.Plan) (err error) {
 		plan.Level = level
 	}
 	d.planHandshake(&plan)
-	if err := errors.Join(d.planMarks(&plan), d.planMobile(&plan)); err != nil {
+	if err := errors.Join(d.planMarks(&plan), d.planMobile(&plan), d.narrowPackets()); err != nil {
 		return err
 	}
 	if d.Net, err = localnet.Create(plan); err != nil {

@@ -16,6 +16,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
@@ -34,7 +35,7 @@ type Client struct {
 	roots *x509.CertPool
 
 	kem   *mlkem.DecapsulationKey768
-	hello []byte // but for its random parts
+	hello clientHello
 	// leaves maps each Certificate message that was found good to its *x509.Certificate.
 	leaves sync.Map
 }
@@ -43,7 +44,7 @@ type Client struct {
 func NewClient(name string, roots *x509.CertPool) *Client {
 	c := &Client{name: name, roots: roots}
 	c.kem = must(mlkem.GenerateKey768())
-	c.hello = clientHello(name, c.kem.EncapsulationKey().Bytes(), basePoint[:])
+	c.hello = newClientHello(name, c.kem.EncapsulationKey().Bytes(), basePoint[:])
 	return c
 }
 
@@ -108,9 +109,8 @@ func (h *handshake) run() error {
 func (h *handshake) sendHello() error {
 	buffer := buffers.Get().(*buffer)
 	defer buffers.Put(buffer)
-	record := append(buffer[:0], handshakeRecord, 3, 1, byte(len(h.hello)>>8), byte(len(h.hello)))
-	record = append(record, h.hello...)
-	randomise(record[headerBytes:])
+	record := h.hello.appendTo(append(buffer[:0], handshakeRecord, 3, 1, 0, 0))
+	binary.BigEndian.PutUint16(record[3:], uint16(len(record)-headerBytes))
 	h.transcript.Write(record[headerBytes:])
 	_, err := h.conn.Conn.Write(record)
 	return err

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -175,5 +176,21 @@ func TestAChangeToAnyByteFromTheServerIsNoticed(t *testing.T) {
 		if !f.flipped || err == nil {
 			t.Fatalf("byte %d: flipped %t, and %v", at, f.flipped, err)
 		}
+	}
+}
+
+func TestAHelloIsAsLongAsChromiumsAndHasItsNameOnEitherSideOfASegmentsEnd(t *testing.T) {
+	const segment, tolerance = 1448, 32
+	chromium := must(os.ReadFile("../../../httpd/tls13/testdata/chromium.hello"))
+	client, beyond := NewClient(name, nil), map[bool]int{}
+	for range 300 {
+		hello := client.hello.appendTo(make([]byte, headerBytes))
+		if len(hello) < len(chromium)-tolerance || len(hello) > len(chromium)+tolerance {
+			t.Fatalf("it has %d bytes, and Chromium's %d", len(hello), len(chromium))
+		}
+		beyond[bytes.Index(hello, []byte(name))+len(name) > segment]++
+	}
+	if len(beyond) != 2 {
+		t.Errorf("it ended beyond the first segment: %v", beyond)
 	}
 }

@@ -1,8 +1,10 @@
 package leantls
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/tls"
+	mathrand "math/rand/v2"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -22,15 +24,22 @@ const (
 	alpnExtension     = 16
 	keyShareExtension = 51
 	// grease stands wherever Chromium puts a value that a server must pass over (RFC 8701).
-	grease = 0x0a0a
+	grease, lastGrease = 0x0a0a, 0x1a1a
 )
 
-// clientHello has the extensions of Chromium's, which a server must parse. Of the ciphers of
-// TLS 1.3 it offers only the one that nodes choose for Chromium.
-func clientHello(name string, kemKey, curveKey []byte) []byte {
+// A clientHello has the extensions of Chromium's, which a server must parse, and their sizes. Of the
+// ciphers of TLS 1.3 it offers only the one that nodes choose for Chromium.
+type clientHello struct {
+	head       []byte
+	extensions [extensionCount][]byte
+}
+
+const extensionCount = 19
+
+func newClientHello(name string, kemKey, curveKey []byte) clientHello {
 	extension := func(kind uint16, content ...[]byte) []byte { return slices.Concat(words(kind), vector(2, content...)) }
 	share := func(group tls.CurveID, key ...[]byte) []byte { return extension(uint16(group), key...) }
-	extensions := [][]byte{
+	extensions := [extensionCount][]byte{
 		extension(grease),
 		extension(0, vector(2, []byte{0}, vector(2, []byte(name)))),
 		extension(5, []byte{1, 0, 0, 0, 0}), // status_request
@@ -46,23 +55,34 @@ func clientHello(name string, kemKey, curveKey []byte) []byte {
 		extension(45, vector(1, []byte{1})), // psk_key_exchange_modes, which asks for a ticket
 		extension(keyShareExtension, vector(2, share(grease, []byte{0}), share(tls.X25519MLKEM768, kemKey, curveKey), share(tls.X25519, curveKey))),
 		extension(0x44cd, vector(2, vector(1, []byte("h2")))),                                               // application_settings
-		extension(0xfe0d, []byte{0}, words(1, 1), random(1), vector(2, random(32)), vector(2, random(176))), // a pretence of ECH
-		extension(0xff01, vector(1)), // renegotiation_info
+		extension(0xfe0d, []byte{0}, words(1, 1), random(1), vector(2, random(32)), vector(2, random(240))), // a pretence of ECH
+		extension(0xff01, vector(1)),                                         // renegotiation_info
+		extension(0xca34, vector(2, bytes.Repeat(vector(1, random(7)), 23))), // trust_anchors
+		extension(lastGrease, []byte{0}),
 	}
 	ciphers := words(grease, tls.TLS_AES_128_GCM_SHA256,
 		0xc02b, 0xc02f, 0xc02c, 0xc030, 0xcca9, 0xcca8, 0xc013, 0xc014, 0x009c, 0x009d, 0x002f, 0x0035) // and TLS 1.2's
-	return slices.Concat([]byte{clientHelloType}, vector(3,
+	whole := slices.Concat([]byte{clientHelloType}, vector(3,
 		words(tls.VersionTLS12), make([]byte, 32), vector(1, make([]byte, 32)),
-		vector(2, ciphers), vector(1, []byte{0}), vector(2, extensions...),
+		vector(2, ciphers), vector(1, []byte{0}), vector(2, extensions[:]...),
 	))
+	return clientHello{whole[:len(whole)-len(slices.Concat(extensions[:]...))], extensions}
 }
 
-// randomise gives a copy of a ClientHello its own random and session id.
-func randomise(hello []byte) {
+// appendTo gives each copy its own random and session id, and as Chromium does, its own order of all but the outer extensions.
+func (h clientHello) appendTo(record []byte) []byte {
 	const randomAt = 4 + 2
 	const sessionAt = randomAt + 32 + 1
-	rand.Read(hello[randomAt:][:32])
-	rand.Read(hello[sessionAt:][:32])
+	at := len(record)
+	record = append(record, h.head...)
+	rand.Read(record[at+randomAt:][:32])
+	rand.Read(record[at+sessionAt:][:32])
+	inner := h.extensions[1 : extensionCount-1]
+	mathrand.Shuffle(len(inner), func(i, j int) { inner[i], inner[j] = inner[j], inner[i] })
+	for _, extension := range h.extensions {
+		record = append(record, extension...)
+	}
+	return record
 }
 
 // vector returns the parts, after their length in so many bytes.

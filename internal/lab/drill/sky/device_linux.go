@@ -17,6 +17,8 @@ const (
 	devicePackets = 1 << 14
 )
 
+var errNotIsolated = errors.New("it would change this machine's own network")
+
 // IsIsolated reports whether this process was started by [Isolated].
 func IsIsolated() bool { return os.Getenv(isolatedVariable) != "" }
 
@@ -35,11 +37,27 @@ func Isolated(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
+// NarrowLoopback brings up the loopback interface of a process from [Isolated], with packets of so many bytes at most.
+func NarrowLoopback(mtu uint16) error {
+	if !IsIsolated() {
+		return errNotIsolated
+	}
+	control, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(control)
+	return errors.Join(
+		configure(control, "lo", unix.SIOCSIFMTU, func(r *unix.Ifreq) { r.SetUint32(uint32(mtu)) }),
+		configure(control, "lo", unix.SIOCSIFFLAGS, func(r *unix.Ifreq) { r.SetUint16(unix.IFF_UP) }),
+	)
+}
+
 // openDevice brings up the loopback interface too, since a new namespace has it down.
 // All of the network near becomes this machine's own.
 func openDevice() (*os.File, error) {
 	if !IsIsolated() {
-		return nil, errors.New("it would change this machine's own network")
+		return nil, errNotIsolated
 	}
 	return makeDevice(true)
 }
