@@ -23,6 +23,7 @@
 // A phone that waits dials other nodes, and a browser never cancels a dial, so slowness multiplies
 // TLS handshakes. The kernel therefore queues up to 65,536 connections. The server accepts them
 // all, and package door says which has its handshake next, which is held, and which is reset.
+// It reads a hello's name only once that has all come, and until then leaves its pieces in the kernel.
 // While dials queue in the kernel, handshakes give way to accepting.
 //
 // # Backpressure

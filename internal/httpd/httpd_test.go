@@ -353,7 +353,7 @@ func TestAHandshakeWaitsForACoreAndAStalledOneHoldsNone(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer stalled.Close()
-	stalled.Write([]byte{22, 3, 1})
+	stalled.Write([]byte{22, 3, 1, 0, 1, 1}) // A whole record, with the first byte of a hello.
 	cores := p.config.Cores
 	eventually(t, "the first bytes' turn", func() bool { return cores.Totals(schedule.Handshake).Done == 1 })
 	paying := p.dial(p.ours)

@@ -33,7 +33,7 @@
 //   - A hedge's hostname has a label that lists the doors which its request has tried, so a crowded
 //     node can tell whether it is needed. Later requests use the connection that won.
 //   - A new device uses the nodes' bare names. On its next visit it tries a label, and then once a day
-//     until one works. It doubts them again if three nodes fail at once, and drops them if the
+//     until one works. It doubts them again if four nodes fail at once, and drops them if the
 //     nodes' programs are older than level 4.
 //   - A good node is remembered for five minutes, across pages. The device then returns to the
 //     region's hostname.
@@ -41,9 +41,10 @@
 //     `unavailable`. A busy node is asked twice more on the same connection before the page leaves it.
 //   - Backoff begins near 50 ms and grows to about 3 s, with jitter. If three nodes have been tried,
 //     and a dial fails when one has waited for half a second, the region is taken to be overloaded.
-//     So it is if two labelled hedges fail at once while another copy waits. The pauses are then
-//     about 6 s, and after that 12, and a connection that is open goes before any new dial. Programs
-//     older than level 4 reset dials more readily, and are never taken to be overloaded.
+//     So it is if three labelled hedges fail while another copy waits, or two that each took longer than
+//     a usual answer, as no closed port does. The pauses are then about 6 s, and after that 12. A
+//     connection that is open goes before any new dial, and no labelled dial is made until the copy that
+//     waits is 12 s old. Programs older than level 4 reset dials more readily, and are never taken to be overloaded.
 //
 // A read is tried about six times in four seconds, and gives up after a silence of 8 s. A scan is
 // tried six times in about seven seconds, and gives up after a silence of 30 s. An order is tried

@@ -16,9 +16,10 @@ const (
 	// nodesAsked are by name, and so beside the front door.
 	nodesAsked               = 3
 	firstPause, longestPause = 50 * ms, 3 * time.Second
-	// A phone stands back once a dial that had queued is reset, or mostRefusals are while another waits.
+	// A phone stands back once a dial that had queued is reset, or mostRefusals are while another waits. One fewer will do if they were slow.
 	firstCrushPause, laterCrushPause = 6 * time.Second, 12 * time.Second
 	queuedAfter, mostRefusals        = 500 * ms, 3
+	slowRefusal                      = 10 * ms
 	// After leastLife a copy no longer keeps another from being sent.
 	leastLife                        = 12 * time.Second
 	readLasts, scanLasts, orderLasts = 8 * time.Second, 30 * time.Second, 2 * time.Minute
@@ -68,9 +69,9 @@ type hedge struct {
 	// inFlight are the moments at which copies were sent by name, oldest first.
 	inFlight []time.Duration
 	// atFront is when the copy at the front door was sent, or never once that has failed.
-	atFront  time.Duration
-	refusals int
-	pause    time.Duration
+	atFront                time.Duration
+	refusals, slowRefusals int
+	pause                  time.Duration
 	// timers counts those that have been set. Only the last is heeded.
 	timers int
 }
@@ -210,8 +211,12 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 		h.inFlight = slices.Delete(h.inFlight, i, i+1)
 		h.untried = append(h.untried, by)
 		h.refusals++
+		if h.now-sent >= slowRefusal {
+			h.slowRefusals++
+		}
 	}
-	isTurnedAway := !h.isOld && (h.refusals >= mostRefusals && h.oldestInFlight() != never || h.pause > longestPause)
+	areLive := h.refusals >= mostRefusals || h.slowRefusals >= mostRefusals-1
+	isTurnedAway := !h.isOld && (areLive && h.oldestInFlight() != never || h.pause > longestPause)
 	switch {
 	case hasQueued || isTurnedAway:
 		h.pause = max(h.pause, firstCrushPause)

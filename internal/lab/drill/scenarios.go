@@ -29,5 +29,5 @@ var Scenarios = []Scenario{
 
 // NeedsOwnNetwork reports whether the scenario must run in a process from sky.Isolated.
 func (s Scenario) NeedsOwnNetwork(o Options) bool {
-	return s.Name == "windows" || o.Regions > 0 && o.Network == "" || o.onMobile() || o.MTU > 0
+	return s.Name == "windows" || o.Regions > 0 && o.Network == "" || o.onMobile() || o.MTU > 0 && o.Network == ""
 }

@@ -16,8 +16,8 @@ var mainJob = []string{"steady", "flood", "market", "peak", "overload", "aged", 
 
 func checkSetUp(o Options) error {
 	switch {
-	case o.Network != "" && (o.MarkDir != "" || o.Level1 || o.NodeCores != 0 || o.OwnHandshake):
-		return errors.New("--mark-dir, --level-1, --node-cores and --own-handshake are for nodes that the drill starts")
+	case o.Network != "" && (o.MarkDir != "" || o.Level1 || o.NodeCores != 0 || o.OwnHandshake || o.MTU != 0):
+		return errors.New("--mark-dir, --level-1, --node-cores, --mtu and --own-handshake are for nodes that the drill starts")
 	case o.NodeCores < 0:
 		return errors.New("--node-cores takes a number above zero")
 	case o.MarkDir != "" && !o.Marks:

@@ -80,6 +80,7 @@ const (
 	otherStep             = 250 * time.Millisecond
 	longestStall          = 12 * time.Second
 	queuedAfter           = 500 * time.Millisecond
+	finestTime            = 10 * time.Millisecond
 	longestStay           = 5 * time.Minute // doors.js
 	levelOfLabels         = 4
 	openAfterRead         = 50 * time.Second

@@ -17,6 +17,8 @@ const margin = 1.5; // over the usual wait
 const longestStall = 12000;
 // A dial that has no network, or meets a closed port, fails sooner than this. One that takes longer has been in a queue.
 const queuedAfter = 500;
+// A closed port takes one round trip to refuse, and an answer three. A page's own work blurs any time under this.
+const finestTime = 10;
 
 /**
  * @typedef {import("/lib/doors.js").Door} Door
@@ -52,6 +54,8 @@ export class Hedge {
   #doubt = false;
   /** @type {Set<Door>} */
   #failedAtOnce = new Set();
+  /** @type {Set<Door>} those of them that took longer than a closed port does */
+  #turnedAway = new Set();
   #unavailable = 0;
   /** @type {(ending: Reply & { door?: Door, doubt: boolean }) => void} */
   #resolve = () => {};
@@ -90,13 +94,14 @@ export class Hedge {
 
   /**
    * Whether a dial that fails now has most likely been reset by a region that is overloaded. That is so if a dial had queued,
-   * or if three nodes have turned hedges away while a copy still waits. Two may be no more than the closed ports of nodes that are down.
+   * or if hedges fail while a copy still waits. Two nodes may be down with their ports closed, so that takes three, or two slow ones.
    */
   get #seemsCrushed() {
     const { backoff, signal } = this.#manner;
     const [oldest] = this.#inFlight.values();
     const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
-    const isTurnedAway = backoff.isStandingBack || (this.#failedAtOnce.size >= nodesAsked && this.#inFlight.size > 1);
+    const areLive = this.#failedAtOnce.size >= nodesAsked || this.#turnedAway.size >= nodesAsked - 1;
+    const isTurnedAway = backoff.isStandingBack || (areLive && this.#inFlight.size > 1);
     if (signal?.aborted || !this.#doors.regionReadsLabels) return false;
     return (hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels);
   }
@@ -178,6 +183,7 @@ export class Hedge {
       this.#doors.heard(door, origin, { node, level });
       if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
     } else if (door !== front && wait < queuedAfter) {
+      if (wait >= Math.max(finestTime, this.#doors.medianWait)) this.#turnedAway.add(door);
       // That is more than it takes to find a crush, so the labels may be to blame.
       if (this.#failedAtOnce.add(door).size > nodesAsked) this.#doors.doubtLabels();
     }
