@@ -37,6 +37,7 @@ func (s *officerAPI) addRollRoute() {
 
 func (s *officerAPI) planRoll(ctx context.Context, w http.ResponseWriter, r *http.Request, planning *schedule.Turns) error {
 	asked := roll.Request{Step: client.RollStep(r.URL.Query().Get("step")), Number: r.URL.Query().Get("number"), By: bearer(ctx)}
+	asked.ByTreasurer = slices.Contains(s.region().Treasurers, asked.By)
 	if !slices.Contains(rollSteps, any(asked.Step)) {
 		return refuse(client.CodeMalformed, "the step is one of %v", rollSteps)
 	}

@@ -14,9 +14,11 @@ import (
 
 // A Request asks for the plan of one step.
 type Request struct {
-	Step   client.RollStep
-	By     charter.Key
-	Number string // of the one member whose letter is wanted, or empty
+	Step client.RollStep
+	By   charter.Key
+	// ByTreasurer is set if that key may read the treasury's history, and so what each member was funded with.
+	ByTreasurer bool
+	Number      string // of the one member whose letter is wanted, or empty
 }
 
 type state int
@@ -67,14 +69,15 @@ func (r *row) state() state {
 type planner struct {
 	*Roll
 	*register
-	plan client.RollPlan
+	plan       client.RollPlan
+	showsFunds bool
 	// spares are the empty accounts of members who have an older one. A stale plan can open one, once the older was funded and closed.
 	spares []*Account
 }
 
 // Plan says how the roll stands, and what a step has left to do. It may be called once.
 func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.RollPlan, err error) {
-	p := &planner{Roll: r, plan: client.RollPlan{
+	p := &planner{Roll: r, showsFunds: asked.ByTreasurer, plan: client.RollPlan{
 		Members: len(r.rows), Total: r.total, Owed: r.owed, Generation: r.region.Generation, Faults: []string{}, Warnings: []string{}, Overdrawn: []string{},
 	}}
 	if p.register, err = readRegister(ctx, books); err != nil {
@@ -197,8 +200,8 @@ func (p *planner) judgeRow(member *row) {
 	switch account := member.account; {
 	case member.fault != nil:
 	case account == nil:
-		if other, found := p.others[member.key]; found {
-			member.blame("the card of %s has this number already. One registrar can write any card, so have another officer ask the member whether that account is hers. If it is, delete the row and pay her by a payroll. If not, correct the card", p.address(other))
+		if _, found := p.others[member.key]; found { // To name the account would be a search, off the record.
+			member.blame("the card of another account has this number already, and a registrar can search for it. One registrar can write any card, so have another officer ask the member whether that account is hers. If it is, delete the row and pay her by a payroll. If not, correct the card")
 		} else if other, found := p.unnumbered[membersearch.NameKey(member.name)]; found {
 			p.warn("line %d: %s has this name already, and no member number. If that account is hers, delete the row and pay her by a payroll, or she will have two", member.line, p.address(other))
 		}
@@ -207,10 +210,18 @@ func (p *planner) judgeRow(member *row) {
 	case account.Closed && account.Paid == 0 && member.isDue():
 		member.blame(`%s was closed before it was funded. Delete the row, or to open a new account for its %s, write %q beside it in a column headed "answer"`, p.address(account.ID), p.money(member.balance), isOwed)
 	case member.isDue() && account.paidAlone && !account.Closed:
-		p.warn("line %d: a treasurer alone has paid %s %s in the name of the opening balances, so only the rest is due", member.line, p.address(account.ID), p.money(account.Paid))
+		p.warn("line %d: a treasurer alone has paid %s %s in the name of the opening balances, so only the rest is due", member.line, p.address(account.ID), p.funds(account))
 	case account.Paid != 0 && account.Paid != member.balance:
-		p.warn("line %d: %s was funded with %s, and is not funded again. The file has %s", member.line, p.address(account.ID), p.money(account.Paid), p.money(member.balance))
+		p.warn("line %d: %s was funded with %s, and is not funded again. The file has %s", member.line, p.address(account.ID), p.funds(account), p.money(member.balance))
 	}
+}
+
+// funds keeps a member's opening balance from a registrar, who reads a history only on record.
+func (p *planner) funds(account *Account) string {
+	if !p.showsFunds {
+		return "another sum"
+	}
+	return p.money(account.Paid)
 }
 
 // leaveOut names a row that a step passes over, since an earlier step is still to come for it.
