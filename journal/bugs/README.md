@@ -11,6 +11,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 368 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 184 | 6 | 0 |
 | Security | 114 | 3 | 2 |
+| Crashes, hangs, and what stays stuck | 182 | 6 | 0 |
+| Security | 115 | 3 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -885,6 +887,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A revoked key writes to the log for nothing](a-revoked-key-writes-to-the-log-for-nothing.md)
 - [A revoked key reads and cancels if it was the last](a-revoked-last-key-still-reads-and-cancels.md)
 - [A right outlives the key that gave it](a-right-outlives-the-key-that-gave-it.md)
+- [A roll's preview searches the cards off the record](a-roll-searches-the-cards-off-the-record.md)
 - [A revoked key stayed, if its account had been stopped before the purse's region was restored](a-second-loss-found-the-account-stopped-already.md)
 - [A second tab replaced the PIN without knowing it](a-second-tab-replaced-the-pin.md)
 - [The Go client trusted a stolen API key after its node was replaced](a-stolen-api-key-outlives-its-node.md)
