@@ -10,8 +10,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 209 | 2 | 6 |
 | Wrong answers | 368 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 184 | 6 | 0 |
-| Security | 114 | 3 | 2 |
-| Crashes, hangs, and what stays stuck | 182 | 6 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 41 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
