@@ -395,6 +395,9 @@
 // Version `0x09` goes on with `id_hash:u32 made:n` for each export, and is used only if some of those
 // is not zero. `made` is in milliseconds, and is given only for an export that a correction of level 4 booked.
 //
+// From the switch to level 5, version `0x0a` goes on with a rank for each of the `keys`, and is used only if some of those is not
+// zero. It is one more than the index of the last visitor change that told of a freeze, as a frozen purse heard it or a thawed account's home wrote it.
+//
 // # Volumes
 //
 // A region's history is a row of pages, numbered from 1 and cut into volumes. A closed volume is

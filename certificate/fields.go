@@ -28,6 +28,8 @@ const (
 	switchedConfirmationVersion = 8
 	// A page has this one if any of its entries has a field of level 4.
 	idHashesConfirmationVersion = 9
+	// And this one if any of its purses has the rank of a freeze.
+	freezeRanksConfirmationVersion = 10
 
 	sliceTag        = 'S'
 	statementTag    = 'T'
@@ -53,7 +55,7 @@ func readTagged(raw []byte, tag byte, limit int) (*wire.Reader, error) {
 		current = divisibleVersion
 	case confirmationTag:
 		current = confirmationVersion
-		if len(raw) > 1 && (raw[1] == switchedConfirmationVersion || raw[1] == idHashesConfirmationVersion) {
+		if len(raw) > 1 && switchedConfirmationVersion <= raw[1] && raw[1] <= freezeRanksConfirmationVersion {
 			current = raw[1]
 		}
 	}

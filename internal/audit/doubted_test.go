@@ -151,3 +151,32 @@ func TestAnAccountThatRegistrarsThawedAfterALossIsNotFrozenAgain(t *testing.T) {
 		}
 	}
 }
+
+// The purse is frozen, and home is not. That is a forgotten freeze only if the books lack the one that the purse last heard of.
+func TestAThawThatHadYetToCrossOutlastsARestore(t *testing.T) {
+	for name, frozenAgain := range map[string]bool{"the backup is the last word": false, "a second freeze is forgotten": true} {
+		t.Run(name, func(t *testing.T) {
+			d := beforeDisaster(t)
+			d.secondKey()
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+			d.Settle()
+			d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account})
+			backup := d.skerry.Books.Clone()
+			if frozenAgain {
+				d.skerry.AsRegistrars(order.Freeze{Account: d.ada.Account, Frozen: true})
+				d.Settle()
+			}
+			d.holm.Unload(d.restore(d.skerry, backup))
+			check := func(when string) {
+				plan := d.plan(d.skerry)
+				if freezes := len(plan.Stops) == 1 && plan.Stops[0].Frozen; freezes != frozenAgain || len(plan.UnprovedStops) > 0 {
+					t.Errorf("%s, the plan is %+v", when, plan)
+				}
+			}
+			check("behind the fence")
+			d.order(d.skerry, order.Reconcile{Fence: d.skerry.Fence().Number}, ledger.Accepted)
+			d.Settle()
+			check("once the purse has been restated")
+		})
+	}
+}

@@ -65,7 +65,7 @@ func (l *Ledger) Apply(now charter.Time, signed *order.Signed) (r Receipt, repla
 	if err := l.mayDecide(signed, known); err != nil {
 		return Receipt{}, false, err
 	}
-	if err := l.summary.Fence.passes(&signed.Order, l.elapsed, l.lowersLimit(now, &signed.Order)); err != nil {
+	if err := l.summary.Fence.passes(&signed.Order, l.elapsed, l.onlyRestricts(now, &signed.Order)); err != nil {
 		return Receipt{}, false, err
 	}
 	if l.wasForgotten(&signed.Order) {

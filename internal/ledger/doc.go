@@ -258,13 +258,16 @@
 //  2. A reconciliation names the fence too. It can correct balances, which changes `carried`, and
 //     can book a `loss`. Only now does the region carry out step 3 of "Generations".
 //
-// A fenced region also takes a daily limit that is no higher than the one in force. And a
+// A fenced region also takes a daily limit that is no higher than the one in force, and from level 5 a recall. And a
 // correction that charges a payer for a payment, a refund or a load counts against her limit, as made then.
 //
 // From the switch to level 4, a region that has lost history rejects any order that would pay or load
 // money to a peer, until the trustees mark that pair as reconciled. The id stays free. A correction that
 // charges a payer marks her export's id as used, and an order of hers that moves money under an id with
 // that hash is then rejected for ever, as one from before the restore.
+//
+// From level 5 it likewise rejects the order that empties a purse, and declines every top-up. Once the pair
+// is reconciled, it repeats the terms of each allowance that it declined, so that the holder asks again.
 //
 // Old machines may apply an amendment for their own region that names a fence which is not theirs.
 // They then know that a restore has left them behind, and fence themselves. So only one history

@@ -69,6 +69,7 @@ func (v View) Confirm(held *charter.Charter, page Page) (c *certificate.Confirma
 		}
 	}
 	proofs = append(proofs, v.listPurses(c, &with, try)...)
+	v.listFreezeRanks(c)
 	trimGaps(c)
 	trimCases(c)
 	return c, proofs, nil

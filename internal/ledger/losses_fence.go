@@ -167,12 +167,12 @@ var (
 )
 
 // passes returns why an order that the books do not know is kept out, if it is.
-func (f *Fence) passes(o *order.Order, elapsed int64, lowersLimit bool) error {
+func (f *Fence) passes(o *order.Order, elapsed int64, onlyRestricts bool) error {
 	if f.Hold.On() {
 		return ErrOnHold
 	}
 	if f.Up {
-		if err := f.letsThrough(o.Body, lowersLimit); err != nil {
+		if err := f.letsThrough(o.Body, onlyRestricts); err != nil {
 			return err
 		}
 	}
@@ -185,17 +185,21 @@ func (f *Fence) passes(o *order.Order, elapsed int64, lowersLimit bool) error {
 	return nil
 }
 
+// onlyRestricts is true of whatever a client may give again after a restore, and of a limit that is no raise.
+func (l *Ledger) onlyRestricts(now charter.Time, o *order.Order) bool {
+	if o.Body.Kind() == order.KindSendHome && l.Level() < charter.GateRecallsPassFences {
+		return false
+	}
+	return o.MayBeSignedAfresh() || l.lowersLimit(now, o)
+}
+
 // letsThrough admits the orders that take a right away, so that what the backup
 // forgot of those can be done again before a thief can spend. For the same reason it
 // admits caps, and issues, which the corrections may need. They may write to the
 // streams, and so wait for the restart.
-func (f *Fence) letsThrough(body order.Body, lowersLimit bool) error {
+func (f *Fence) letsThrough(body order.Body, onlyRestricts bool) error {
 	switch body := body.(type) {
-	case order.RevokeKey, order.ConfineKey, order.EndStanding, order.EndMandate, order.Recover, order.Freeze, order.Close, order.Withdraw, order.Suspend:
-	case order.SetLimit, order.GrantLimit:
-		if !lowersLimit {
-			return ErrFenced
-		}
+	case order.Freeze: // A thaw too.
 	case order.Note: // Registrars must find a member to freeze her account, and meet to recover it.
 		if body.Errand == order.Statement {
 			return ErrFenced
@@ -206,7 +210,9 @@ func (f *Fence) letsThrough(body order.Body, lowersLimit bool) error {
 			return fmt.Errorf("%w: this reconciliation is not for fence %d", ErrFenced, f.Number)
 		}
 	default:
-		return ErrFenced
+		if !onlyRestricts {
+			return ErrFenced
+		}
 	}
 	if f.Generation == 0 {
 		return fmt.Errorf("%w: first an amendment that names fence %d must restart its streams", ErrFenced, f.Number)

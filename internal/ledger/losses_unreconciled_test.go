@@ -52,3 +52,19 @@ func TestAPurseGoesHomeOnlyOnceItsRegionIsReconciled(t *testing.T) {
 		t.Errorf("after them it gets %v", err)
 	}
 }
+
+func TestARecallCanBeGivenAgainBehindTheFence(t *testing.T) {
+	s := tell(t)
+	s.accepted(s.ada.Order(order.Standing{Region: s.holm.ID, Cap: 50, Low: 10, High: 20}))
+	s.Settle()
+	s.restore(s.skerry, s.skerry.Books)
+	restart := s.NewGeneration(s.skerry.ID)
+	s.takes(s.skerry, restart, nil)
+	s.takes(s.holm, restart, nil)
+	s.accepted(s.ada.Order(order.SendHome{Region: s.holm.ID}))
+	s.accepted(s.skerry.MarkReconciled())
+	s.accepted(s.skerry.AsTrustees(order.Reconcile{Fence: s.skerry.Fence().Number}))
+	if s.Settle(); s.ada.In(s.holm).Balance() != 0 || s.ada.Balance() != 100 {
+		t.Errorf("she has %d at home, and %d in the purse", s.ada.Balance(), s.ada.In(s.holm).Balance())
+	}
+}

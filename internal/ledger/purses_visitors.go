@@ -140,6 +140,7 @@ func (l *Ledger) followHome(home *peer, visitor *Account, w word) {
 	}
 	if w.frozen {
 		l.noteFreezeKnown(current)
+		l.noteFreezeHeard(current, w.rank)
 	}
 	w.frozen = w.frozen || kept
 	if outranked {

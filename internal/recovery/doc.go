@@ -118,6 +118,9 @@
 // stolen, a thief's record may have displaced that one. The trustees are then asked about any purse
 // that the peer lists.
 //
+// From level 5 both confirmations give the rank of the last word of a freeze. If home's is no lower than
+// the purse's, its books hold that freeze and a later thaw, and no stop freezes the account.
+//
 // A thaw may come from a history that has forgotten the freeze:
 //
 //   - Home may say that the account is open from behind a fence. The purse then keeps a freeze from

@@ -36,8 +36,8 @@ func stopsBetween(known *charter.Charter, peer charter.RegionID, ours, theirs co
 		all := stopOf(peer, withNames(told, told.Doubted))
 		all.Frozen = all.Frozen || told.DoubtedFreeze
 		if listed {
-			sure = narrowed(sure, now)
-			all = narrowed(all, now)
+			sure = narrowed(sure, told, now)
+			all = narrowed(all, told, now)
 		} else {
 			all.OpenedBefore = lost.openedBefore
 		}
@@ -55,11 +55,12 @@ func stopOf(peer charter.RegionID, told certificate.PurseKeys) order.Stop {
 	return order.Stop{Peer: peer, Account: told.Home, Keys: told.Keys, Hashes: told.Hashes, Frozen: told.Frozen, MustRecover: told.Incomplete}
 }
 
-// narrowed leaves out of a stop what its account has had done already.
-func narrowed(stop order.Stop, now certificate.PurseKeys) order.Stop {
+// narrowed leaves out of a stop what its account has had done already, and a freeze that its books hold and have thawed.
+func narrowed(stop order.Stop, told, now certificate.PurseKeys) order.Stop {
 	stop.Keys = slices.DeleteFunc(slices.Clone(now.Keys), func(key charter.Key) bool { return !stop.Revokes(key) })
 	stop.Hashes = nil
-	stop.Frozen = stop.Frozen && !now.Frozen
+	thawed := told.FreezeRank != 0 && told.FreezeRank <= now.FreezeRank
+	stop.Frozen = stop.Frozen && !now.Frozen && !thawed
 	return stop
 }
 

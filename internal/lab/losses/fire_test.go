@@ -10,7 +10,6 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
-	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/order"
@@ -22,11 +21,6 @@ import (
 //
 // The follower's copy is a backup. While it is away the region signs nothing, so no cargo leaves.
 
-// burntRows are those that still fail, as regular expressions.
-var burntRows = []string{
-	`TestWhatWasConfirmedOutlastsAFire/thaw`,
-}
-
 // confirmsUncopied is the node's rule for giving a receipt while its follower is away.
 func confirmsUncopied(signed *order.Signed) bool { return !order.Protects(signed.Body) }
 
@@ -37,9 +31,6 @@ var takesUncopied = slices.DeleteFunc([]certificate.Kind{certificate.Controls, c
 func fireRow(t *testing.T, name string, ready func(*scene), play func(*testing.T, *scene)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		if isMarked(burntRows, t.Name()) && knownbug.StillFails(t, "a-fire-undoes-what-was-confirmed", "after the fire") {
-			return
-		}
 		defer failOnWrong(t)
 		s := memberTroupe.begin(legacy{})
 		memberTroupe.appoint(s, legacy{})
