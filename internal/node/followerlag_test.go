@@ -75,3 +75,27 @@ func TestAFollowerWithRotInItsNoteAndItsLogStillFindsARollback(t *testing.T) {
 		t.Error("the follower vouches for a region that has gone back")
 	}
 }
+
+func TestANodeThatIsCutFromTheFollowersNodeHearsOfTheCopyFromTheLeader(t *testing.T) {
+	f := newWitnessed(t)
+	for from, to := range map[charter.NodeID]int{1: 1, 2: 0} {
+		f.Stop(from)
+		config := f.Configs[from]
+		config.Via = map[string]string{f.Network.Charter.Region(1).Nodes[to].Peer: nodetest.FreeAddress(t)}
+		f.Configs[from] = config
+	}
+	awaitOtherLeader := func() {
+		nodetest.Eventually(t, "one of the others leads", func(context.Context) bool { return f.Nodes[3].Leader() > 2 })
+	}
+	awaitOtherLeader()
+	f.Start(1)
+	f.Start(2)
+	f.stepUntil("node 2 knows that its log is copied", func() bool {
+		if leader := f.Nodes[3].Leader(); leader == 1 || leader == 2 { // The other would be cut from the leader.
+			f.Stop(leader)
+			awaitOtherLeader()
+			f.Start(leader)
+		}
+		return f.Nodes[2].AwaitFollower(t.Context(), 1, 0) == nil
+	})
+}

@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/charter"
@@ -82,19 +83,26 @@ func (t *Tracker) noteCopied(progress followerProgress) {
 	f.untold = true
 }
 
-// TellOfFollower is a task of the node that the follower is asking.
+// TellOfFollower is a task of the node that the follower is asking, and of the leader.
 func (t *Tracker) TellOfFollower(ctx context.Context) {
 	f := &t.following
 	t.inForce() // It keeps what FollowerIsMissed reads up to date.
 	f.countAbsence(time.Now(), !t.host.OutOfTouch())
 	f.mu.Lock()
-	progress, untold := f.progress, f.untold
+	progress, untold, unreached := f.progress, f.untold, f.unreached
 	f.untold = false
 	f.mu.Unlock()
+	if news := f.toPassOn.Swap(nil); news != nil { // Two nodes that cannot reach each other may both reach the leader.
+		isReached := func(peer consensus.PeerStatus) bool { return !slices.Contains(news.Unreached, peer.ID) }
+		t.tell(ctx, slices.DeleteFunc(slices.Clone(t.peers()), isReached), News{Follower: news.Follower})
+	}
 	if !untold {
 		return
 	}
-	t.tellPeers(ctx, News{Follower: &progress})
+	unreached = t.tell(ctx, t.peers(), News{Follower: &progress, Unreached: unreached})
+	f.mu.Lock()
+	f.unreached = unreached
+	f.mu.Unlock()
 }
 
 func sinceTime(then, now charter.Time) time.Duration {

@@ -168,43 +168,56 @@ func (t *Tracker) SpreadBackupNotes(ctx context.Context) {
 
 // swapBackupNotes returns how many nodes took part, this one included.
 func (t *Tracker) swapBackupNotes(ctx context.Context) int {
-	return 1 + t.tellPeers(ctx, News{Notes: t.notebook.read()})
+	peers := t.peers()
+	return 1 + len(peers) - len(t.tell(ctx, peers, News{Notes: t.notebook.read()}))
 }
 
 // News is what the nodes tell each other.
 type News struct {
 	Notes    *Notes            `json:"notes,omitempty"`
 	Follower *followerProgress `json:"follower,omitempty"`
+	// Unreached did not get the teller's last word of the follower. The leader passes this one on to them.
+	Unreached []consensus.NodeID `json:"unreached,omitempty"`
 }
 
 // gossipTimeout is short, since whatever is lost is soon said again.
 const gossipTimeout = 500 * time.Millisecond
 
-// tellPeers returns how many answered, and takes in the notes that they answer with.
-func (t *Tracker) tellPeers(ctx context.Context, news News) int {
+func (t *Tracker) peers() []consensus.PeerStatus { return t.runner.Status().Peers }
+
+// tell returns the peers that did not answer, and takes in the notes that the others answer with.
+func (t *Tracker) tell(ctx context.Context, peers []consensus.PeerStatus, news News) (unreached []consensus.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
 	var telling sync.WaitGroup
-	var answered atomic.Int32
-	for _, peer := range t.runner.Status().Peers {
+	answered := make([]bool, len(peers))
+	for i, peer := range peers {
 		if !peer.Heard {
 			continue
 		}
 		telling.Go(func() {
 			if theirs, err := t.host.Tell(ctx, peer.ID, news); err == nil {
 				t.Hear(News{Notes: theirs})
-				answered.Add(1)
+				answered[i] = true
 			}
 		})
 	}
 	telling.Wait()
-	return int(answered.Load())
+	for i, peer := range peers {
+		if !answered[i] {
+			unreached = append(unreached, peer.ID)
+		}
+	}
+	return unreached
 }
 
 // Hear takes in what a peer tells.
 func (t *Tracker) Hear(news News) {
 	if news.Follower != nil {
 		t.hearProgress(*news.Follower)
+		if len(news.Unreached) > 0 && t.host.Leads() {
+			t.following.toPassOn.Store(&news)
+		}
 	}
 	if news.Notes != nil {
 		if err := t.hearBackupNotes(*news.Notes); err != nil {

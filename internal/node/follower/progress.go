@@ -36,17 +36,20 @@ type following struct {
 	advanced broadcast.Signal
 	seal     atomic.Pointer[cipher.AEAD] // see grantSeal
 	shown    shownEntry
+	toPassOn atomic.Pointer[News]
 	naming   sync.Mutex // keeps named from going back to an older reading
 
 	mu       sync.Mutex
 	progress followerProgress
 	heard    time.Time // of that
 	untold   bool      // this node heard it first, and the others have yet to
-	furthest uint64    // of all its claims, withdrawn or not
-	named    ledger.Follower
-	namedBy  uint64    // an entry that is no older than that
-	changed  time.Time // when this run of the node first saw its key and recipients
-	feed     *backup.Feed
+	// unreached did not answer when they were last told.
+	unreached []consensus.NodeID
+	furthest  uint64 // of all its claims, withdrawn or not
+	named     ledger.Follower
+	namedBy   uint64    // an entry that is no older than that
+	changed   time.Time // when this run of the node first saw its key and recipients
+	feed      *backup.Feed
 	// absence is the time since it was named, or last got on, in which this node was in touch with the others, and so could expect to hear.
 	absence time.Duration
 	counted time.Time // up to when
