@@ -41,3 +41,13 @@ What is left: a fire, or the follower's death, in the moment between its answer 
 ## What it costs
 
 A lone credit takes one more entry of the log, and one trip to the follower. A follower that cannot keep within two seconds of a flood now sets its pace.
+
+`drill flood --scale 0.2 --rate 300 --no-pin` imports six million certificates. It ran alternately with the wait and with that switched off, on six cores of a machine whose load was between 70 and 220. So it can show only a large loss, and showed none.
+
+| Seed | Drain without the wait | With it | The follower's lag with it, 99th percentile |
+|---|---|---|---|
+| 1 | 48.3 s | 27.1 s | 620 ms |
+| 2 | 28.2 s | 28.3 s | 456 ms |
+| 3 | 34.6 s | 28.9 s | 391 ms |
+
+An earlier pair, against release 0.4, took 29.8 s without and 31.1 s with. The lag stays under the second at which a run first waits.
