@@ -75,6 +75,9 @@ const (
 	// GateOneWayOut has top-ups, and purses that their holders send home, wait like payments until the trade is reconciled.
 	GateOneWayOut = Level5
 
+	// GateRecallsPassFences lets a recall that a restore has forgotten be given again before the region reopens.
+	GateRecallsPassFences = Level5
+
 	// GateGrantsEndWithKeys records which key gave an allowance, a raise or another key, and ends the first two with it.
 	GateGrantsEndWithKeys = Level5
 
@@ -129,4 +132,7 @@ const (
 
 	// GateDismissalsEndGrants ends a dismissed treasurer's allowances, and any dismissed officer's key that reads the treasury.
 	GateDismissalsEndGrants = Level5
+
+	// GateFreezesRanked has a confirmation say which freeze a purse, or its home, last knew of. Regions keep that from their activation.
+	GateFreezesRanked = Level5
 )

@@ -27,7 +27,7 @@ func TestARefundThatWasMadeAgainAndNoLongerFitsGoesBackWhole(t *testing.T) {
 
 func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
 	stage(t, 2, func(a attack) {
-		a.play("set-out settle ask settle restart:2 settle")
+		a.play("set-out settle ask settle restart:2 settle trust:2")
 		asked := lastStep(a.all("ask"))
 		a.play("load settle")
 		if a.sentHomeLoadsAfter(asked) {
@@ -47,7 +47,7 @@ func TestAHomecomingOfALaterLoadIsNoExcuseForItself(t *testing.T) {
 // Booked, it would count as the stop for that restore, which remembers a revocation that the draft lacks.
 func TestAStopThatWasDraftedBeforeAPeersRestoreIsRefused(t *testing.T) {
 	a := attack{T: t, world: familyNamed("debt").begin()}
-	a.play("swap runbook older:1 backup older:2 freeze runbook thaw restart:1")
+	a.play("swap runbook older:1 backup older:2 freeze runbook reopened:1")
 	stale := a.draft(a.region(home), a.confirmations(), a.honestly).Orders("a loss")[0]
 	a.play("restore:2")
 	a.hear(a.region(home))
