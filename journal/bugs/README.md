@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 209 | 2 | 6 |
-| Wrong answers | 368 | 1 | 2 |
+| Money or keys lost, doubled or taken | 209 | 1 | 6 |
+| Wrong answers | 370 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 184 | 6 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 41 | 1 | 0 |
@@ -18,7 +18,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
-- [A fire undoes what was confirmed](a-fire-undoes-what-was-confirmed.md)
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 
 **Limits**
@@ -276,6 +275,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The receipt for a corrected sale's refund named no export](a-corrected-sales-refund-had-no-export.md)
 - [After a rollback, a correction paid or charged a stranger](a-correction-paid-a-stranger-after-a-rollback.md)
 - [A correction paid a sale that a purse had paid since the restore](a-correction-pays-a-sale-that-a-purse-has-paid.md)
+- [A cut between two nodes made one call the follower away](a-cut-between-two-nodes-called-the-follower-away.md)
 - [An export passed a relay's lost cancel that no statement counted](a-damaged-cancel-that-no-statement-counts-is-passed.md)
 - [A debt to the treasury after a restore was never collected](a-debt-to-the-treasury-is-never-collected.md)
 - [A declined payment previewed as plain "Due"](a-declined-payment-previewed-as-plain-due.md)
@@ -340,6 +340,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A recall that met a freeze was lost](a-recall-that-met-a-freeze-was-lost.md)
 - [After a restore, a recall that never had its turn can take a later load home](a-recall-that-never-had-its-turn-takes-a-later-load.md)
 - [A recall that had not been honoured was dropped as an old one](a-recall-that-was-not-honoured-was-dropped-as-old.md)
+- [A recovery froze an account whose thaw it had restored](a-recovery-froze-an-account-that-was-thawed.md)
 - [A recovery said nothing of the payments that went back](a-recovery-kept-silent-about-what-went-back.md)
 - [A payment from another island was asked back in full after its refund](a-refund-abroad-was-asked-for-again.md)
 - [A refund form that was open across a rollback paid another buyer](a-refund-form-outlived-a-rollback.md)
