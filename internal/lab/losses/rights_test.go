@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -254,10 +253,6 @@ func everyKindOfOrder() (kinds []order.Kind) {
 		}
 	}
 	return kinds
-}
-
-func isMarked(patterns []string, row string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool { return regexp.MustCompile("^(?:" + pattern + ")$").MatchString(row) })
 }
 
 // failOnWrong, when deferred, turns a broken demand into a failure of the test.
