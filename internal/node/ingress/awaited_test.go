@@ -72,7 +72,7 @@ func TestHeldExportsWaitWhileTheirControlMayBeQueuedBehindAnotherSources(t *test
 
 func TestAHeldExportDoesNotPassItsCancelWhenACapIsRaisedDuringTheDelivery(t *testing.T) {
 	network, r := replicatest.Network, replicatest.Lone(t)
-	imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}})
+	imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}, Host: roomyHost{}})
 	exports := certificatetest.NewSource(network, 2, 1, certificate.Exports)
 	exports.Export(certificate.Export{Payer: 1, Payee: charter.Treasury, Amount: 3}, certificate.Export{Payer: 1, Payee: charter.Treasury, Amount: 4})
 	control := certificatetest.NewSource(network, 2, 1, certificate.Controls)
@@ -121,7 +121,7 @@ func TestAHeldExportDoesNotPassControlThatCameWithItsRoom(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network, r := replicatest.Network, replicatest.Lone(t)
-			imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}})
+			imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}, Host: roomyHost{}})
 			applyAndRelease := func(proposal []byte) {
 				if err := replicatest.ApplyNext(r, r.WithEntropy(proposal)); err != nil {
 					t.Fatal(err)

@@ -24,6 +24,9 @@ type (
 func (idleLog) BatchDelay() time.Duration    { return 0 }
 func (roomyHost) RegionRoom() consensus.Room { return consensus.Ample }
 
+func (roomyHost) BeginCredits() (end func())           { return func() {} }
+func (roomyHost) AwaitKeepingUp(context.Context) error { return nil }
+
 func configFor(t *testing.T, local *replica.Replica) Config {
 	return Config{Replica: local, Log: idleLog{}, Host: roomyHost{}, Cores: schedule.NewCores(), Life: t.Context()}
 }

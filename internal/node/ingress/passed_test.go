@@ -34,7 +34,7 @@ func deliverRoomAndThenACancel(t *testing.T, level charter.Level, stated bool) {
 	}
 	t.Cleanup(func() { books.Close() })
 	r, _ := replica.New(books, 1, network.Regions[1].Nodes[1])
-	imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}})
+	imports := NewImports(Config{Replica: r, Log: instantLog{replica: r}, Host: roomyHost{}})
 	applyAndRelease := func(proposal []byte) {
 		if err := replicatest.ApplyNext(r, r.WithEntropy(proposal)); err != nil {
 			t.Fatal(err)
