@@ -151,7 +151,7 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	c.running.Go(func() { watchForOutage(ctx, func() silence { return silenceOf(conn) }, end) })
 	// A peer that is slow to answer keeps its call, but not its place.
 	defer time.AfterFunc(dialTime, opened).Stop()
-	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience}
+	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience.with(search.node)}
 	meter.ahead.Store(openingBytes)
 	line, err := c.shakeHands(ctx, meter, tls.Client)
 	p.answers.Store(err == nil)
@@ -163,10 +163,11 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 		p.parcelRecords = firstParcelRecords
 	}
 	s := c.newSession(p, line)
+	s.called = search.node
 	err = s.run(afterBreak, opened)
 	err = cmp.Or(context.Cause(ctx), err)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
-		p.patience = min(2*p.patience, mostPatience)
+		p.patience.noteLate(s.called)
 	}
 	if errors.Is(err, errOutage) {
 		search.misses++ // So the next call begins as a window does.

@@ -14,8 +14,7 @@ import (
 
 const (
 	dialTime = 5 * time.Second
-	// A reply is awaited this long at first. A peer that turns out to be slower,
-	// sharing its terminal with forty others, is given longer each time.
+	// These bound a [patience].
 	leastPatience = 15 * time.Second
 	mostPatience  = 4 * time.Minute
 )

@@ -43,7 +43,7 @@ type peer struct {
 
 	// One goroutine at a time keeps the link, and owns what it has learned.
 	keeper      sync.Mutex
-	patience    time.Duration
+	patience    patience
 	unreceipted []sealed
 	rota        rota
 	openTurns   []turn     // of the last call
@@ -87,7 +87,7 @@ func newPeer(region charter.RegionID) *peer {
 		calling:       make(chan struct{}, 1),
 		windowOpening: make(chan struct{}),
 		rota:          newRota(),
-		patience:      leastPatience,
+		patience:      patience{least: leastPatience},
 		parcelRecords: certificate.MaxRecords,
 		signAt:        make(map[charter.RegionID]time.Time),
 		listener:      make(chan struct{}, 1),

@@ -26,6 +26,8 @@ type session struct {
 	peer *peer
 	line *line
 	ctx  context.Context
+	// called is the node that was dialled.
+	called charter.NodeID
 
 	replies      chan reply
 	answerDue    atomic.Bool // shared with readReplies
@@ -119,12 +121,9 @@ func (s *session) reached(now, at time.Time) bool {
 // wait returns after one reply has been dealt with, or when there may be work.
 func (s *session) wait() error {
 	if len(s.awaited) > 0 && len(s.replies) == 0 {
-		since := s.awaited[0].sent
-		if s.lastReply.After(since) {
-			since = s.lastReply
-		}
-		if s.reached(time.Now(), since.Add(s.peer.patience)) {
-			return fmt.Errorf("no reply in %v: %w", s.peer.patience, os.ErrDeadlineExceeded)
+		patience := s.peer.patience.with(s.called)
+		if s.reached(time.Now(), s.awaitedSince().Add(patience)) {
+			return fmt.Errorf("no reply in %v: %w", patience, os.ErrDeadlineExceeded)
 		}
 	}
 	select {
@@ -135,6 +134,14 @@ func (s *session) wait() error {
 	case <-s.ctx.Done():
 	}
 	return s.ctx.Err()
+}
+
+// awaitedSince is when the next reply became due.
+func (s *session) awaitedSince() time.Time {
+	if sent := s.awaited[0].sent; sent.After(s.lastReply) {
+		return sent
+	}
+	return s.lastReply
 }
 
 // drain waits for every reply that is outstanding.
@@ -157,6 +164,9 @@ func (s *session) dealWith(r reply) error {
 	}
 	if len(s.awaited) == 0 || s.awaited[0].replyKind != r.kind {
 		return fmt.Errorf("a message of kind %d came out of turn", r.kind)
+	}
+	if !s.lastReply.IsZero() {
+		s.peer.patience.noteReply(s.called, time.Since(s.awaitedSince()), time.Since(s.lastReply))
 	}
 	oldest := s.awaited[0]
 	s.awaited, s.awaitedBytes, s.lastReply = s.awaited[1:], s.awaitedBytes-oldest.bytes, time.Now()

@@ -24,7 +24,7 @@ func (c *Courier) noteThinness(p *peer, l *line) {
 		return
 	}
 	p.thin.Store(true)
-	p.patience = max(p.patience, thinPatience)
+	p.patience.least = thinPatience
 	if socket, isTCP := l.meter.Conn.(*net.TCPConn); isTCP {
 		_ = socket.SetKeepAliveConfig(keepAlive(max(keepAliveAfter, c.paceOf(p).probeInterval(c.node.Charter()))))
 	}
