@@ -98,6 +98,10 @@ const (
 
 	// GateBudgetsOnRecord puts the setting of an account's budget on the registrars' record.
 	GateBudgetsOnRecord = Level5
+
+	// GateSlicesOpenedOnce lets all that an entry does in one archived slice share the cost of opening it, and keeps
+	// the marks of a waiting slice once a cancel request has opened it.
+	GateSlicesOpenedOnce = Level5
 )
 
 // These change what crosses between regions, and hold once the network has switched to that level.

@@ -35,6 +35,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Short windows, bad relays and one boat](windows.md) | Noticing a link in seconds, going round a liar, and an island with one port |
 | [Rules of relays, mended](relay-rules.md) | Second copies, old boats, short calls, and keeping exports behind their cancels |
 | [Cancels at scale](cancels-at-scale.md) | Loads that shattered, a lost parcel that held a whole pair, and a crowd of lone cancels |
+| [Opening a slice once](opening-a-slice-once.md) | Stranded, cancelled and released backlogs that went one export to an entry |
 | [Keeping exports behind a cancel that is lost](cancels-first.md) | A limit that was none: labels that name cancels, and damaged drives |
 | [Cargo that left on stale state](stale-cargo.md) | Leaders that are still replaying, a barrier for each parcel, and older relays' files |
 | [Settling exports whose slice is lost](lost-slices.md) | Answering from the hot state, in place of sending records again |

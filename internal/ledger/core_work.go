@@ -1,6 +1,9 @@
 package ledger
 
-import "kestrelsound.coop/islandline/certificate"
+import (
+	"kestrelsound.coop/islandline/certificate"
+	"kestrelsound.coop/islandline/charter"
+)
 
 // Some records are far more work than a plain import. An outcome settles hundreds of
 // exports, a cancel request may reopen the archived slice that holds its export, and a
@@ -30,14 +33,18 @@ var maxGaps = 1 << 20
 // A reopening counts the work of reading some archived slices in turn. It ignores
 // which slice is cached now, since every replica must come to the same count.
 type reopening struct {
-	work uint64
-	last uint64 // one more than the number of the slice counted last, or zero
+	work     uint64
+	last     uint64 // one more than the number of the slice counted last, or zero
+	lastWork uint64
 }
 
+// isOpen reports whether a slice is the one counted last, which costs nothing to use again.
+func (r *reopening) isOpen(archived uint64) bool { return r.last == archived+1 }
+
 func (r *reopening) add(archived, bytes uint64) {
-	if r.last != archived+1 {
-		r.last = archived + 1
-		r.work += bytes / bytesPerWork
+	if !r.isOpen(archived) {
+		r.last, r.lastWork = archived+1, bytes/bytesPerWork
+		r.work += r.lastWork
 	}
 }
 
@@ -78,36 +85,99 @@ func IsOneBite(s *certificate.Slice, run certificate.Interval) bool {
 	return s.Stream().Kind == certificate.Exports && Work(s, run) <= workPerBite
 }
 
-// An estimate sums the work of some records.
-type estimate struct {
-	records  uint64
-	reopened reopening
-	// plainCancels are the requests that can reopen nothing.
-	plainCancels uint64
+// A price is what one record adds to an entry.
+type price struct {
+	work uint64
+	// slack is the part of that work which counts against an entry, but not against a bite. Requests and their
+	// answers come one to an export, and a backlog of them would otherwise take four times the entries.
+	slack uint64
+	// plainCancel is set for a request that can reopen nothing.
+	plainCancel bool
+	// opens is set if the record may read that archived slice.
+	opens           bool
+	archived, bytes uint64
 }
 
-// bite is the total, with a plain cancel at what it really costs: no more than to settle
-// an export. The total is the ledger's rule, and stays within workPerEntry for any bite.
-func (e *estimate) bite() uint64 { return e.total() - (workPerRecord-1)*e.plainCancels }
+// A pricer prices the records of a slice, in the order in which they will be applied.
+type pricer struct {
+	View
+	from  *Peer
+	slice *certificate.Slice
+	// opensOnce is set from [charter.GateSlicesOpenedOnce].
+	opensOnce bool
+	pieces    pieceFinder
+	marked    map[uint64]bool // the slices whose marks are kept, or will be by now
+}
+
+func (v View) pricer(from *Peer, s *certificate.Slice) *pricer {
+	return &pricer{View: v, from: from, slice: s, opensOnce: v.Level() >= charter.GateSlicesOpenedOnce, marked: map[uint64]bool{}}
+}
+
+func (p *pricer) price(at uint64) price {
+	cost := price{work: Work(p.slice, certificate.Interval{First: at, End: at + 1})}
+	if p.slice.Stream().Kind == certificate.Exports {
+		return cost
+	}
+	switch record := p.slice.Controls()[at-p.slice.Records().First].(type) {
+	case certificate.CancelRequest:
+		cost.slack = workPerRecord - 1
+		if cost.plainCancel = record.Index >= p.from.floor() && p.from.Waiting == 0; !cost.plainCancel {
+			cost.archived, cost.bytes, cost.opens = p.sliceOpenedBy(record)
+		}
+	case certificate.Outcome:
+		if cost.work == workPerRecord+1 { // It answers one request.
+			cost.slack = workPerRecord - 1
+		}
+	}
+	return cost
+}
+
+func (p *pricer) sliceOpenedBy(request certificate.CancelRequest) (archived, bytes uint64, opens bool) {
+	held, arrived := p.pieces.with(p.View, p.from.Region, request.Index)
+	if !arrived || !p.opensOnce || request.Index < p.from.floor() {
+		return held.archived, held.bytes, arrived
+	}
+	if p.marked[held.archived] || !p.waits(p.from.Region, request.Index) {
+		return 0, 0, false
+	}
+	p.marked[held.archived] = true
+	return held.archived, held.bytes, !p.hasMarks(held.archived, request.Index)
+}
+
+// An estimate sums the work of the records that share an entry.
+type estimate struct {
+	records, slack, plainCancels uint64
+	reopened                     reopening
+}
 
 func (e *estimate) total() uint64 { return e.records + e.reopened.work }
 
-func (e *estimate) add(v View, from *Peer, s *certificate.Slice, at uint64) {
-	e.records += Work(s, certificate.Interval{First: at, End: at + 1})
-	if s.Stream().Kind == certificate.Exports {
-		return
-	}
-	request, cancels := s.Controls()[at-s.Records().First].(certificate.CancelRequest)
-	if !cancels {
-		return
-	}
-	if request.Index >= from.floor() && from.Waiting == 0 {
+func (e *estimate) add(next price) {
+	e.records += next.work
+	e.slack += next.slack
+	if next.plainCancel {
 		e.plainCancels++
-		return
 	}
-	if held, arrived := v.pieceWith(from.Region, certificate.Exports, request.Index); arrived {
-		e.reopened.add(held.archived, held.bytes)
+	if next.opens {
+		e.reopened.add(next.archived, next.bytes)
 	}
+}
+
+// ahead is the total as it counts against a further record. The slice that is open counts only against
+// opening another: else one that is large would leave no room for the records that it was opened for.
+func (e *estimate) ahead(next price) uint64 {
+	if next.opens && !e.reopened.isOpen(next.archived) {
+		return e.total()
+	}
+	return e.total() - e.reopened.lastWork
+}
+
+// admits is the rule of whether a further record may join an entry.
+func (p *pricer) admits(entry *estimate, next price) bool {
+	if !p.opensOnce {
+		return entry.total() <= workPerEntry
+	}
+	return entry.ahead(next) <= workPerEntry
 }
 
 // WorkOf is [Work] as the books now stand. It counts the archived slices that cancel requests
@@ -118,26 +188,27 @@ func (v View) WorkOf(s *certificate.Slice, run certificate.Interval) uint64 {
 	}
 	var work estimate
 	from, _ := v.Peer(s.Stream().Source)
+	prices := v.pricer(&from, s)
 	for at := run.First; at < run.End; at++ {
-		work.add(v, &from, s, at)
+		work.add(prices.price(at))
 	}
-	return work.bite() - work.plainCancels + work.plainCancels/plainCancelsPerWork
+	return work.total() - workPerRecord*work.plainCancels + work.plainCancels/plainCancelsPerWork
 }
 
-func (v View) appendBites(bites []certificate.Interval, from *Peer, s *certificate.Slice, run certificate.Interval) []certificate.Interval {
-	if IsOneBite(s, run) {
+func (p *pricer) appendBites(bites []certificate.Interval, run certificate.Interval) []certificate.Interval {
+	if IsOneBite(p.slice, run) {
 		return append(bites, run)
 	}
 	var work estimate
 	for at := run.First; at < run.End; at++ {
-		work.add(v, from, s, at)
-		if work.bite() >= workPerBite || at+1 == run.End {
-			bites = append(bites, certificate.Interval{First: run.First, End: at + 1})
-			run.First = at + 1
-			work = estimate{}
+		next := p.price(at)
+		if work.ahead(next)-work.slack >= workPerBite || !p.admits(&work, next) {
+			bites = append(bites, certificate.Interval{First: run.First, End: at})
+			run.First, work = at, estimate{}
 		}
+		work.add(next)
 	}
-	return bites
+	return append(bites, run)
 }
 
 // canAfford says why one entry may not take in the fresh runs of a slice, if so. What was
@@ -154,12 +225,14 @@ func (l *Ledger) canAfford(from *peer, s *certificate.Slice, fresh []certificate
 		return nil
 	}
 	var work estimate
+	prices := l.view.pricer(&from.Peer, s)
 	for _, run := range fresh {
 		for at := run.First; at < run.End; at++ {
-			if work.total() > workPerEntry {
+			next := prices.price(at)
+			if !prices.admits(&work, next) {
 				return ErrTooCostly
 			}
-			work.add(l.view, &from.Peer, s, at)
+			work.add(next)
 		}
 	}
 	return nil

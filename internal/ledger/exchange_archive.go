@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"iter"
+	"slices"
+	"sort"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -87,6 +89,30 @@ func (v View) piecesFrom(source charter.RegionID, kind certificate.Kind, index u
 func (v View) pieceWith(source charter.RegionID, kind certificate.Kind, index uint64) (piece, bool) {
 	next, found := first(v.piecesFrom(source, kind, index))
 	return next, found && next.Contains(index)
+}
+
+// A pieceFinder remembers the pieces of one source's exports that it has lately found. A piece never changes.
+type pieceFinder struct {
+	source charter.RegionID
+	found  []piece // ascending
+}
+
+// rememberedPieces hold four million exports if they are full, and take 40 KiB.
+const rememberedPieces = 1024
+
+func (f *pieceFinder) with(v View, source charter.RegionID, index uint64) (piece, bool) {
+	if f.source != source || len(f.found) == rememberedPieces {
+		f.source, f.found = source, f.found[:0]
+	}
+	at := sort.Search(len(f.found), func(i int) bool { return f.found[i].End > index })
+	if at < len(f.found) && f.found[at].Contains(index) {
+		return f.found[at], true
+	}
+	held, arrived := v.pieceWith(source, certificate.Exports, index)
+	if arrived {
+		f.found = slices.Insert(f.found, at, held)
+	}
+	return held, arrived
 }
 
 // Arrival returns the run of a stream that came together with one record, and the

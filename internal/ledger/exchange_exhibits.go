@@ -82,6 +82,25 @@ func (v View) ComparedWith(s *certificate.Slice, run certificate.Interval) *Want
 	return &Wanted{archived: closed}
 }
 
+// StrandedIn returns the slices of closed volumes that hold the stranded exports which some control records ask about, or nil.
+func (v View) StrandedIn(s *certificate.Slice, run certificate.Interval) *Wanted {
+	from, _ := v.Peer(s.Stream().Source)
+	closedBelow := v.summary().ClosedArchive
+	var closed []uint64
+	var pieces pieceFinder
+	for _, record := range s.Controls()[run.First-s.Records().First:][:run.Len()] {
+		if request, asks := record.(certificate.CancelRequest); asks && request.Index < from.floor() {
+			if held, arrived := pieces.with(v, from.Region, request.Index); arrived && held.archived < closedBelow && !slices.Contains(closed, held.archived) {
+				closed = append(closed, held.archived)
+			}
+		}
+	}
+	if closed == nil {
+		return nil
+	}
+	return &Wanted{archived: closed}
+}
+
 // AddSlices adds the archived slices among other exhibits, so that those who wanted them may share an entry.
 // It leaves out any that is called lost, which one proposal may not say for another.
 func (e *Exhibits) AddSlices(other Exhibits) {

@@ -226,32 +226,41 @@ func (v View) refusals(source charter.RegionID, in certificate.Interval) iter.Se
 
 // answerCancel refuses an export for ever, unless it is already decided: then
 // the request is late, and changes nothing.
-func (l *Ledger) answerCancel(from *peer, at uint64, request certificate.CancelRequest, unrefused *certificate.Interval, counts *Counts) error {
+func (l *Ledger) answerCancel(from *peer, at uint64, request certificate.CancelRequest, known *absences, counts *Counts) error {
 	index, head := request.Index, certificate.Head{Size: request.Index + 1, Root: request.Root}
 	arrived := from.received[certificate.Exports].Contains(index)
+	var run waiting
+	var waits bool
+	if arrived && index >= from.floor() && from.Waiting > 0 {
+		run, waits = l.view.waitingRun(from.Region, index)
+	}
 	switch {
 	case index < from.floor() && l.liesInLostSlice(from, index):
 		l.answerStrandedFromRoots(from, head)
 		return nil
 	case index < from.floor():
-		l.answerStranded(from, head)
+		l.answerStranded(from, head, known)
 		return nil
 	case index >= certificate.Floor(from.Generation+1):
 		return errors.New("a cancel request names an export of a later generation")
-	case arrived && (from.Waiting == 0 || !l.view.waits(from.Region, index)):
+	case arrived && !waits:
 		return nil
-	case l.view.isRefused(from.Region, index, unrefused):
+	case l.view.isRefused(from.Region, index, &known.refused):
 		return nil
 	case !arrived:
 		from.early++
 	case l.liesInLostSlice(from, index): // The request's word is taken, as for one that has not arrived.
-		l.stopWaiting(from, request)
+		l.stopWaiting(from, run, request)
 		l.Reconsider() // It may have been the last of a run that was passed over.
-	case l.exchange.archive.disputes(from.Region, certificate.Exports, head) != nil:
-		return errors.New("a cancel request names a root that the exports held do not have")
 	default:
-		l.stopWaiting(from, request)
-		l.afterGrant(from, l.archivedExport(from, index), certificate.Cancelled)
+		grant, matches := l.matchWaiting(from, head)
+		if !matches {
+			return errors.New("a cancel request names a root that the exports held do not have")
+		}
+		l.stopWaiting(from, run, request)
+		if grant != nil {
+			l.endTopUp(from, grant.payer, grant.request)
+		}
 	}
 	l.refuseAsCancelled(from, refusal{index, certificate.Cancelled, request.Root, at}, request.Amount, counts)
 	return nil
@@ -265,6 +274,20 @@ func (l *Ledger) refuseAsCancelled(from *peer, r refusal, amount charter.Amount,
 
 // head is the one that a cancel request claimed.
 func (r *refusal) head() certificate.Head { return certificate.Head{Size: r.index + 1, Root: r.root} }
+
+// absences are indexes that a run of requests has found to have no row, so that the next need not look.
+type absences struct{ refused, waiting certificate.Interval }
+
+// isPlainlyImported reports whether an export that has arrived is neither refused nor waiting.
+func (v View) isPlainlyImported(source charter.RegionID, index uint64, known *absences) bool {
+	if !known.waiting.Contains(index) {
+		known.waiting = certificate.Interval{First: index, End: math.MaxUint64}
+		if next, _ := v.waitingRun(source, index); !next.Empty() {
+			known.waiting.End = max(next.First, index)
+		}
+	}
+	return known.waiting.Contains(index) && !v.isRefused(source, index, &known.refused)
+}
 
 // isRefused leaves in gap some indexes above this one that are not refused. Cancel requests
 // mostly ascend, and to look for each one's row was a third of the cost of applying a flood.
@@ -286,9 +309,10 @@ func (l *Ledger) needForCancels(from *peer, s *certificate.Slice, fresh []certif
 	if s.Stream().Kind != certificate.Controls {
 		return
 	}
+	asked := askedPieces{l.view, &from.Peer, &l.exchange.pieces, map[uint64]bool{}}
 	for _, run := range fresh {
 		for _, record := range s.Controls()[run.First-s.Records().First:][:run.Len()] {
-			held, opens := l.view.pieceAskedBy(&from.Peer, record)
+			held, opens := asked.by(record)
 			if opens && !(l.isLost(held.archived) && l.view.answersWithoutSlice(&from.Peer, record.(certificate.CancelRequest))) {
 				l.need(held.archived)
 			}
@@ -296,18 +320,35 @@ func (l *Ledger) needForCancels(from *peer, s *certificate.Slice, fresh []certif
 	}
 }
 
-// pieceAskedBy returns the piece that the answer to a control record may rest on.
-func (v View) pieceAskedBy(from *Peer, record certificate.Control) (held piece, opens bool) {
+// askedPieces finds what the answers to some of a peer's control records rest on, while the books stand still.
+type askedPieces struct {
+	View
+	from   *Peer
+	pieces *pieceFinder
+	marked map[uint64]bool // whether an archived slice's marks are kept
+}
+
+// by returns the piece whose slice the answer to a record may open.
+func (a *askedPieces) by(record certificate.Control) (held piece, opens bool) {
 	request, cancels := record.(certificate.CancelRequest)
-	if !cancels || request.Index >= from.floor() && (from.Waiting == 0 || !v.waits(from.Region, request.Index)) {
+	if !cancels || request.Index >= a.from.floor() && a.from.Waiting == 0 {
 		return piece{}, false
 	}
-	return v.pieceWith(from.Region, certificate.Exports, request.Index)
+	held, arrived := a.pieces.with(a.View, a.from.Region, request.Index)
+	if !arrived || request.Index < a.from.floor() {
+		return held, arrived
+	}
+	marked, known := a.marked[held.archived]
+	if !known {
+		marked = a.hasMarks(held.archived, request.Index)
+		a.marked[held.archived] = marked
+	}
+	return held, !marked && a.waits(a.from.Region, request.Index)
 }
 
 // archivedExport returns an export that has arrived. It is valid until the archive is next read.
 func (l *Ledger) archivedExport(from *peer, index uint64) *certificate.Export {
-	held, _ := l.view.pieceWith(from.Region, certificate.Exports, index)
+	held, _ := l.exchange.pieces.with(l.view, from.Region, index)
 	s := l.exchange.archive.open(held.archived)
 	return &s.Exports()[index-s.Records().First]
 }

@@ -41,7 +41,7 @@ func (l *Ledger) isLost(archived uint64) bool {
 
 // liesInLostSlice is isLost for the slice that brought an export.
 func (l *Ledger) liesInLostSlice(from *peer, index uint64) bool {
-	held, arrived := l.view.pieceWith(from.Region, certificate.Exports, index)
+	held, arrived := l.exchange.pieces.with(l.view, from.Region, index)
 	return arrived && l.isLost(held.archived)
 }
 

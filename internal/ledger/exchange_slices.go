@@ -159,12 +159,12 @@ func (v View) examine(home *summary, from *Peer, s *certificate.Slice, fresh []c
 }
 
 func (l *Ledger) takeControls(from *peer, s *certificate.Slice, run certificate.Interval, counts *Counts) error {
-	var unrefused certificate.Interval
+	var known absences
 	for at := run.First; at < run.End; at++ {
 		var err error
 		switch record := s.Controls()[at-s.Records().First].(type) {
 		case certificate.CancelRequest:
-			err = l.answerCancel(from, at, record, &unrefused, counts)
+			err = l.answerCancel(from, at, record, &known, counts)
 		case certificate.Outcome:
 			err = l.settle(from, at, record)
 		case certificate.Standing:
@@ -226,8 +226,9 @@ func (v View) Weigh(s *certificate.Slice) (weight Weight, fresh []certificate.In
 	case len(runs) == 0:
 		return Known, nil, err
 	}
+	prices := v.pricer(&from, s)
 	for _, run := range runs {
-		fresh = v.appendBites(fresh, &from, s, run)
+		fresh = prices.appendBites(fresh, run)
 	}
 	return New, fresh, nil
 }

@@ -18,6 +18,7 @@ type exchangeState struct {
 	recalling bool // only during [Ledger.Recall]
 
 	archive  archive
+	pieces   pieceFinder
 	subtrees []rememberedSubtree
 	blocks   []rememberedBlock
 

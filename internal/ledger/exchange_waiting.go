@@ -107,9 +107,9 @@ func (v View) waits(source charter.RegionID, index uint64) bool {
 }
 
 // stopWaiting takes a cancelled export out of the counts of what waits.
-func (l *Ledger) stopWaiting(from *peer, request certificate.CancelRequest) {
+func (l *Ledger) stopWaiting(from *peer, run waiting, request certificate.CancelRequest) {
 	from.Waiting--
-	if run, _ := l.view.waitingRun(from.Region, request.Index); run.undecided.Count > 0 {
+	if run.undecided.Count > 0 {
 		var cancelled certificate.Tally
 		cancelled.Add(request.Index, request.Amount)
 		run.undecided = run.undecided.Minus(cancelled)
@@ -128,7 +128,10 @@ func (l *Ledger) admitWaiting(from *peer, lost []uint64) (counts Counts, err err
 		return Counts{}, err
 	}
 	from.unsaved = true
-	for _, run := range taken {
+	for i, run := range taken {
+		if i == 0 || run.archived != taken[i-1].archived {
+			l.dropMarks(run.archived)
+		}
 		if slices.Contains(lost, run.archived) {
 			if !l.refuseLost(from, run, &counts) {
 				l.passOver(from, run.End)
@@ -156,7 +159,8 @@ func (l *Ledger) takeWaiting(from *peer, lost []uint64) (taken []waiting, err er
 	l.exchange.needed = nil
 	source := uint64(from.Region)
 	for run := range rows[waiting](l.view, waitingTable, key(source, max(from.floor(), from.sweep.next)+1), after(key(source))) {
-		if read == sweepStep || len(taken) == resumeStep || exports >= admitStep || opened.work >= workPerBite {
+		alreadyOpen := opened.isOpen(run.archived) && l.Level() >= charter.GateSlicesOpenedOnce
+		if read == sweepStep || len(taken) == resumeStep || exports >= admitStep || opened.work >= workPerBite && !alreadyOpen {
 			finished = false
 			break
 		}

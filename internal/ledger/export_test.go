@@ -21,6 +21,14 @@ func RecordRows(v View) (count int) {
 	return count
 }
 
+// MarkRows counts the rows that keep the marks of waiting exports.
+func MarkRows(v View) (count int) {
+	for range v.Scan(marksTable, nil, nil) {
+		count++
+	}
+	return count
+}
+
 // LimitAdmitted lowers the limit on one registrar's members until the test ends, and returns what it was.
 func LimitAdmitted(t *testing.T, members uint64) (was uint64) {
 	was = maxAdmitted

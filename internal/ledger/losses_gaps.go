@@ -100,8 +100,9 @@ func (v View) passingOver(c *certificate.Confirmation, try reach) outbound {
 func (v View) Answerable(s *certificate.Slice) (runs []certificate.Interval, left []certificate.CancelRequest) {
 	from, _ := v.Peer(s.Stream().Source)
 	inReach := map[uint64]bool{}
+	asked := askedPieces{v, &from, new(pieceFinder), map[uint64]bool{}}
 	for i, record := range s.Controls() {
-		if held, opens := v.pieceAskedBy(&from, record); opens {
+		if held, opens := asked.by(record); opens {
 			if _, tried := inReach[held.archived]; !tried {
 				inReach[held.archived] = v.canReadArchived(held.archived)
 			}

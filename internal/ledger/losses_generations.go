@@ -112,13 +112,14 @@ func (l *Ledger) askStranded(to *peer) {
 
 // answerStranded says whether this region imported the last export under a
 // head. The root tells that export from another history's at the same index.
-func (l *Ledger) answerStranded(from *peer, head certificate.Head) {
+func (l *Ledger) answerStranded(from *peer, head certificate.Head, known *absences) {
 	index, answer := head.Size-1, certificate.Stranded
-	if verdict, decided := l.view.Verdict(from.Region, index); decided {
-		held, arrived := l.view.pieceWith(from.Region, certificate.Exports, index)
-		if verdict.Refused() || arrived && !l.exchange.archive.open(held.archived).Contradicts(head) {
-			answer = verdict
+	if held, arrived := l.exchange.pieces.with(l.view, from.Region, index); arrived && l.view.isPlainlyImported(from.Region, index, known) {
+		if !l.exchange.archive.open(held.archived).Contradicts(head) {
+			answer = certificate.Imported
 		}
+	} else if verdict, decided := l.view.Verdict(from.Region, index); decided {
+		answer = verdict // It is a refusal.
 	}
 	outcome := soleOutcome(head, l.view.asCorrected(from.Region, head, answer))
 	if !answer.Refused() {

@@ -6,9 +6,13 @@ import (
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/certificate/certificatetest"
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/charter/chartertest"
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/internal/replica"
 	"kestrelsound.coop/islandline/internal/replica/replicatest"
+	"kestrelsound.coop/islandline/order"
 )
 
 // days is how many small slices arrive late, each under a checkpoint of its own day.
@@ -44,7 +48,7 @@ func importTogether(t *testing.T, local *replica.Replica, raws [][]byte, meanwhi
 	var importers sync.WaitGroup
 	for _, raw := range raws {
 		importers.Go(func() {
-			if counts, err := n.Import(t.Context(), raw); err != nil || counts.Credited+counts.Refused == 0 {
+			if counts, err := n.Import(t.Context(), raw); err != nil || counts.Credited+counts.Refused+counts.Control == 0 {
 				t.Errorf("a slice came to %+v, and %v", counts, err)
 			}
 		})
@@ -117,5 +121,29 @@ func TestPlainCancelRequestsShareAProposal(t *testing.T) {
 	}
 	if got := sharing(parts[0]); got != 3 {
 		t.Errorf("%d slices of a hundred plain requests share a proposal", got)
+	}
+}
+
+func TestRequestsAboutStrandedExportsBringTheirSliceAtOnce(t *testing.T) {
+	const stranded = 100
+	network := ledgertest.Found(chartertest.New("fuzz", 2)) // It is that of replicatest, and may be amended.
+	here, there, local := network.Ledgers[0], network.Ledgers[1], replicatest.Lone(t)
+	payer := there.Member("payer", stranded)
+	for range stranded {
+		payer.Order(order.Pay{To: charter.Address{Region: here.ID}, Amount: 1})
+	}
+	credited, restart := there.Slice(here, certificate.Exports, 0, stranded), network.NewGeneration(there.ID)
+	if err := replicatest.ApplyNext(local, replica.ProposeSlices(credited), local.WithEntropy(replica.ProposeNotice(restart))); err != nil {
+		t.Fatal(err)
+	}
+	closeVolume(t, local)
+	there.Unload([][]byte{restart})
+	parts, _, err := local.Screen(there.Load(here, certificate.Controls)[0])
+	if err != nil || len(parts) != 1 || parts[0].Wants == nil {
+		t.Fatalf("%d parts, which may want nothing, and %v", len(parts), err)
+	}
+	proposals := importTogether(t, local, [][]byte{parts[0].Raw}, func() {})
+	if shown, _, _ := replica.SplitExhibits(proposals[0]); len(proposals) != 1 || shown.SliceBytes() != uint64(len(credited)) {
+		t.Errorf("it took %d proposals, the first with %d bytes of exhibits", len(proposals), shown.SliceBytes())
 	}
 }
