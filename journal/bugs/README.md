@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 370 | 1 | 2 |
 | Crashes, hangs, and what stays stuck | 184 | 6 | 0 |
 | Security | 115 | 3 | 2 |
-| Under load | 41 | 1 | 0 |
+| Under load | 45 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -971,6 +971,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [A press gave up on a busy region before its order was sent](a-press-gave-up-before-its-order.md)
+- [A raised cap let in one run to an entry](a-raised-cap-let-in-one-run-to-an-entry.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
@@ -979,8 +980,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
+- [Cancels of held exports blocked their stream](cancels-of-held-exports-blocked-the-stream.md)
 - [Cancels shattered a drive's load](cancels-shattered-a-load.md)
 - [Closed connections stayed in memory, and a besieged node took no payment](closed-connections-stayed-in-memory.md)
+- [Each hung leader doubled the next stall of trade](each-hung-leader-doubled-the-next-stall-of-trade.md)
 - [Each plain phone made the gateway slower for all](each-phone-made-the-gateway-slower.md)
 - [Phones that had finished paying evicted the operator's connections](finished-phones-evicted-the-operator.md)
 - [Lone cancels delayed payments](lone-cancels-delayed-payments.md)
@@ -998,6 +1001,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Sockets that sent nothing evicted a member's dial from the same address](silent-sockets-evicted-their-hosts-newest-dial.md)
 - [Spreadsheets took a node past its memory](spreadsheets-took-a-node-past-its-memory.md)
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
+- [Stranded exports settled one to an entry](stranded-exports-settled-one-to-an-entry.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
 - [Two silent nodes left no slack](two-silent-nodes-leave-no-slack.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
