@@ -3,19 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/internal/connect/webhook"
 	"kestrelsound.coop/islandline/internal/office"
-	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/sys/durable"
 )
@@ -26,11 +23,16 @@ type webhooksCommand struct {
 }
 
 func (c webhooksCommand) Run(s *session) error {
-	member, err := s.keys.Member()
-	if member == nil {
+	log := s.serviceLog(slog.LevelInfo, false)
+	var member *keyring.Actor
+	err := s.persist(log, func() (err error) {
+		member, err = s.keys.Member() // For a purse, that asks the region.
+		return err
+	})
+	if member == nil || s.Ctx.Err() != nil {
 		return err
 	}
-	forwarder := webhook.Forwarder{Ledger: member.Client, IsForgotten: s.isForgottenBy(member), Log: s.serviceLog(slog.LevelInfo, false)}
+	forwarder := webhook.Forwarder{Ledger: member.Client, IsForgotten: s.isForgottenBy(member), Log: log}
 	var present *client.Account
 	if err == nil {
 		present, err = s.awaitForwarded(member, "", forwarder.Log)
@@ -142,21 +144,24 @@ func (s *session) earlierStateDir(addresses []string, note string) string {
 }
 
 // awaitForwarded is forwarded, however long the region is away, or the purse in doubt. It returns nothing if the command is stopped.
-func (s *session) awaitForwarded(member *keyring.Actor, home string, log *slog.Logger) (*client.Account, error) {
-	for {
+func (s *session) awaitForwarded(member *keyring.Actor, home string, log *slog.Logger) (present *client.Account, err error) {
+	err = s.persist(log, func() error {
 		account, err := s.forwarded(*member, home)
 		if err == nil {
-			return &account, nil
-		} else if !errors.Is(err, client.ErrBusy) && failure.Of(err).Code != client.CodeInDoubt {
-			return nil, err
+			present = &account
 		}
-		select {
-		case <-s.Ctx.Done():
-			return nil, nil
-		case <-time.After(time.Second):
-			log.Warn(webhook.RegionSilent, "error", err)
-		}
-	}
+		return err
+	})
+	return present, err
+}
+
+// persist closes what each try has opened before it makes the next, since an outage may last for days.
+func (s *session) persist(log *slog.Logger, ask func() error) error {
+	closeSince := s.Mark()
+	return webhook.Persist(s.Ctx, log, func() error {
+		closeSince()
+		return ask()
+	})
 }
 
 // forwarded returns the account whose feed a shop is told of. For a travel purse that is the present one, and home is whose it is, if that is known.

@@ -56,11 +56,19 @@ type Office struct {
 func (o *Office) AtClose(clean func()) { o.cleanUp = append(o.cleanUp, clean) }
 
 // Close lets go of every connection and file that the command has used.
-func (o *Office) Close() {
-	for _, clean := range o.cleanUp {
+func (o *Office) Close() { o.closeFrom(0) }
+
+// Mark returns a function that lets go of all that the command has used since this call.
+func (o *Office) Mark() (closeSince func()) {
+	first := len(o.cleanUp)
+	return func() { o.closeFrom(first) }
+}
+
+func (o *Office) closeFrom(first int) {
+	for _, clean := range o.cleanUp[first:] {
 		clean()
 	}
-	o.cleanUp = nil
+	o.cleanUp = o.cleanUp[:first]
 }
 
 // Path joins names to the directory's.

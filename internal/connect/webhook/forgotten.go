@@ -6,9 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
-
-	"kestrelsound.coop/islandline/client"
 )
 
 // TakeBackForgotten takes back all that was sent of each account that a restore has forgotten, such as a purse's successor.
@@ -42,7 +39,12 @@ func (f *Forwarder) takeBackIfForgotten(ctx context.Context, dir string) error {
 	if err != nil || !found {
 		return err
 	}
-	if forgotten, err := f.awaitIsForgotten(ctx, last.Event.Data.Account); !forgotten {
+	var forgotten bool
+	err = Persist(ctx, f.Log, func() (err error) {
+		forgotten, err = f.IsForgotten(ctx, last.Event.Data.Account)
+		return err
+	})
+	if !forgotten {
 		return err
 	}
 	gone := follower{Forwarder: f, Address: last.Event.Data.Account, sent: sent}
@@ -52,15 +54,4 @@ func (f *Forwarder) takeBackIfForgotten(ctx context.Context, dir string) error {
 		}
 	}
 	return err
-}
-
-func (f *Forwarder) awaitIsForgotten(ctx context.Context, address string) (bool, error) {
-	for {
-		forgotten, err := f.IsForgotten(ctx, address)
-		if client.CodeOf(err) == "" || client.Declined(err) || ctx.Err() != nil {
-			return forgotten, err
-		}
-		f.Log.Warn(RegionSilent, "error", err)
-		pause(ctx, time.Second)
-	}
 }

@@ -46,9 +46,6 @@ type Forwarder struct {
 // A shop that restarts is back within a second. One that was down for long waits at most a minute more.
 const firstPause, longestPause = 250 * time.Millisecond, time.Minute
 
-// RegionSilent is what a forwarder logs while it cannot read the history.
-const RegionSilent = "the region is not answering; if it has been restored, fetch the new charter and start again"
-
 // pollEvery is how often replaced purses are read.
 const pollEvery = 5 * time.Second
 
@@ -83,15 +80,18 @@ func (f *Forwarder) Run(ctx context.Context) error {
 
 func (f *Forwarder) forward(ctx context.Context, followers []*follower) error {
 	for ctx.Err() == nil {
-		err := f.round(ctx, followers)
-		if code := client.CodeOf(err); err == nil || ctx.Err() != nil || code == client.CodeStaleCursor {
-			continue
-		} else if code == "" || client.Declined(err) && code != client.CodeInDoubt {
+		err := Persist(ctx, f.Log, func() error {
+			err := f.round(ctx, followers)
+			if client.CodeOf(err) == client.CodeStaleCursor { // The next round takes back what the restore forgot.
+				return nil
+			} else if err != nil {
+				followers[len(followers)-1].announced = false
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
-		f.Log.Warn(RegionSilent, "error", err)
-		followers[len(followers)-1].announced = false
-		pause(ctx, time.Second)
 	}
 	return nil
 }

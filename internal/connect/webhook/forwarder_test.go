@@ -36,6 +36,8 @@ type ledger struct {
 	lost, askedForLost uint64
 	// doubted is how many more reads find a purse in doubt.
 	doubted int
+	// problems answer the next reads.
+	problems []error
 }
 
 var errRevoked = client.NewProblem(client.CodeForbidden, "revoked")
@@ -62,6 +64,11 @@ func (l *ledger) Account(context.Context, charter.AccountID) (client.Account, er
 }
 
 func (l *ledger) History(_ context.Context, _ charter.AccountID, q client.HistoryQuery) (client.HistoryPage, error) {
+	if len(l.problems) > 0 {
+		problem := l.problems[0]
+		l.problems = l.problems[1:]
+		return client.HistoryPage{}, problem
+	}
 	if l.doubted--; l.doubted >= 0 {
 		return client.HistoryPage{}, client.NewProblem(client.CodeInDoubt, "its home has yet to vouch for its keys")
 	}
@@ -356,6 +363,24 @@ func TestAForwarderOutwaitsItsPursesDoubt(t *testing.T) {
 	s.receive("fish")
 	s.doubted = 2
 	s.hears(errRevoked, "payment.received fish")
+}
+
+func TestAForwarderEndsOnlyWhenItsKeyIsFinallyRefused(t *testing.T) {
+	for code, ends := range map[client.Code]bool{
+		client.CodePassExpired: false, client.CodeFenced: false, client.CodeFutureGeneration: false, client.CodeTooNew: false, client.CodeUnavailable: false,
+		client.CodeForbidden: true, client.CodeNotFound: true, client.CodeBadPass: true,
+	} {
+		t.Run(string(code), func(t *testing.T) {
+			t.Parallel()
+			s, problem := newShop(t), client.NewProblem(code, "as the region says")
+			s.receive("fish")
+			if s.problems = []error{problem}; ends {
+				s.hears(problem)
+			} else {
+				s.hears(errRevoked, "payment.received fish")
+			}
+		})
+	}
 }
 
 func TestAForwarderThatIsStuckSaysWhy(t *testing.T) {
