@@ -116,6 +116,9 @@ func (c *conn) flow() Flow {
 }
 
 func (c *conn) finishAnswer(patience time.Duration) {
+	if c.isLast && !c.dropped.Load() {
+		c.session.Close(c.wire())
+	}
 	if len(c.unsent) == 0 {
 		c.park()
 		return

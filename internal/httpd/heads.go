@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/net/http/httpguts"
 )
 
 // fasthttp parses a field of three bytes into sixty, and its pools pass that room on to
@@ -22,9 +23,25 @@ func hasManyFields(head *fasthttp.RequestHeader) bool {
 	return bytes.Count(head.RawHeaders(), []byte("\n")) > maxFields
 }
 
-// limitFields turns a head with too many into one that is refused at once.
-func limitFields(head *fasthttp.RequestHeader) (unchanged fasthttp.RequestConfig) {
-	if hasManyFields(head) {
+// hasOddCoding finds the coding "identity", which fasthttp leaves out of the fields.
+func hasOddCoding(head *fasthttp.RequestHeader) bool {
+	const name = "Transfer-Encoding:"
+	for line := range bytes.Lines(head.RawHeaders()) {
+		if len(line) >= len(name) && bytes.EqualFold(line[:len(name)], []byte(name)) {
+			return head.ContentLength() != chunked
+		}
+	}
+	return false
+}
+
+// isFaulty is all that is refused beyond what fasthttp refuses. The loop and the Handler's side both go by it.
+func isFaulty(head *fasthttp.RequestHeader) bool {
+	return hasManyFields(head) || hasOddCoding(head) || !httpguts.ValidHostHeader(string(head.Host()))
+}
+
+// spoilIfFaulty turns a faulty head into one that is refused at once.
+func spoilIfFaulty(head *fasthttp.RequestHeader) (unchanged fasthttp.RequestConfig) {
+	if isFaulty(head) {
 		forget(head)
 		head.SetRequestURI("no target")
 		head.SetConnectionClose()

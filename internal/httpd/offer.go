@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/net/http/httpguts"
 )
 
 // A headReader parses requests for one loop, with the parser that the Handler's requests go through.
@@ -14,6 +13,7 @@ type headReader struct {
 	source   bytes.Reader
 	buffered *bufio.Reader
 	head     fasthttp.RequestHeader
+	uri      fasthttp.URI
 	request  Request
 }
 
@@ -42,6 +42,10 @@ func (r *headReader) read(data []byte) *Request {
 		return nil
 	}
 	request.Target = r.head.RequestURI()
+	// The Handler's side refuses a host or a target that does not parse, and redirects a path with dots.
+	if r.uri.Parse(r.head.Host(), request.Target) != nil || bytes.Contains(request.Target, []byte("/.")) {
+		return nil
+	}
 	request.Body = data[len(data)-r.source.Len()-r.buffered.Buffered():]
 	if length := len(request.Body); length > SmallBody || length != max(r.head.ContentLength(), 0) {
 		return nil
@@ -51,10 +55,8 @@ func (r *headReader) read(data []byte) *Request {
 
 func isPlain(head *fasthttp.RequestHeader) bool {
 	return head.IsHTTP11() && !head.ConnectionClose() && head.ContentLength() != chunked &&
-		head.Peek("Expect") == nil && !hasManyFields(head) && isPlainHost(head.Host())
+		head.Peek("Expect") == nil && !isFaulty(head)
 }
-
-func isPlainHost(host []byte) bool { return httpguts.ValidHostHeader(string(host)) }
 
 // offer reports whether the Batcher has taken what the connection has brought.
 func (c *conn) offer() bool {

@@ -13,6 +13,8 @@ func TestTheLoopOffersOnlyOneWholePlainRequest(t *testing.T) {
 		post("", strings.Repeat("A: b\r\n", maxFields)+"A: b"), post("", "A: "+strings.Repeat("b", maxHeadBytes)),
 		strings.Replace(whole, "1.1", "1.0", 1), strings.Replace(whole, "POST", "PUT", 1), strings.Replace(whole, "r1", "r 1", 1),
 		"POST /pay HTTP/1.1\r\nHost: r1\r\nTransfer-Encoding: chunked\r\n\r\n",
+		strings.Replace(whole, "r1", "r1:x", 1), strings.Replace(whole, "r1", "[r1", 1), get("/payees/.."), get("/payees/./feed"), get("/\x7f"),
+		"GET / HTTP/1.1\r\nHost: r1\r\ntransfer-encoding: identity\r\n\r\n",
 	}
 	for cut := range len(whole) {
 		unusual = append(unusual, whole[:cut])

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -21,9 +22,11 @@ func detach(w http.ResponseWriter, r *http.Request, follow follower) {
 	}
 	c, _ := connOf(r.Context())
 	controller := http.NewResponseController(w)
+	defer func() { controller.SetWriteDeadline(time.Now().Add(Stall)) }() // for the last frame
 	follow(r.Context(), func(data []byte, timeout time.Duration) error {
 		c.lease.touch()
 		controller.SetWriteDeadline(time.Now().Add(timeout))
+		defer controller.SetWriteDeadline(time.Time{}) // It resets the stream even if nothing is being written.
 		if _, err := w.Write(data); err != nil {
 			return err
 		}
@@ -37,12 +40,13 @@ type stream struct {
 	// head goes with the first piece.
 	head     []byte
 	chunked  bool // unless the client speaks HTTP/1.0
+	headOnly bool // if it asked by HEAD
 	detached follower
 }
 
 func (e *exchange) beginStream() *stream {
 	e.copyHead()
-	s := &stream{lease: e.visit.lease, chunked: e.fast.Request.Header.IsHTTP11()}
+	s := &stream{lease: e.visit.lease, chunked: e.fast.Request.Header.IsHTTP11(), headOnly: e.fast.IsHead()}
 	head := &e.fast.Response.Header
 	head.SetContentLength(untilClosed)
 	if s.chunked {
@@ -68,6 +72,7 @@ func (s *stream) follow() {
 		return s.send(data)
 	})
 	s.finish()
+	s.lease.closeWrite()
 }
 
 func (l *lease) beginDetached() {
@@ -86,8 +91,11 @@ func (c *conn) beginStream() {
 	}
 }
 
-// send makes one write of a piece and its framing.
+// send makes one write of a piece and its framing. For HEAD it fails, so that no more is made.
 func (s *stream) send(data []byte) error {
+	if s.headOnly {
+		return cmp.Or(s.write(s.takeHead()), http.ErrBodyNotAllowed)
+	}
 	text := newPiece().add(s.takeHead())
 	defer text.recycle()
 	if s.chunked {
@@ -99,7 +107,7 @@ func (s *stream) send(data []byte) error {
 // finish tells the client that the answer is whole. After a failed write, the lease writes no more.
 func (s *stream) finish() {
 	last := s.takeHead()
-	if s.chunked {
+	if s.chunked && !s.headOnly {
 		last = append(last, lastChunk...)
 	}
 	_ = s.write(last) // Nobody is left to tell.

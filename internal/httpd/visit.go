@@ -29,7 +29,7 @@ type visit struct {
 func (s *Server) newHTTP1() *fasthttp.Server {
 	return &fasthttp.Server{
 		Handler:        s.exchange,
-		HeaderReceived: limitFields,
+		HeaderReceived: spoilIfFaulty,
 		ErrorHandler:   refuseUnreadable,
 		ConnState:      func(c net.Conn, state fasthttp.ConnState) { c.(*visit).enter(state) },
 		Logger:         slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
