@@ -6,9 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/feature/plural"
-	"golang.org/x/text/language"
 )
 
 var (
@@ -30,7 +27,7 @@ func (c *Catalogue) faults() (faults []string) {
 	if c.Direction != "ltr" && c.Direction != "rtl" {
 		faults = append(faults, `"direction" must be "ltr" or "rtl"`)
 	}
-	forms := pluralForms(c.Locale)
+	forms, olderForms := pluralForms(c.Locale), olderPluralForms(c.Locale)
 	for i, section := range c.each() {
 		for _, english := range slices.Sorted(maps.Keys(*section.texts)) {
 			translation, fault := (*section.texts)[english], ""
@@ -43,6 +40,7 @@ func (c *Catalogue) faults() (faults []string) {
 			case strings.Join(slices.Collect(maps.Values(translation.Forms)), "") == "":
 			case blank.Forms == nil && (isUsed || section.name == "node"):
 				fault = "it does not depend on a number, so it is one text"
+			case faultOfForms(english, translation.Forms, olderForms) == "":
 			default:
 				fault = faultOfForms(english, translation.Forms, forms)
 			}
@@ -54,16 +52,22 @@ func (c *Catalogue) faults() (faults []string) {
 	return faults
 }
 
+// faultOfForms allows more of CLDR's forms than are needed: a browser may have one for millions, or newer rules.
 func faultOfForms(english string, given map[string]string, needed map[string]int) string {
-	if want := slices.Sorted(maps.Keys(needed)); !slices.Equal(slices.Sorted(maps.Keys(given)), want) {
+	has, want := slices.Sorted(maps.Keys(given)), slices.Sorted(maps.Keys(needed))
+	if !isAmong(want, has) || !isAmong(has, slices.Collect(maps.Values(formNames))) {
 		return fmt.Sprintf("this language has the forms %q", want)
 	}
-	for _, form := range slices.Sorted(maps.Keys(given)) {
+	for _, form := range has {
 		if fault := faultOf(english, given[form], needed[form] == 1); fault != "" {
 			return fmt.Sprintf("in the form %q, %s", form, fault)
 		}
 	}
 	return ""
+}
+
+func isAmong(some, all []string) bool {
+	return !slices.ContainsFunc(some, func(form string) bool { return !slices.Contains(all, form) })
 }
 
 func faultOf(english, translation string, impliesCount bool) string {
@@ -91,17 +95,6 @@ func faultOf(english, translation string, impliesCount bool) string {
 		return fmt.Sprintf("it has the control character %+q", found)
 	}
 	return ""
-}
-
-// pluralForms counts the small numbers that take each of a language's forms. A form for just one need not show it.
-func pluralForms(locale string) map[string]int {
-	names := map[plural.Form]string{plural.Zero: "zero", plural.One: "one", plural.Two: "two", plural.Few: "few", plural.Many: "many", plural.Other: "other"}
-	base, _, _ := strings.Cut(locale, "-")
-	tag, forms := language.Make(base), map[string]int{"other": 0}
-	for number := range 200 {
-		forms[names[plural.Cardinal.MatchPlural(tag, number, 0, 0, 0, 0)]]++
-	}
-	return forms
 }
 
 // Progress is how much of one section is translated.
