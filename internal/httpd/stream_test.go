@@ -3,6 +3,7 @@ package httpd
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -72,7 +73,7 @@ type unendedConn struct{ net.Conn }
 func (c unendedConn) Read(into []byte) (int, error) {
 	n, err := c.Conn.Read(into)
 	if n == 0 && err == io.EOF {
-		err = io.ErrUnexpectedEOF
+		err = errors.New("the socket has ended")
 	}
 	return n, err
 }
