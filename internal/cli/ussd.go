@@ -105,7 +105,10 @@ func (c serveUSSDCommand) Run(s *session, u *ussdCommand) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10}
+	server := &http.Server{
+		Handler: handler, ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 8 << 10,
+		ErrorLog: slog.NewLogLogger(gateway.Log.Handler(), slog.LevelWarn),
+	}
 	ctx, stop := context.WithCancel(s.Ctx)
 	var confining sync.WaitGroup
 	defer confining.Wait()

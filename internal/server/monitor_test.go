@@ -2,6 +2,7 @@ package server
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"testing"
@@ -12,7 +13,7 @@ func TestAKeptConnectionDoesNotReadAClosedNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stop := serveMonitor(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ready 1") }))
+	stop := serveMonitor(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "ready 1") }), slog.Default())
 	prometheus := &http.Client{Transport: new(http.Transport)}
 	defer prometheus.CloseIdleConnections()
 	scrape := func() string {
