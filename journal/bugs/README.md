@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 209 | 1 | 6 |
-| Wrong answers | 370 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 184 | 6 | 0 |
+| Wrong answers | 374 | 1 | 2 |
+| Crashes, hangs, and what stays stuck | 190 | 6 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 45 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -260,6 +260,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
 - [A cancelled export still got a certificate](a-cancelled-export-got-a-certificate.md)
 - [A cancelled export left after a power cut](a-cancelled-export-left-after-a-power-cut.md)
+- [A catalogue with the browser's plurals was refused](a-catalogue-with-the-browsers-plurals-was-refused.md)
 - [A cent passed for a returned payment](a-cent-passed-for-a-returned-payment.md)
 - [A certificate that was handed in for the first time was said to be there already](a-certificate-was-called-a-duplicate-of-its-own-copy.md)
 - [A sum that another payroll had by chance was not paid](a-chance-sum-was-taken-for-a-corrected-memo.md)
@@ -433,6 +434,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [No alert fired for a peer that was never heard](alert-missed-a-peer-never-heard.md)
 - [After a restore, an allowance drew past its cap](allowance-drew-past-its-cap.md)
 - [An accent overflowed a USSD screen](an-accent-overflowed-a-ussd-screen.md)
+- [An answer to HEAD had content](an-answer-to-head-had-content.md)
 - [An approval paid part of a payroll when funds were short](an-approval-paid-part-of-a-payroll-when-funds-were-short.md)
 - [An edited payroll was guessed to be new, and paid twice](an-edited-payroll-was-guessed-to-be-new.md)
 - [An empty file held payments back, and nothing called it damaged](an-empty-file-was-not-called-damaged.md)
@@ -487,6 +489,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`doctor` passed what it had not checked](doctor-passed-what-it-had-not-checked.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
 - [Fast clocks made room under a renewed cap](fast-clocks-made-room-under-a-renewed-cap.md)
+- [Feeds ended without close_notify](feeds-ended-without-close-notify.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
@@ -583,6 +586,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The follower hid a failed nightly backup](the-follower-hid-a-failed-nightly-backup.md)
 - [The Go client believed old machines of level 1](the-go-client-believed-old-machines-of-level-1.md)
 - [The last node of the previous release gave up its ledger with no operator's word](the-last-old-node-gave-up-its-ledger.md)
+- [The loop and the Handler judged heads differently](the-loop-and-the-handler-judged-heads-differently.md)
 - [The loop read some requests differently](the-loop-read-some-requests-differently.md)
 - [The manual had the treasurer hand back what home had paid for a purse's debt](the-manual-handed-back-what-home-had-paid-for-a-debt.md)
 - [The monitor served a closed node](the-monitor-served-a-closed-node.md)
@@ -664,6 +668,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An activation that a restore had forgotten still switched the network](a-forgotten-activation-switched-the-network.md)
 - [A forgotten statement hid a halt from the peer](a-forgotten-statement-hid-a-halt.md)
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
+- [A forwarder exited after an outage with a wrong clock](a-forwarder-exited-after-an-outage-with-a-wrong-clock.md)
 - [A forwarder of webhooks exited while its purse was in doubt](a-forwarder-exited-at-a-purse-in-doubt.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
@@ -693,6 +698,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A plain phone could not pay without the archive](a-plain-phone-could-not-pay-without-the-archive.md)
 - [A power cut just after a gap in the log was crossed stopped the region](a-power-cut-just-after-crossing-a-gap-stopped-the-region.md)
 - [A purse misses a recovery if a registrar retires](a-purse-misses-a-recovery-if-a-registrar-retires.md)
+- [A purse's forwarder exited if it started before the nodes](a-purses-forwarder-exited-if-it-started-before-the-nodes.md)
+- [A quiet feed over HTTP/2 was reset](a-quiet-feed-over-http2-was-reset.md)
 - [A refill filled every disk, and shut members out](a-refill-filled-every-disk.md)
 - [A region that was added after a restart crashed on all its nodes](a-region-added-after-a-restart-crashed.md)
 - [A region that only calls was not given amendments](a-region-that-only-calls-gets-no-amendment.md)
@@ -753,6 +760,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Founders that held one amendment under different signatures never met](founders-with-other-signatures-never-met.md)
 - [Four nodes that lacked a volume waited for a successor that had never run, and that nobody could excuse](four-nodes-waited-for-a-successors-word-on-a-volume.md)
 - [Four nodes that lacked a volume waited for ever for the fifth, though it was excused](four-nodes-waited-for-the-fifths-word-on-a-volume.md)
+- [Go 1.28 could not build the program](go-1-28-could-not-build-the-program.md)
 - [Under a low limit on files, idle phones took them all](idle-phones-took-every-file-under-a-low-limit.md)
 - [Imports that waited in a lost volume held up all others](imports-in-a-lost-volume-held-up-others.md)
 - [A stolen key's junk held older exports on a ferry for good](junk-held-old-exports-on-a-ferry-for-good.md)
@@ -798,6 +806,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The follower stopped for good at a lost folder or a swapped note](the-follower-stopped-at-a-lost-folder-or-a-swapped-note.md)
 - [The follower waited ever longer for dead nodes](the-follower-waited-ever-longer-for-dead-nodes.md)
 - [The follower's word stopped local payments, with no way out](the-followers-word-stopped-payments-with-no-way-out.md)
+- [The gateway hung when its log stalled](the-gateway-hung-when-its-log-stalled.md)
 - [The gateway kept its old certificate](the-gateway-kept-its-old-certificate.md)
 - [The log was trimmed past a copy in progress](the-log-was-trimmed-past-a-copy.md)
 - [The scrub began again at each start](the-scrub-began-again-at-each-start.md)
@@ -817,6 +826,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
+- [Vanished readers kept their feeds](vanished-readers-kept-their-feeds.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
 - [Webhooks clung to a dead connection](webhooks-clung-to-a-dead-connection.md)
