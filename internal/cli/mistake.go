@@ -25,13 +25,14 @@ type askBackCommand struct {
 }
 
 func (c askBackCommand) Run(s *session, payer *keyring.Actor) error {
+	s.returns.Retried = c.Spend.Order.ID
 	payments, _, err := s.returns.PaymentsSince(payer, returns.ClaimLife)
 	if err != nil {
 		return err
 	}
 	at := slices.IndexFunc(payments, func(payment *payback.Payment) bool { return payment.Cursor() == c.Line && payment.Amount < 0 })
 	if at < 0 {
-		return failure.Usagef("line %s of the history is not a payment that was made in the last 90 days", c.Line).Hinting(`"islandline history" numbers the lines`)
+		return s.returns.NotFound(failure.Usagef("line %s of the history is not a payment that was made in the last 90 days", c.Line).Hinting(`"islandline history" numbers the lines`))
 	}
 	payment := payments[at]
 	if err := s.returns.CheckHasArrived(payer, payment.Line); err != nil {
@@ -58,7 +59,10 @@ func (listRequestsCommand) Run(s *session, payee *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	if len(open) == 0 {
+	if s.returns.OutOfReach {
+		fmt.Fprintln(s.Stderr, "Requests for older payments are left out, since the archive is out of reach.")
+	}
+	if len(open) == 0 && !s.returns.OutOfReach {
 		return s.report([]returns.Request{}, "Nobody has asked for a payment back.")
 	}
 	var p describe.Page
@@ -80,13 +84,14 @@ type giveBackCommand struct {
 }
 
 func (c giveBackCommand) Run(s *session, payee *keyring.Actor) error {
+	s.returns.Retried = c.Spend.Order.ID
 	open, err := s.returns.OpenRequests(payee)
 	if err != nil {
 		return err
 	}
 	at := slices.IndexFunc(open, func(request returns.Request) bool { return request.Payment.Cursor() == c.Line })
 	if at < 0 {
-		return failure.Usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).Hinting(`"islandline refund" returns any payment`)
+		return s.returns.NotFound(failure.Usagef("nobody has asked for line %s back, or it has been returned. This command sent nothing.", c.Line).Hinting(`"islandline refund" returns any payment`))
 	}
 	payment, left := open[at].Payment, open[at].Left
 	if err := s.returns.CheckNotRepaid(payee, open[at]); err != nil {

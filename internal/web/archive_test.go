@@ -26,3 +26,25 @@ func TestAFirstClosingNeedsNoArchive(t *testing.T) {
 	till.press("Close it now")
 	till.see("Closing 1", "Takings 12.40")
 }
+
+func TestTodaysMistakeIsAskedBackAndReturnedWithoutTheArchive(t *testing.T) {
+	w := calm(t)
+	ann, bo := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.skerry, "Bo")
+	w.pays(ann, bo, 30_00, "rent")
+	for _, m := range []member{ann, bo} { // Whatever reaches back further than a month meets an archive that is away.
+		m.beforeEachPage(`{ const real = fetch;
+			window.fetch = async (url, options) => {
+				const query = new URL(url, location).searchParams;
+				if (!query.has("from") || Date.now() - query.get("from") < 30 * 864e5) return real(url, options);
+				if (query.get("in_reach") !== "true") return Response.json({ answer: "not_now", code: "cannot", detail: "The archive is away." }, { status: 422 });
+				const answer = await real(url, options);
+				return answer.ok ? Response.json({ ...(await answer.json()), out_of_reach: true }, { headers: answer.headers }) : answer;
+			} }`)
+		m.reload()
+	}
+	ann.beginToAskBack("rent")
+	ann.press("Send the request")
+	bo.press("See the request")
+	bo.press("Return it")
+	bo.see("Returned 30.00")
+}

@@ -58,11 +58,24 @@ func TestARemovedDeviceDoesNotCallARefundedSalePaid(t *testing.T) {
 	// Its receipt is read just before it is removed, and its history just after.
 	ada.beforeEachPage(`{ const real = fetch;
 		window.fetch = (url, options) => url.includes("/history?")
-			? Promise.resolve(Response.json({ answer: "refused", code: "forbidden", detail: "removed" }, { status: 403 })) : real(url, options) }`)
+			? Promise.resolve(Response.json({ answer: "not_now", code: "forbidden", detail: "removed" }, { status: 403 })) : real(url, options) }`)
 	ada.open("about:blank")
 	ada.open(link)
 	ada.see("cannot see whether the shop has given that back")
 	ada.lacks("Paid 12.40")
+}
+
+func TestARemovedDevicesReceiptOfASaleHasAFinalWord(t *testing.T) {
+	w := calm(t)
+	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
+	ada.open(bram.till().charge("12.40", "Herring"))
+	ada.press("Pay 12.40")
+	ada.see("Paid 12.40 KSD")
+	ada.beforeEachPage(`{ const real = fetch;
+		window.fetch = (url, options) => url.includes("/v1/accounts/") && /\/(history\?|orders\/)/.test(url)
+			? Promise.resolve(Response.json({ answer: "not_now", code: "forbidden", detail: "removed" }, { status: 403 })) : real(url, options) }`)
+	ada.reload()
+	ada.see("cannot see whether the shop has given that back")
 }
 
 func TestATillCountsItsReferencesAcrossReloads(t *testing.T) {

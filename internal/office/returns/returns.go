@@ -13,12 +13,20 @@ import (
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 	"kestrelsound.coop/islandline/internal/payback"
+	"kestrelsound.coop/islandline/order"
 )
 
 // A Finder searches a member's accounts for payments and requests to return them.
 type Finder struct {
 	*office.Office
 	keys *keyring.Keyring
+
+	// Retried, if set, is the id of an order that may have been carried out. Its account is then read as it was before that.
+	Retried *order.ID
+	// IsRetry says that the order has been found.
+	IsRetry bool
+	// OutOfReach says that some older lines were left out, since they are in an archive that is away.
+	OutOfReach bool
 }
 
 // NewFinder reads nothing yet.
@@ -29,22 +37,45 @@ func NewFinder(o *office.Office, keys *keyring.Keyring) *Finder {
 // ClaimLife is how old a payment may be when it is asked back, and how long the request then stands.
 const ClaimLife = charter.Time(90 * 24 * time.Hour / time.Millisecond)
 
-// PaymentsSince returns the payments of a recent period, oldest first, and the region's time.
+// PaymentsSince returns the payments of a recent period that are in reach, oldest first, and the region's time.
 func (f *Finder) PaymentsSince(member *keyring.Actor, period charter.Time) ([]*payback.Payment, charter.Time, error) {
-	var lines []client.Line
 	now, err := member.Time(f.Patience())
-	query := client.HistoryQuery{Limit: client.MaxPage, From: max(now.Time-period, 0)}
-	for page := (client.HistoryPage{More: true}); err == nil && page.More; {
+	if err != nil {
+		return nil, 0, err
+	}
+	lines, err := f.lines(member, client.HistoryQuery{From: max(now.Time-period, 0), InReach: true})
+	if at := slices.IndexFunc(lines, func(line client.Line) bool { return f.Retried != nil && line.Order == *f.Retried && line.Amount < 0 }); at >= 0 {
+		lines, f.IsRetry = lines[:at], true
+	}
+	return payback.Payments(lines), now.Time, err
+}
+
+// lines returns all that a query selects, oldest first.
+func (f *Finder) lines(member *keyring.Actor, query client.HistoryQuery) (lines []client.Line, err error) {
+	query.NewestFirst, query.Limit = true, client.MaxPage
+	for page := (client.HistoryPage{More: true}); err == nil && page.More && !page.OutOfReach; {
 		page, err = member.History(f.Patience(), member.AccountID, query)
 		for _, line := range page.Lines {
 			if line.Purpose == "" && slices.Contains([]string{client.KindPaid, client.KindReceived, client.KindImported}, line.Kind) {
-				return nil, 0, failure.Usagef("a node of an earlier release answered, which does not say what a line means. Nothing was sent.").Hinting("try again once the region's nodes are upgraded")
+				return nil, failure.Usagef("a node of an earlier release answered, which does not say what a line means. Nothing was sent.").Hinting("try again once the region's nodes are upgraded")
 			}
-			query.After, query.History = line.Seq, line.History
+			query.Before, query.History = line.Seq, line.History
 			lines = append(lines, line)
 		}
+		f.OutOfReach = f.OutOfReach || page.OutOfReach
 	}
-	return payback.Payments(lines), now.Time, err
+	slices.Reverse(lines)
+	return lines, err
+}
+
+// NotFound returns the error for a payment that was not among those read.
+func (f *Finder) NotFound(otherwise error) error {
+	if !f.OutOfReach {
+		return otherwise
+	}
+	busy := failure.Newf("that is not among the newer lines, and the older ones are in an archive that is out of reach. Nothing was sent.")
+	busy.Answer, busy.Exit = client.Busy, failure.Busy
+	return busy
 }
 
 func (f *Finder) CheckHasArrived(payer *keyring.Actor, payment *client.Line) error {
@@ -109,6 +140,9 @@ func (f *Finder) CheckNotRepaid(payee *keyring.Actor, request Request) error {
 	refund := func(amount charter.Amount) string {
 		return fmt.Sprintf("islandline refund %s %s", request.Payment.Cursor(), f.Charter.Currency.Number(amount))
 	}
+	if f.IsRetry {
+		return nil
+	}
 	repayments, err := f.repayments(payee, request)
 	if err != nil && len(request.Repayments) == 0 {
 		return failure.Newf("your other accounts may have repaid it, and one cannot be read: %s. Nothing was sent.", failure.Cause(err)).Hinting("if you have not repaid it, run %q", refund(request.Left))
@@ -142,8 +176,9 @@ func (f *Finder) repayments(member *keyring.Actor, request Request) ([]*payback.
 	var elsewhere []*payback.Payment
 	for _, other := range accounts {
 		if err == nil && other != member {
-			var more []*payback.Payment
-			if more, _, err = f.PaymentsSince(other, 2*ClaimLife); err == nil {
+			var lines []client.Line
+			if lines, err = f.lines(other, client.HistoryQuery{From: request.Received.Time}); err == nil {
+				more := payback.Payments(lines)
 				elsewhere, err = append(elsewhere, more...), f.askHomes(homes, other, request.Received, more)
 			}
 		}

@@ -30,7 +30,7 @@ export async function mistakes(account, signal) {
 
 /** @param {any} account @param {Line[]} requests newest first @param {AbortSignal} signal */
 async function requestNotes(account, requests, signal) {
-  const lines = requests.length ? await linesSince(account, requests[requests.length - 1].time, signal) : [];
+  const lines = requests.length ? await linesSince(account, requests[requests.length - 1].time, requests.map(requestIn), "payee", signal) : [];
   const each = new Map(requests.map((request) => [`${request.counterparty} ${request.memo}`, request]));
   return [...each.values()].map((request) => {
     const { left, ...repaid } = standingIn(lines, /** @type {Claim} */ (requestIn(request)), "payee") ?? {};
@@ -138,7 +138,7 @@ export async function askBack(app, { party, amount, reference }, signal) {
   const { here } = app.network;
   const account = await openTreasury(app.network, app.keys.treasurer);
   const claim = { party, amount: Number(amount), reference };
-  const standing = standingIn(await linesSince(account, await here.time(), signal), claim, "payer");
+  const standing = standingIn(await linesSince(account, await here.time(), [claim], "payer", signal), claim, "payer");
   const title = heading("Ask for it back", "#treasury");
   if (!standing) return [title, note("plain", "Only a payment of the last 90 days can be asked back here.")];
   const { payment, isAsked, left, paidSince } = standing;

@@ -153,12 +153,21 @@ function leftOf(payment, claim, lines) {
 export async function readReturn(account, query, homes, signal) {
   const line = await lineAt(account, query);
   const asked = requestIn(line);
-  const lines = await linesSince(account, line.time, signal);
+  const lines = await linesSince(account, line.time, [asked ?? claimOn(line)], "payee", signal);
   const claim = asked ?? claimOn(line, lines);
   const standing = asked || canBeGivenBack(line) ? standingIn(lines, claim, "payee") : undefined;
   if (standing?.left) Object.assign(standing, await readRepaid(account, lines.filter(({ seq }) => seq > standing.payment.seq), standing, homes));
   return { request: asked && line, standing, memoFor: (part) => (standing?.isAsked ? returnMemo(claim, part) : line.memo) };
 }
 
-/** Reads the lines in which a payment that was asked back at some time may be. @param {any} account @param {number} time @param {AbortSignal} [signal] */
-export const linesSince = async (account, time, signal) => (await readLines(account, { from: Math.max(time - claimLife, 1) }, signal)).lines;
+/**
+ * Reads the lines in which some payments that were asked back at some time may be. It needs the archive only if one is not among the newer lines.
+ *
+ * @param {any} account @param {number} time @param {(Claim | undefined)[]} claims @param {"payer" | "payee"} side @param {AbortSignal} [signal]
+ */
+export async function linesSince(account, time, claims, side, signal) {
+  const from = Math.max(time - claimLife, 1);
+  const { lines, isCut } = await readLines(account, { from, in_reach: true }, signal);
+  const lacksOne = isCut && claims.some((claim) => claim && !standingIn(lines, claim, side));
+  return lacksOne ? (await readLines(account, { from }, signal)).lines : lines;
+}

@@ -45,6 +45,7 @@ function ask(account, asked) {
 
 /**
  * Returns the lines within some bounds, oldest first. If there are too many it gives the newest, which are not `whole`.
+ * With `in_reach`, they are cut short of an archive that is away.
  *
  * @param {any} account
  * @param {Bounds} bounds
@@ -58,9 +59,9 @@ export async function readLines(account, bounds, signal) {
     const oldest = lines.at(-1);
     const page = await ask(account, { ...bounds, ...(oldest && { before: oldest.seq, history: oldest.history }), limit: largestPage });
     lines.push(...page.lines);
-    if (page.lines.length < largestPage) return { lines: lines.reverse(), whole: true };
+    if (page.lines.length < largestPage) return { lines: lines.reverse(), whole: true, isCut: Boolean(page.out_of_reach) };
   }
-  return { lines: lines.reverse(), whole: false };
+  return { lines: lines.reverse(), whole: false, isCut: false };
 }
 
 /** @param {any} account @param {{ seq?: string, history?: string }} query @returns {Promise<Line>} */

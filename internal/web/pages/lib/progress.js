@@ -65,7 +65,8 @@ class Inquiry extends EventTarget {
       if (entry().code === "not_entitled") await this.#askWhyNotEntitled(entry());
       const isDue = !this.current || performance.now() > this.#checked + trustFor;
       const mayChange = ["done", "lost"].includes(entry().state);
-      if (mayChange && isDue) await outbox.recheck(this.#id);
+      // A device that has been removed will never be told, and says below that it cannot see.
+      if (mayChange && isDue) await outbox.recheck(this.#id).catch((problem) => (problem.code === "forbidden" && this.mayBeRefunded) || Promise.reject(problem));
       if (!mayChange || isDue) this.#checked = performance.now();
       if (this.mayBeRefunded && (isDue || this.refunded === undefined)) this.#learn({ refunded: await this.#app.refundsOf(entry()) });
       this.#learn({ current: true });

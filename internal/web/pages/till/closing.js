@@ -22,6 +22,7 @@ import { partyOf } from "/till/trade.js";
  * @property {number} time
  * @property {number[]} [digests] of the account's newest lines, which end with its own last
  * @property {string[]} [crossings] the newest sales from abroad, and refunds of them, that this closing or an earlier one counted
+ * @property {string[]} [locals] likewise, the newest local sales
  * @property {number[]} [repeats] the seqs of its lines that brought one of those back
  * @property {import("/till/report.js").Totals} [totals] unless there were too many lines
  */
@@ -79,13 +80,16 @@ function lostUnknownLines(closings) {
 }
 
 /** Only the newest closing needs more than its last line's digest. @param {Closing} closing */
-const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1), crossings: undefined });
+const superseded = (closing) => ({ ...closing, digests: closing.digests?.slice(-1), crossings: undefined, locals: undefined });
 
 /** What a sale from abroad, or its refund, shares with the line that books it again after a restore or a rollback. @param {Line} line */
 function crossingOf(line) {
   const id = line.corrects?.export ?? line.export;
   return id ? [id, partyOf(line), line.amount].join() : "";
 }
+
+/** What a local sale shares with the same payment, made again under its id once a restore has forgotten it. @param {Line} line */
+const localOf = (line) => (line.kind === "received" ? [line.order, partyOf(line), line.amount].join() : "");
 
 /** @param {any} till @param {unknown} _ @param {AbortSignal} signal */
 export async function closeDay(till, _, signal) {
@@ -97,13 +101,14 @@ export async function closeDay(till, _, signal) {
   const { since, after } = last ? { since: last.time, after: await cutOf(day.account, last, history) } : await firstCut(till, now, { before: seq + 1, history });
   const bounds = { after, before: seq + 1, history };
   const counted = new Set(last?.crossings);
+  const countedLocals = new Set(last?.locals);
   const mayHaveCountedAny = lostUnknownLines([...earlier, { bounds }]);
   // While no line has been lost here, an export's id can come twice only because its source has used it again.
   const hasLostLines = [...earlier, { bounds }].some(({ bounds }, i) => i > 0 && (bounds.after ?? 0) < earlier[i - 1].bounds.before - 1);
   /** @param {Line} line */
   function isRepeat(line) {
     if (line.corrects) return mayHaveCountedAny || counted.has(crossingOf(line));
-    return hasLostLines && line.kind === "imported" && counted.has(crossingOf(line));
+    return hasLostLines && (line.kind === "imported" ? counted.has(crossingOf(line)) : countedLocals.has(localOf(line)));
   }
   const { totals, whole, lines, sales, refunds } = await readReport(day, bounds, signal, isRepeat);
   const time = Math.max(now, (lines.at(-1)?.time ?? 0) + 1);
@@ -113,8 +118,9 @@ export async function closeDay(till, _, signal) {
     const before = last || !after || !whole ? [] : (await readLines(day.account, { before: after + 1, history, in_reach: true }, signal)).lines;
     const digests = inherited.concat(await Promise.all([...before, ...lines].map(digestOf))).slice(-mostLines);
     const crossings = [...counted, ...[...sales, ...refunds].map(crossingOf).filter(Boolean)].slice(-mostLines);
+    const locals = [...countedLocals, ...sales.map(localOf).filter(Boolean)].slice(-mostLines);
     const repeats = lines.filter(isRepeat).map((line) => line.seq);
-    const closed = { bounds, since, time, digests, crossings, repeats, totals: whole ? totals : undefined };
+    const closed = { bounds, since, time, digests, crossings, locals, repeats, totals: whole ? totals : undefined };
     const add = (/** @type {Closing[]} */ all = []) => (all.length === earlier.length ? [...all.map(superseded), closed] : all);
     await network.shelf.update(shelfName(till), add); // If another tab was first, its closing is the one to show.
     replace("closing", { number: earlier.length + 1 });

@@ -108,7 +108,7 @@ async function stillOpen(account, open, fresh, signal) {
   const requests = [...open, ...fresh.filter(requestIn)].filter((request, i, all) => now - request.time < claimLife && all.findIndex((other) => isSame(other, request)) === i);
   const mayAnswer = (/** @type {Line} */ line) => requestIn(line) || requests.some(({ counterparty, left }) => partyTo(line) === counterparty && (left || line.purpose !== "payment"));
   if (!requests.length || (requests.every(({ paidSince }) => paidSince !== undefined) && !fresh.some(mayAnswer))) return requests;
-  const lines = await linesSince(account, requests[0].time, signal);
+  const lines = await linesSince(account, requests[0].time, requests.map(requestIn), "payee", signal);
   return requests.flatMap((request) => {
     const standing = standingIn(lines, claimIn(request), "payee");
     return standing ? [{ ...request, left: standing.left, paidSince: standing.paidSince }] : [];
@@ -126,7 +126,7 @@ export async function roomIn(account) {
 /** @param {any} wallet @param {Record<string, string>} query @param {AbortSignal} signal */
 export async function askBack(wallet, { address, seq, party, amount, reference }, signal) {
   const account = await (wallet.owns(address) ? wallet.account(address) : wallet.home);
-  const lines = await linesSince(account, await account.region.time(), signal);
+  const lines = await linesSince(account, await account.region.time(), [{ party, amount: Number(amount), reference }], "payer", signal);
   const row = lines.find((line) => line.seq === Number(seq) && line.order === reference);
   const claim = row ? claimOn(row, lines) : { party, amount: Number(amount), reference };
   const standing = standingIn(lines, claim, "payer");

@@ -38,7 +38,7 @@ async function firstUnrefused(account, sale) {
  * @param {{ id: string, time: number, export?: string }} receipt
  */
 export async function refundsOf(account, receipt) {
-  const { lines, whole } = await readLines(account, { from: receipt.time }).catch((problem) => (problem.answer === "refused" ? { whole: false } : Promise.reject(problem)));
+  const { lines, whole } = await readLines(account, { from: receipt.time }).catch((problem) => (problem.code === "forbidden" ? { whole: false } : Promise.reject(problem)));
   if (!whole) return null;
   return sum(lines.filter((line) => givesBack(line) && line.about?.payment === (receipt.export ?? receipt.id)));
 }
