@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 209 | 1 | 6 |
-| Wrong answers | 374 | 1 | 2 |
-| Crashes, hangs, and what stays stuck | 190 | 6 | 0 |
+| Wrong answers | 376 | 2 | 2 |
+| Crashes, hangs, and what stays stuck | 192 | 7 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 45 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -245,6 +245,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A till says "Live" for four seconds](a-till-says-live-for-four-seconds.md)
 - [A sale that 0.2.0 closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 
 **Limits**
@@ -313,6 +314,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The destination's load freed an export from its damaged cancel](a-load-freed-an-export-from-its-damaged-cancel.md)
 - [`courier load --new` left an export on a drive without its cancel](a-load-of-what-is-new-left-an-export-without-its-cancel.md)
 - [A load showed twice when its island went out of reach](a-load-showed-twice-when-its-island-went-out-of-reach.md)
+- [A local sale was in two closings after a restore](a-local-sale-was-in-two-closings-after-a-restore.md)
 - [A long reconciliation made sound books fail the deep audit](a-long-reconciliation-failed-the-deep-audit.md)
 - [A look-up gave a refusal that only one node had made](a-look-up-gave-one-nodes-refusal.md)
 - [A mended fork still stopped the trustees](a-mended-fork-still-stopped-the-trustees.md)
@@ -384,6 +386,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A retry said that nothing had happened, of an order that was applied](a-retry-said-busy-of-an-order-that-was-applied.md)
 - [A retry under a new deadline was called refused](a-retry-under-a-new-deadline-was-called-refused.md)
 - [A retry under another deadline confirmed an uncopied freeze](a-retry-under-another-deadline-confirmed-an-uncopied-freeze.md)
+- [A return that was retried by its id got no receipt](a-return-retried-by-id-got-no-receipt.md)
 - [A revocation at a purse exited "busy" though it was applied](a-revocation-at-a-purse-exited-busy-though-applied.md)
 - [A roll in Arabic digits was refused](a-roll-in-arabic-digits-was-refused.md)
 - [A roll opened a second account with no remark](a-roll-opened-a-second-account-with-no-remark.md)
@@ -635,6 +638,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A credit stays pending if both regions lost its slice](a-credit-stays-pending-if-both-regions-lost-its-slice.md)
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
+- [A restore stops phones that have no signal](a-restore-stops-phones-with-no-signal.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
@@ -708,6 +712,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A relay never offered a skipped parcel again](a-relay-never-offered-a-skipped-parcel-again.md)
 - [A relay that was off between short windows starved a source](a-relay-that-was-off-between-windows-starved-a-source.md)
 - [A relay with no room still drew the cargo](a-relay-with-no-room-drew-the-cargo.md)
+- [A removed wallet never settled the receipt of a sale](a-removed-wallet-never-confirmed-a-paid-sale.md)
 - [A restore seated a dead node in place of its spare](a-restore-seated-a-dead-node.md)
 - [A returning node stopped a region that had two full disks](a-returning-node-stopped-a-region-with-full-disks.md)
 - [The correction of a sale stopped all five nodes, at every start](a-sales-correction-stopped-all-five-nodes.md)
@@ -821,6 +826,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One bad bit in each of three logs ended a region](three-rotten-logs-ended-a-region.md)
 - [Three rotten logs stopped a region whose sound ones were a write behind](three-rotten-logs-stopped-a-region-whose-sound-ones-were-behind.md)
 - [A rotten block in three stores stopped a region at a plain restart](three-rotten-stores-ended-a-region.md)
+- [Today's mistake could not be asked back without the archive](todays-mistake-needed-the-archive.md)
 - [Two branches of a charter gave the next id to different regions](two-branches-gave-the-next-id-to-different-regions.md)
 - [Two damaged disks stopped a region that had just been restored](two-damaged-disks-stopped-a-region-just-restored.md)
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
