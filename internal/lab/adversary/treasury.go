@@ -30,12 +30,17 @@ func (a *insider) judgeTakings(in *region, signed *order.Signed, firstEvent int)
 		return
 	}
 	for _, event := range in.Books.Events[firstEvent:] {
-		if line := event.Posting; event.Order == nil && line.Account == charter.Treasury && line.Order == signed.ID {
+		if line := event.Posting; event.Order == nil && line.Account == charter.Treasury && line.Order == signed.ID && !looksLikeTopUp(&line) {
 			a.takings.taken += max(-line.Amount, 0)
 		}
 	}
 	terms, _ := signed.Body.(order.Standing)
 	a.judgeTopUps(terms.Cap)
+}
+
+// looksLikeTopUp holds too for the export of an order whose id is zero, which is then counted with the top-ups.
+func looksLikeTopUp(line *ledger.Posting) bool {
+	return line.Kind == ledger.Exported && line.Order == order.ID{}
 }
 
 // judgeTopUps counts those since it last looked, and demands that the limit has some room left beside them.
@@ -45,7 +50,7 @@ func (a *insider) judgeTopUps(room charter.Amount) {
 	}
 	events := a.region(insiders).Books.Events
 	for _, event := range events[a.takings.events:] {
-		if line := event.Posting; event.Order == nil && line.Account == charter.Treasury && line.Kind == ledger.Exported && line.Order == (order.ID{}) {
+		if line := event.Posting; event.Order == nil && line.Account == charter.Treasury && looksLikeTopUp(&line) {
 			a.takings.taken -= line.Amount
 		}
 	}
