@@ -142,7 +142,8 @@
 //
 //   - does nothing if it has already decided that index;
 //   - otherwise refuses the index for ever, and appends an outcome that names the request's root.
-//     When the export comes, or if it is waiting, its root is compared with that one.
+//     When the export comes, or if it is waiting, its root is compared with that one. From level 5 a
+//     waiting export is compared by its mark, which the first request to open its slice keeps for all there.
 //
 // # Settling
 //
@@ -385,8 +386,8 @@
 //
 //   - One outcome decides at most 512 exports. With more, the slice is malformed.
 //   - One entry does about 512 loads of purses or control records, five full outcomes, or 128 KiB
-//     of the archive and one more slice reopened for cancel requests. Beyond that, the node cuts
-//     the slice, and applies it in parts.
+//     of the archive and one more slice reopened for cancel requests. From level 5, that last slice
+//     leaves room for records that open no other. Beyond that, the node cuts the slice, and applies it in parts.
 //   - One peer opens at most 100,000 purses in a generation. A load of a further purse is refused
 //     as "overflow". Control records about it do nothing, since it can hold nothing.
 //   - One registrar's key opens accounts for, or invites, at most 2,000,000 members. A further

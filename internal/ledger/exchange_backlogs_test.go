@@ -169,6 +169,15 @@ func TestACancelOfAnotherHistoryIsAForkThoughItsSliceStaysShut(t *testing.T) {
 	}
 }
 
+func TestAnEntryOpensNoSecondSliceBehindALargeOne(t *testing.T) {
+	b := newPileUp(t, charter.NewestLevel)
+	b.arrive(1)
+	b.controls.Control(b.requestFor(1), b.requestFor(2), b.requestFor(exportsPerSlice+1))
+	if _, err := b.holm.ApplySlice(b.Now, b.controls.Slice(0, 3)); !errors.Is(err, ledger.ErrTooCostly) {
+		t.Errorf("the requests came to %v", err)
+	}
+}
+
 func TestStrandedExportsAreAnsweredAndSettledHundredsToAnEntry(t *testing.T) {
 	b := &pileUp{story: tell(t)}
 	rich := b.skerry.Member("rich", backlogExports)

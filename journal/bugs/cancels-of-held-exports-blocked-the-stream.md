@@ -18,4 +18,4 @@ From level 5, the first request to open a slice keeps the mark of each of its ex
 
 ## What it cost
 
-Eight bytes for each export of such a slice, until a release opens it. A lone cancel works out up to 4,096 roots, in about 8 ms. Roots are compared by their first eight bytes, as refunds and corrections compare them.
+Eight bytes for each export of such a slice, until a release opens it. A lone cancel works out up to 4,096 roots, once. Roots are compared by their first eight bytes, as refunds and corrections compare them.

@@ -18,4 +18,4 @@ From level 5, the slice that is open counts only against opening another, so 512
 
 ## What it cost
 
-An entry of requests or answers takes longer: about as long as a full one of imports.
+An entry of requests or answers takes longer: at worst three times as long as a full one of imports.
