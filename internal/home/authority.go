@@ -129,6 +129,16 @@ func Hostname(authority []byte, region string) (string, error) {
 	return region + "." + domains[len(domains)-1], nil
 }
 
+// Hosts returns those beside its domain that the authority was made for. Only a rehearsal's has any.
+func (a *Authority) Hosts() (hosts []string) {
+	own := a.pair.Leaf
+	hosts = append(hosts, own.PermittedDNSDomains[:max(len(own.PermittedDNSDomains), 1)-1]...)
+	for _, addresses := range own.PermittedIPRanges {
+		hosts = append(hosts, addresses.IP.String())
+	}
+	return hosts
+}
+
 // Certify returns a node's API certificate for its region's hostname, for a
 // name beneath that by which a page can ask for this very node, for the names
 // beneath that by which it says whom else it has tried, and for any other hosts.
@@ -162,6 +172,12 @@ func (h *Home) OwnCertificate(certificates [][]byte) ([]byte, error) {
 	return nil, fmt.Errorf("none of its certificates is for the key in %s, so it was drafted from another card than this node's", h.Dir)
 }
 
+// A CertificateError is a fault that another certificate would mend.
+type CertificateError struct{ Err error }
+
+func (e CertificateError) Error() string { return e.Err.Error() }
+func (e CertificateError) Unwrap() error { return e.Err }
+
 // checkCertificate makes sure that clients will accept this node with it.
 func (h *Home) checkCertificate(certificate []byte, authority, hostname string) error {
 	key, err := durable.ReadFile(h.path(apiKeyFile))
@@ -170,12 +186,12 @@ func (h *Home) checkCertificate(certificate []byte, authority, hostname string) 
 	}
 	pair, err := tls.X509KeyPair(certificate, key)
 	if err != nil {
-		return fmt.Errorf("the certificate is not this node's: %w", err)
+		return CertificateError{fmt.Errorf("the certificate is not this node's: %w", err)}
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(authority))
 	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: hostname}); err != nil {
-		return fmt.Errorf("clients would reject the certificate: %w", err)
+		return CertificateError{fmt.Errorf("clients would reject the certificate: %w", err)}
 	}
 	return nil
 }

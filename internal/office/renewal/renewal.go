@@ -33,7 +33,7 @@ func Certify(authority *home.Authority, cards []string) ([]Certified, error) {
 		if err := checkFiledUnderItsRegion(path, card); err != nil {
 			return nil, err
 		}
-		if certificates[i], err = authority.Certify(card); err != nil {
+		if certificates[i], err = authority.Certify(card, authority.Hosts()...); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		all[i] = Certified{card, strings.TrimSuffix(path, filepath.Ext(path)) + ".crt"}
