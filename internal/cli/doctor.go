@@ -96,8 +96,7 @@ func (c doctorCommand) examineNode(s *session, e *examination) error {
 		return a.Error == "" && a.Region == h.Config.Region && a.Node == h.Config.Node
 	})
 	e.add(clockFinding(answers))
-	idleSpare := err == nil && s.Charter.RegionNamed(h.Config.Region).Spare(h.Config.Node) != nil
-	e.add(doctor.OwnPorts(h.Listen(), answering, idleSpare)...)
+	e.add(doctor.OwnPorts(h.Listen(), answering, err == nil && s.survey.AnswersAsSpare(h))...)
 	e.add(doctor.Links(courier.CheckBBR()))
 	var region *charter.Region
 	if err == nil {

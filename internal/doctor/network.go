@@ -18,13 +18,14 @@ import (
 // patience is long for a region's own network, where a round trip should take 20 ms.
 const patience = 3 * time.Second
 
-// OwnPorts checks that a node can listen, or if it is answering, that it does. An idle spare listens on none.
-func OwnPorts(listen home.Addresses, answering, idleSpare bool) (found []Finding) {
+// OwnPorts checks that a node can listen, or if it is answering, that it does. An idle spare answers only at its peer port.
+func OwnPorts(listen home.Addresses, answering, answeringAsSpare bool) (found []Finding) {
 	for _, address := range []string{listen.API, listen.Peer, listen.Link} {
 		listener, err := net.Listen("tcp", address)
 		switch inUse := errors.Is(err, syscall.EADDRINUSE); {
 		case err == nil:
 			listener.Close()
+		case inUse && answeringAsSpare && address == listen.Peer:
 		case inUse && !answering:
 			found = append(found, ports.is(Fault, "%s is taken, and this node does not answer", address).then("See with `ss -ltnp` what has it, and stop that."))
 		case !inUse:
@@ -36,8 +37,8 @@ func OwnPorts(listen home.Addresses, answering, idleSpare bool) (found []Finding
 		return found
 	case answering:
 		return []Finding{ports.is(OK, "this node answers at %s", listen.API)}
-	case idleSpare:
-		return []Finding{ports.is(OK, "its three ports are free, as a spare's are until it is swapped in")}
+	case answeringAsSpare:
+		return []Finding{ports.is(OK, "this spare answers at %s, and its other two ports are free", listen.Peer)}
 	}
 	return []Finding{ports.is(Warning, "its three ports are free, so this node is not running").then("Once it has joined, run `systemctl start islandline`.")}
 }

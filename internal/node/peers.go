@@ -23,6 +23,15 @@ var errStranger = errors.New("that key is not the one in the charter")
 
 func anyKey(charter.Key) error { return nil }
 
+func onlyKey(named charter.Key) func(charter.Key) error {
+	return func(key charter.Key) error {
+		if key != named {
+			return errStranger
+		}
+		return nil
+	}
+}
+
 func (p *peers) transport(listener net.Listener) transport.Config {
 	return transport.Config{
 		Listener:  listener,
@@ -54,12 +63,7 @@ func (p *peers) locate(id uint64) (address string, client *tls.Config, ok bool) 
 	if peer == nil {
 		return "", nil, false
 	}
-	return p.addressOf(peer), charter.MutualTLS(p.OwnSecret, func(key charter.Key) error {
-		if key != peer.TLSKey {
-			return errStranger
-		}
-		return nil
-	}), true
+	return p.addressOf(peer), charter.MutualTLS(p.OwnSecret, onlyKey(peer.TLSKey)), true
 }
 
 func (p *peers) addressOf(peer *charter.Node) string { return cmp.Or(p.via[peer.Peer], peer.Peer) }

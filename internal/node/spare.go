@@ -3,7 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
+	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 
 // An idle spare has no ledger, and is nobody's peer. It only asks its region's nodes for news,
 // as any stranger may. That keeps its charter current, and tells it when it has been swapped in.
+// It answers their calls too, with nothing, so that no swap is spent on a machine that they cannot reach.
 
 // SpareInterval is how often it does so.
 const SpareInterval = 2 * time.Second
@@ -20,11 +24,7 @@ const SpareInterval = 2 * time.Second
 // AskForNews returns the amendments and swaps that each of a region's nodes has beyond a charter. They have not been verified.
 func (c Config) AskForNews(ctx context.Context, known *charter.Charter) (documents [][][]byte) {
 	region := known.Region(c.Region)
-	secret := c.Keys.TLS[0]
-	if self := region.Spare(c.ID); self != nil {
-		secret = cmp.Or(c.Keys.TLSSecret(self.TLSKey), secret)
-	}
-	client := charter.MutualTLS(func() *charter.Secret { return secret }, anyKey)
+	client := c.sparesTLS(known)
 	documents = make([][][]byte, len(region.Nodes))
 	var asking sync.WaitGroup
 	for i, node := range region.Nodes {
@@ -39,6 +39,37 @@ func (c Config) AskForNews(ctx context.Context, known *charter.Charter) (documen
 	}
 	asking.Wait()
 	return documents
+}
+
+func (c Config) sparesTLS(known *charter.Charter) *tls.Config {
+	secret := c.Keys.TLS[0]
+	if self := known.Region(c.Region).Spare(c.ID); self != nil {
+		secret = cmp.Or(c.Keys.TLSSecret(self.TLSKey), secret)
+	}
+	return charter.MutualTLS(func() *charter.Secret { return secret }, anyKey)
+}
+
+// AnswerAsSpare listens where the machine would as a node, until stop is called. The charter must name it as a spare.
+func (c Config) AnswerAsSpare(known *charter.Charter, log *slog.Logger) (stop func(), err error) {
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, known.Region(c.Region).Spare(c.ID).Peer))
+	if err != nil {
+		return nil, err
+	}
+	calls := transport.New(transport.Config{
+		Listener:  listener,
+		Server:    c.sparesTLS(known),
+		Strangers: transport.Strangers{Answer: func(tls.ConnectionState, []byte) ([]byte, error) { return nil, nil }, MaxBytes: maxNewsBytes},
+		Identify:  func(tls.ConnectionState) (uint64, bool) { return 0, false },
+	}, nil, log)
+	calls.Start()
+	return calls.Close, nil
+}
+
+// CallSpare returns nil if a spare answers at an address, with the key that the charter names.
+func (c Config) CallSpare(ctx context.Context, spare *charter.Node, address string) error {
+	client := charter.MutualTLS(func() *charter.Secret { return c.Keys.TLS[0] }, onlyKey(spare.TLSKey))
+	_, err := transport.AskAsStranger(ctx, address, client, nil, maxNewsBytes)
+	return err
 }
 
 // spareCalls has when each idle spare last called.

@@ -21,7 +21,7 @@ const swapPatience = 3 * time.Second
 
 // SwapIn puts a spare in a dead node's place. It returns once the region has decided that, and may be repeated.
 //
-// A swap is for good, and a region has only two. So it is not made for a node that runs, or with a spare that does not.
+// A swap is for good, and a region has only two. So it is not made for a node that runs, or with a spare that cannot both call and be called.
 func (n *Node) SwapIn(ctx context.Context, dead, spare charter.NodeID) error {
 	if err := n.CatchUp(ctx); err != nil {
 		return err
@@ -34,11 +34,12 @@ func (n *Node) SwapIn(ctx context.Context, dead, spare charter.NodeID) error {
 	if made || refusal != nil {
 		return refusal
 	}
-	for began := time.Now(); n.checkMachines(dead, spare) != nil && time.Since(began) < swapPatience && ctx.Err() == nil; {
-		n.sleep(100 * time.Millisecond)
-	}
-	if err := n.checkMachines(dead, spare); err != nil {
-		return err
+	looking, cancel := context.WithTimeout(ctx, swapPatience)
+	defer cancel()
+	for unfit := n.checkMachines(ctx, dead, spare); unfit != nil; unfit = n.checkMachines(ctx, dead, spare) {
+		if n.sleep(100 * time.Millisecond); looking.Err() != nil {
+			return unfit
+		}
 	}
 	result, err := n.runner.Propose(ctx, replica.ProposeSwap(dead, spare, n.runner.Status().ClusterID), consensus.Urgent)
 	if err != nil {
@@ -47,13 +48,18 @@ func (n *Node) SwapIn(ctx context.Context, dead, spare charter.NodeID) error {
 	return result.(replica.Noticed).Err
 }
 
-func (n *Node) checkMachines(dead, spare charter.NodeID) error {
+func (n *Node) checkMachines(ctx context.Context, dead, spare charter.NodeID) error {
 	runs := func(p consensus.PeerStatus) bool { return p.ID == consensus.NodeID(dead) && p.Heard }
 	switch {
 	case dead == n.ID() || slices.ContainsFunc(n.runner.Status().Peers, runs):
 		return fmt.Errorf("node %d is running, so %w", dead, ErrNotSwapped)
 	case !n.peers.spareCalls.isRecent(spare):
 		return fmt.Errorf("spare %d has not been heard from, so %w", spare, ErrNotSwapped)
+	}
+	if machine := n.Charter().Region(n.Region()).Spare(spare); machine != nil { // Otherwise the ledger has the answer.
+		if err := n.config.CallSpare(ctx, machine, n.peers.addressOf(machine)); err != nil {
+			return fmt.Errorf("spare %d does not answer node %d at %s (%v), so %w", spare, n.ID(), machine.Peer, err, ErrNotSwapped)
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -15,6 +16,11 @@ import (
 
 // WaitAsSpare returns once the machine is no longer an idle spare, or ctx ends. Open the home again afterwards.
 func WaitAsSpare(ctx context.Context, h *home.Home, papers *home.Papers, config node.Config, log *slog.Logger) error {
+	stop, err := config.AnswerAsSpare(papers.Current, log)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	log.Info("waiting as a spare")
 	daemon.SdNotify(false, daemon.SdNotifyReady)
 	for {
@@ -35,9 +41,12 @@ func WaitAsSpare(ctx context.Context, h *home.Home, papers *home.Papers, config 
 }
 
 // IsIdleSpare reports whether a machine has never served, and the charter names it as a spare.
+// One that was restored as a founder has served, by a swap that the backup holds and its home may lack.
 func IsIdleSpare(papers *home.Papers, config node.Config) bool {
 	held := papers.Current
-	return held.Region(config.Region).Spare(config.ID) != nil && held.LastEntry(config.Region, config.ID) == nil
+	pin, _ := config.Pin() // An idle spare needs none.
+	founder := pin.Founding.Restored && slices.Contains(pin.Founding.Founders, consensus.NodeID(config.ID))
+	return held.Region(config.Region).Spare(config.ID) != nil && held.LastEntry(config.Region, config.ID) == nil && !founder
 }
 
 // followNews takes the lineage before it saves the swap that names it, so that a power cut cannot leave a node without one.

@@ -7,6 +7,7 @@ import (
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
+	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/office/failure"
 	"kestrelsound.coop/islandline/internal/office/keyring"
 )
@@ -39,6 +40,16 @@ func (sv *Surveyor) awaitVote(ctx context.Context, region charter.RegionID, dead
 		return unfinished(dead, "the spare has yet to catch up")
 	}
 	return nil
+}
+
+// AnswersAsSpare reports whether a home is an idle spare's, and that runs here.
+func (sv *Surveyor) AnswersAsSpare(h *home.Home) bool {
+	papers, config, err := NodeConfig(h, nil)
+	if err != nil {
+		return false
+	}
+	spare := papers.Current.Region(config.Region).Spare(config.ID)
+	return spare != nil && config.CallSpare(sv.Ctx, spare, h.Listen().Peer) == nil
 }
 
 // withSparesInService assumes the swaps that a ready node's list of its peers implies. A charter lacks them if it is old, or
