@@ -51,6 +51,8 @@ type MachineNote struct {
 	Backup   consensus.Cursor   `json:"backup,omitzero"`
 	From     consensus.Place    `json:"from,omitzero"`
 	Founding consensus.Founding `json:"founding,omitzero"`
+	// Epoch is the region's in the charter that the machine held. The backup may know of later swaps.
+	Epoch uint32 `json:"epoch,omitempty"`
 }
 
 func (n MachineNote) Restored() bool { return n.Founding.Restored }
@@ -78,9 +80,14 @@ func (f Folder) Notes() MachineNotes {
 	return notes
 }
 
-// Founds reports whether the machine was restored as one of the nodes that a region now has.
+// Founds reports whether the machine was restored as one of the nodes that a region now has. Those may include
+// spares, by swaps that only the backup holds, unless the charter has changed the nodes since the restore.
 func (n MachineNote) Founds(region *charter.Region) bool {
-	return n.Restored() && !slices.ContainsFunc(n.Founding.Founders, func(id consensus.NodeID) bool { return region.Node(charter.NodeID(id)) == nil })
+	serves := region.Node
+	if n.Epoch == region.Epoch {
+		serves = region.Machine
+	}
+	return n.Restored() && !slices.ContainsFunc(n.Founding.Founders, func(id consensus.NodeID) bool { return serves(charter.NodeID(id)) == nil })
 }
 
 func (n MachineNote) LeavesOut(id charter.NodeID) bool {
@@ -116,11 +123,29 @@ func (notes MachineNotes) LeaveOut(id charter.NodeID) bool {
 	return lead > 0
 }
 
+// Serving returns the machines that served last. Once one is restored its backup says which, and until then the charter does.
+func (notes MachineNotes) Serving(region *charter.Region) (serving []charter.NodeID) {
+	machines := slices.Concat(region.Nodes, region.Spares)
+	votes := map[consensus.NodeID]int{}
+	for _, machine := range machines {
+		if note := notes[machine.ID]; note.Founds(region) {
+			for _, id := range note.Founding.Founders {
+				votes[id]++
+			}
+		}
+	}
+	slices.SortStableFunc(machines, func(a, b charter.Node) int { return votes[consensus.NodeID(b.ID)] - votes[consensus.NodeID(a.ID)] })
+	for _, machine := range machines[:len(region.Nodes)] {
+		serving = append(serving, machine.ID)
+	}
+	return serving
+}
+
 // Founders returns the notes of the machines that are to begin the region again.
 func (notes MachineNotes) Founders(region *charter.Region) (founders []MachineNote) {
-	for _, node := range region.Nodes {
-		if notes[node.ID].Founds(region) && !notes.LeaveOut(node.ID) {
-			founders = append(founders, notes[node.ID])
+	for _, id := range notes.Serving(region) {
+		if notes[id].Founds(region) && !notes.LeaveOut(id) {
+			founders = append(founders, notes[id])
 		}
 	}
 	return founders

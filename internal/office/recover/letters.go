@@ -108,12 +108,17 @@ func (l *Letters) LoadLetters(onto *drive.Drive, officer *keyring.Actor) {
 	}
 }
 
-func (l *Letters) loadConfirmation(onto *drive.Drive, officer *keyring.Actor, asker charter.RegionID) error {
+// updateCharter comes before any confirmation is written or read, since the drive that has one may have brought new keys.
+func (l *Letters) updateCharter(officer *keyring.Actor) error {
 	notices, err := officer.Notices(l.Patience())
-	if err == nil {
-		err = l.KeepAmendments(notices...)
-	}
 	if err != nil {
+		return err
+	}
+	return l.KeepAmendments(notices...)
+}
+
+func (l *Letters) loadConfirmation(onto *drive.Drive, officer *keyring.Actor, asker charter.RegionID) error {
+	if err := l.updateCharter(officer); err != nil {
 		return err
 	}
 	current := *officer
@@ -200,8 +205,11 @@ func (l *Letters) unloadConfirmation(from *drive.Drive, officer *keyring.Actor, 
 	if err := l.keepLetter(arriving, func(to io.Writer) error { _, err := io.Copy(to, plain); return err }); err != nil {
 		return err
 	}
+	outdated := l.updateCharter(officer) // The charter that is held may do.
 	date, err := l.addLetter(new(recovery.Confirmations), arriving)
-	if err != nil {
+	if err != nil && outdated != nil {
+		return fmt.Errorf("%w. This office's charter may be old, so unload the drive again: %s", err, failure.Cause(outdated))
+	} else if err != nil {
 		return err
 	}
 	if last, err := l.addLetter(new(recovery.Confirmations), path); err == nil && last >= date {

@@ -71,17 +71,8 @@ func (m Machine) join(h *home.Home, papers *home.Papers) error {
 	if region.Node(m.Replaces) != nil {
 		return failure.Usagef("the charter already names node %d, and not in the place of node %d", id, m.Replaces).Hinting("--replaces goes with a new home, until the trustees have signed for it")
 	}
-	path := h.CertificateFile()
-	if !office.Exists(path) {
-		path = folder.Path("%s/%d.crt", region.Name, id)
-	}
-	certificate, err := durable.ReadFile(path)
-	if err != nil {
-		return failure.Newf("this node has no certificate: %v", err).Hinting(`the secretary makes one with "islandline init certificate"`)
-	}
-	if err := h.Join(papers, certificate); err != nil {
-		return failure.Newf("this home cannot be used: %v", err).
-			Hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, id)
+	if err := joinCertified(h, papers, folder.Path("%s/%d.crt", region.Name, id)); err != nil {
+		return err
 	}
 	// Founders must hold the same amendments, and no home gives one up. So the newest goes round.
 	held, err := h.Papers()
@@ -89,6 +80,30 @@ func (m Machine) join(h *home.Home, papers *home.Papers) error {
 		return err
 	}
 	return held.Write(folder.Path("charter"))
+}
+
+// joinCertified takes the certificate that was brought, unless the home has one that will do.
+func joinCertified(h *home.Home, papers *home.Papers, brought string) error {
+	join := func(path string) error {
+		certificate, err := durable.ReadFile(path)
+		if err != nil {
+			return home.CertificateError{Err: fmt.Errorf("this node has no certificate: %w", err)}
+		}
+		return h.Join(papers, certificate)
+	}
+	err := join(h.CertificateFile())
+	if errors.As(err, new(home.CertificateError)) && office.Exists(brought) {
+		err = join(brought)
+	}
+	switch {
+	case errors.As(err, new(home.CertificateError)):
+		return failure.Newf("%v", err).
+			Hinting(`check this machine's clock. If it is right, the secretary makes a certificate from %s with "islandline init certificate". Put that at %s, and run this again`, h.CardFile(), brought)
+	case err != nil:
+		return failure.Newf("this home cannot be used: %v", err).
+			Hinting(`put back a newer copy of it, or make a new one with "islandline init node", and run this with --replaces %d`, h.Config.Node)
+	}
+	return nil
 }
 
 func (m Machine) offerCard(h *home.Home, region *charter.Region) error {
@@ -115,7 +130,7 @@ func (m Machine) offerCard(h *home.Home, region *charter.Region) error {
 }
 
 func (m Machine) restoreMachine(h *home.Home) error {
-	_, config, err := survey.NodeConfig(h, nil)
+	papers, config, err := survey.NodeConfig(h, nil)
 	if err != nil {
 		return err
 	}
@@ -143,7 +158,7 @@ func (m Machine) restoreMachine(h *home.Home) error {
 	if err := m.makeRoom(config, pin.Founding.Restored && pin.Unsettled()); err != nil {
 		return err
 	}
-	note = MachineNote{Node: config.ID, Backup: end}
+	note = MachineNote{Node: config.ID, Backup: end, Epoch: papers.Current.Region(config.Region).Epoch}
 	if err := m.restoreInto(config, &note); err != nil {
 		return err
 	}
@@ -198,7 +213,8 @@ func (m Machine) checkAgreed(h *home.Home, own MachineNote) error {
 	}
 	region := papers.Current.RegionNamed(h.Config.Region)
 	if !own.Founds(region) {
-		return errors.New("the charter now names other nodes")
+		return failure.Newf("the backup names other nodes than this charter does").
+			Hinting(`give the office a newer charter, with "islandline charter --from FILE". Run this there, and then here again`)
 	}
 	var others []charter.NodeID
 	for id, note := range Folder(m.Folder).Notes() {

@@ -248,19 +248,21 @@ const maxSteps = 20
 
 func (r *Recoverer) awaitMachines(notes MachineNotes) error {
 	var lines []string
-	for i, node := range r.by.Region.Nodes {
+	for _, id := range notes.Serving(r.by.Region) {
 		var state string
-		switch answer := r.nodes[i]; {
-		case notes.LeaveOut(node.ID):
+		switch asked := slices.IndexFunc(r.by.Region.Nodes, func(node charter.Node) bool { return node.ID == id }); {
+		case notes.LeaveOut(id):
 			state = "is left out, and joins later"
-		case !notes[node.ID].Founds(r.by.Region):
+		case !notes[id].Founds(r.by.Region):
 			state = "has yet to be restored"
-		case answer.Error != "":
+		case asked < 0:
+			state = "is restored, as a spare that was swapped in: see that it runs"
+		case r.nodes[asked].Error != "":
 			state = "is restored, and does not answer: start it"
 		default:
-			state = "runs, and waits: " + answer.WaitingFor
+			state = "runs, and waits: " + r.nodes[asked].WaitingFor
 		}
-		lines = append(lines, fmt.Sprintf("  node %d %s", node.ID, state))
+		lines = append(lines, fmt.Sprintf("  node %d %s", id, state))
 	}
 	return needf("machines", "stop the follower, and see that no old machine can start. Take the backup, its key and %s to each machine, and run this there.\n%s",
 		r.folder, strings.Join(lines, "\n"))

@@ -78,7 +78,7 @@ func (m Machine) checkHome(region *charter.Region) error {
 	if err != nil {
 		return err
 	}
-	named := region.Node(h.Config.Node)
+	named := region.Machine(h.Config.Node)
 	if h.Config.Region != region.Name || named == nil || h.Keys.TLSSecret(named.TLSKey) == nil || h.Keys.CheckpointSecret(named.CheckpointKey) == nil {
 		return failure.Newf("%s lacks the keys that your charter names for a node of %s", m.Home, region.Name).Hinting("back up that node's home again")
 	}
