@@ -168,6 +168,7 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	err = cmp.Or(context.Cause(ctx), err)
 	if errors.Is(err, os.ErrDeadlineExceeded) && s.welcomed {
 		p.patience.noteLate(s.called)
+		search.doubted = !c.config.isThin() && !p.thin.Load() // There a handshake costs too much.
 	}
 	if errors.Is(err, errOutage) {
 		search.misses++ // So the next call begins as a window does.

@@ -70,6 +70,9 @@ type search struct {
 	turn    int  // among its nodes
 	invited bool // it has just called
 	routine bool // nothing suggests that the next probe will be answered
+	// doubted is set if the leader has just left a call unanswered, though its packets were acknowledged. The
+	// next call asks a follower, which is how a leader learns that it cannot be called. See uncalled.go.
+	doubted bool
 
 	node                charter.NodeID // that was called last
 	probedAt, notBefore time.Time
@@ -79,6 +82,9 @@ type search struct {
 // leader, and a new leader calls us anyway, so the last one gets three probes in four.
 func (s *search) next(p *peer, nodes []charter.Node) charter.Node {
 	at := slices.IndexFunc(nodes, func(node charter.Node) bool { return uint64(node.ID) == p.leader.Load() })
+	if at >= 0 && s.doubted {
+		return nodes[(at+1)%len(nodes)]
+	}
 	if at < 0 || s.misses%4 == 3 && !s.invited {
 		s.turn++
 		at = s.turn % len(nodes)
@@ -110,7 +116,11 @@ func (c *Courier) probe(ctx context.Context, p *peer, nodes []charter.Node, sear
 			}
 		})
 	}
-	toLeader := c.connectAside(dialing, nodes, charter.NodeID(p.leader.Load()), node.ID)
+	last := charter.NodeID(p.leader.Load())
+	if search.doubted {
+		last, search.doubted = 0, false
+	}
+	toLeader := c.connectAside(dialing, nodes, last, node.ID)
 	conn, err := c.connect(dialing, node)
 	if leader, instead := toLeader(); instead != nil {
 		if err == nil {

@@ -73,3 +73,41 @@ func TestInATrueSplitNoNodeLaysClaimToTheLead(t *testing.T) {
 		t.Error("a node claimed to reach a region that is not running")
 	}
 }
+
+func TestALeaderThatAloneCannotBeCalledGivesWay(t *testing.T) {
+	t.Parallel()
+	islands := archipelago(t, 2, 2, Config{})
+	home, away := islands[0], islands[1]
+	walled := home.leader().node.ID()
+	away.config.Via = map[string]string{home.Network.Charter.Region(home.ID).Node(walled).Link: nodetest.FreeAddress(t)}
+	for id, c := range away.couriers {
+		c.Close()
+		away.openCourier(id)
+	}
+	window(true, home, away)
+	away.export(home.ID, 1, noMemo)
+	home.awaitBalance(purse + 1)
+}
+
+func TestOnlyCallsThatAFollowerHasHadSinceItWasFirstAskedCount(t *testing.T) {
+	var strays strayCalls
+	for _, counts := range []map[charter.NodeID]uint64{{2: 9}, {2: 9, 3: 4}, {}, {2: 0, 3: 4}} {
+		if strays.note(counts); strays.rounds != 0 {
+			t.Fatalf("%v was taken for a new call", counts)
+		}
+	}
+	if strays.note(map[charter.NodeID]uint64{2: 1, 3: 7}); strays.rounds != 1 {
+		t.Errorf("the calls of one round count for %d", strays.rounds)
+	}
+}
+
+func TestACallerThatDoubtsALeaderAsksAnotherNode(t *testing.T) {
+	nodes := []charter.Node{{ID: 1}, {ID: 2}, {ID: 6}}
+	for _, leader := range nodes {
+		p := newPeer(2)
+		p.leader.Store(uint64(leader.ID))
+		if asked := (&search{doubted: true}).next(p, nodes); asked.ID == leader.ID {
+			t.Errorf("node %d is asked again", asked.ID)
+		}
+	}
+}

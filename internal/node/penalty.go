@@ -18,7 +18,7 @@ const (
 	// unlinked is a node that is not known to reach any other region.
 	unlinked consensus.Penalty = 1 << iota
 	// unsigned is one that has had no checkpoint signed for unsignedFor. The log keeps
-	// its connections, while a call for signatures needs new ones.
+	// its connections, while a call for signatures needs new ones. One that other regions cannot call is as bad.
 	unsigned
 	// keyless is one that lacks the checkpoint key that the charter names.
 	keyless
@@ -31,12 +31,17 @@ const (
 // the region a moment each minute.
 const unsignedFor = time.Minute
 
+// uncalledFor outlasts the finding of a second such node, so that the two do not pass the lead between them.
+// A peer that only ever calls followers then costs the region a moment each minute.
+const uncalledFor = 5 * time.Minute
+
 type duties struct {
 	mu     sync.Mutex
 	linked bool
 	// failingSince is when Certify began to fail while this node led, or zero.
 	failingSince  time.Time
 	unsignedUntil time.Time
+	uncalledUntil time.Time
 }
 
 // PenaltyOf returns the part of a node's penalty that follows from the ledger and its keys.
@@ -67,7 +72,7 @@ func (n *Node) penalty() consensus.Penalty {
 	if !d.linked {
 		penalty |= unlinked
 	}
-	if time.Now().Before(d.unsignedUntil) {
+	if now := time.Now(); now.Before(d.unsignedUntil) || now.Before(d.uncalledUntil) {
 		penalty |= unsigned
 	}
 	return penalty
@@ -104,6 +109,13 @@ func (n *Node) SetLinked(linked bool) {
 	n.duties.mu.Lock()
 	defer n.duties.mu.Unlock()
 	n.duties.linked = linked
+}
+
+// NoteUncalled takes the courier's word that other regions cannot call this node.
+func (n *Node) NoteUncalled() {
+	n.duties.mu.Lock()
+	defer n.duties.mu.Unlock()
+	n.duties.uncalledUntil = time.Now().Add(uncalledFor)
 }
 
 // LeaderIsUnlinked reports whether the leader has said that it can reach none.

@@ -25,6 +25,7 @@ func (n node) Region() charter.RegionID  { return n.region.ID }
 func (n node) ID() charter.NodeID        { return n.id }
 func (n node) Keys() *charter.NodeKeys   { return n.keys }
 func (n node) Leader() charter.NodeID    { return charter.NodeID(n.leader.Load()) }
+func (n node) NoteUncalled()             {}
 func (n node) SetLinked(bool)            {}
 func (n node) LeaderIsUnlinked() bool    { return false }
 func (n node) Pauses() ledger.Pauses     { return ledger.Pauses{} }
