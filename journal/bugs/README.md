@@ -8,8 +8,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 209 | 1 | 6 |
-| Wrong answers | 376 | 2 | 2 |
-| Crashes, hangs, and what stays stuck | 192 | 7 | 0 |
+| Wrong answers | 379 | 2 | 2 |
+| Crashes, hangs, and what stays stuck | 196 | 7 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 45 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -304,6 +304,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A half-paid payroll exited "busy"](a-half-paid-payroll-exited-busy.md)
 - [A heading was believed for one word, and ditto marks swallowed rows](a-heading-was-believed-for-one-word.md)
 - [An export that a cap held could pass its cancel](a-held-export-can-pass-its-cancel.md)
+- [A lapsed certificate made `recover` advise new nodes](a-lapsed-certificate-made-recover-advise-new-nodes.md)
 - [A recall that came late took a later load](a-late-recall-took-a-later-load.md)
 - [A late retry of an order that was carried out was told `not_entitled`](a-late-retry-was-told-not-entitled.md)
 - [A late yes paid, after the menu had shown no payment](a-late-yes-paid-after-the-menu-showed-nothing.md)
@@ -362,6 +363,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The wallet called a refunded sale paid](a-refunded-sale-was-called-paid.md)
 - [A refunded sale's new code was called just paid](a-refunded-sales-new-code-was-called-just-paid.md)
 - [`resend` forgot a refusal before it had printed it](a-refusal-was-forgotten-before-it-was-printed.md)
+- [A rehearsal rejected a sound spare](a-rehearsal-rejected-a-sound-spare.md)
 - [A relay dropped a cancel that was sealed under new keys](a-relay-dropped-a-cancel-after-a-rotation.md)
 - [A relay was given exports without their cancels](a-relay-was-given-exports-without-their-cancels.md)
 - [A recovered member got a second account if a file turned her name round](a-reordered-name-got-a-second-account.md)
@@ -547,6 +549,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`recover` said that it was done while no node had some of the history](recover-said-done-with-history-missing.md)
 - [A recovery took a mistyped key](recovery-took-a-mistyped-key.md)
 - [A refund went to a stranger after a restore](refund-went-to-a-stranger.md)
+- [Renewing a demo's certificates dropped its address](renewing-a-demo-dropped-its-address.md)
 - [A repeated load called cargo intact that was not on the drive](repeated-load-called-lost-cargo-intact.md)
 - [Repeats of a PIN's change locked the phone](repeats-of-a-pins-change-locked-the-phone.md)
 - [`resend` froze a thawed account](resend-froze-a-thawed-account.md)
@@ -681,6 +684,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A large parcel never fitted a relay's leader that was short of disk](a-large-parcel-never-fitted-a-leader-short-of-disk.md)
 - [A large payroll was never answered in the console](a-large-payroll-was-never-answered-in-the-console.md)
 - [A relay's leader that was short of disk swallowed all cargo](a-leader-short-of-disk-swallowed-relayed-cargo.md)
+- [A leader that could not be called stopped all credits](a-leader-that-could-not-be-called-stopped-all-credits.md)
 - [A leader that alone could not call out kept the lead](a-leader-that-could-not-call-out-kept-the-lead.md)
 - [A leader that took a snapshot dropped every order](a-leader-that-took-a-snapshot-dropped-every-order.md)
 - [A living leaver lost its vote before a dead one](a-living-leaver-lost-its-vote.md)
@@ -726,6 +730,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
 - [A successor said that it was ready before it had a vote, and two lost disks then stopped the region](a-successor-was-ready-before-it-voted.md)
+- [A swap was spent on a spare that could not serve](a-swap-was-spent-on-a-spare-that-could-not-serve.md)
 - [A thaw left a replaced purse's money behind](a-thaw-left-a-replaced-purses-money-behind.md)
 - [A thief blocks mandates until the year ends](a-thief-blocks-mandates-until-the-year-ends.md)
 - [A thief's debt on the budget outlived a recovery](a-thiefs-debt-outlived-a-recovery.md)
@@ -792,6 +797,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [`recover` stopped at a fork that had been mended](recover-stopped-at-a-mended-fork.md)
 - [`recover` stuck on a voided draft](recover-stuck-on-a-voided-draft.md)
 - [`recover --wait` waited for a flag that it had not been given](recover-waited-for-a-flag.md)
+- [`recover` was stuck at a swap that only the backup knew](recover-was-stuck-at-a-swap-that-only-the-backup-knew.md)
 - [Cargo in a chain of relays never arrived once its destination had replaced all five nodes](relays-kept-cargo-that-nobody-could-open.md)
 - [`resend` failed for ever on the recovery of a forgotten account](resend-failed-for-ever-on-a-forgotten-account.md)
 - [A region could not be restored without four of its five homes](restore-needed-four-old-homes.md)
@@ -832,6 +838,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two new disks waited for each other over a volume that was lost](two-new-disks-waited-for-each-other-over-a-lost-volume.md)
 - [Two nodes that had set aside the only copies of a volume waited for each other](two-stores-set-aside-waited-for-each-other.md)
 - [The TypeScript client resent a voided order for ever](typescript-resent-a-voided-order-for-ever.md)
+- [An unload dropped a confirmation that came with its swap](unload-dropped-a-confirmation-that-came-with-its-swap.md)
 - [Vanished readers kept their feeds](vanished-readers-kept-their-feeds.md)
 - [`vouch` refused a node that was being replaced](vouch-refused-a-node-that-was-being-replaced.md)
 - [After a restore a wallet could never use its purse there again](wallet-lost-its-purse-after-a-restore.md)
