@@ -1237,3 +1237,8 @@ The test now sends the same bytes again while the answer is unknown, and demands
 The door's tests of order follow [its new lines](one-handshake.md). The model's phones now answer resets as the wallet does, and its resets cost what a drill measured, which is heavier.
 The old test of a crush keeps its cheap resets and its 0.8. A new one has the measured cost, and demands a goodput of only 0.7, since it gives 0.76.
 Two cases of the table of failovers changed with the wallet: it stands back after two resets, and a scan makes a last attempt. A model wrote these changes. Another read those of the door's tests and model, and found every old limit kept. The table of failovers has had no second reader.
+
+## A hello in pieces, and a patient wallet
+
+`httpd.TestAHandshakeWaitsForACoreAndAStalledOneHoldsNone` waited for three bytes of a hello to have a turn, which they [no longer get](bugs/a-hello-in-two-segments-hid-a-hedge.md). It now stalls after a whole record, and keeps every assertion. A new test has the stall within a record.
+The case of the table of failovers that stood back after two quick resets became five, for [the new rules](coming-and-going.md). A model wrote these changes, and no other has checked them yet.
