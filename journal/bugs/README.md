@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 379 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 196 | 7 | 0 |
 | Security | 115 | 3 | 2 |
-| Under load | 45 | 1 | 0 |
+| Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -989,6 +989,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
+- [A hello in two segments hid a hedge](a-hello-in-two-segments-hid-a-hedge.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A load gave up on a busy region, whatever its timeout](a-load-gave-up-on-a-busy-region.md)
 - [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
@@ -1016,8 +1017,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One lost parcel of cancels held all of a pair's exports](one-lost-parcel-of-cancels-held-a-whole-pair.md)
 - [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
 - [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
+- [Phones that waited kept a crush going](phones-that-waited-kept-a-crush-going.md)
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
 - [Purses that were founded in succession were weighed too lightly](purses-founded-in-succession-were-weighed-too-lightly.md)
+- [Restarting the nodes in turn kept members waiting](restarting-the-nodes-in-turn-kept-members-waiting.md)
 - [Sales waited behind a flood at the tills of traders who had a purse abroad](sales-waited-behind-a-flood-if-the-trader-had-a-purse.md)
 - [Scans went unanswered after a crush](scans-went-unanswered-after-a-crush.md)
 - [Several travellers' changes could hold up every payment](several-travellers-changes-held-up-every-payment.md)
@@ -1026,6 +1029,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [Stranded exports settled one to an entry](stranded-exports-settled-one-to-an-entry.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+- [Two booting nodes were taken for a crush](two-booting-nodes-were-taken-for-a-crush.md)
 - [Two silent nodes left no slack](two-silent-nodes-leave-no-slack.md)
 - [Wallets of a migrated network fetched the charter after every answer](wallets-of-a-migrated-network-fetched-the-charter-for-ever.md)
 - [Records that list revoked keys cost too much to apply](words-that-list-revoked-keys-cost-too-much.md)
