@@ -35,6 +35,18 @@ The sum of all the other rows is held even if it is round, once three of them ha
 
 A block's sum soon outgrows any one balance, so a longer file has few more. A row that has been funded is never held, since the file must go on listing it.
 
+## Subtotals that prove nothing alone
+
+A tester broke those rules with [a ward of one member](bugs/one-small-ward-hid-every-later-total.md).
+
+| Option | Why, or why not |
+|---|---|
+| End the block at every row that equals it | Weighed on paper. In 50, 50, 100, the second row would end it, and the true subtotal would be lost |
+| **Read on in both ways** | Chosen. A later sum that is unlikely picks the reading, and its earlier subtotals are held too |
+
+Round subtotals in a row multiply their odds, each by its steps less one, and are held at 20. A sum that has come before counts for nothing, so 50, 50, 100 may repeat for ever.
+A sum may be off by the square root of its rows, in least units, if it is 400 times the width of that error. The same test now holds a row in 0, 8 and 1 files of 200, and in 4 where most members have 50.00.
+
 ## Plain text
 
 Package `plain` composes letters, folds widths, dashes and digits, and drops invisible marks, with `golang.org/x/text`. NFKC was not used, since it makes 122 of 12².

@@ -2,6 +2,7 @@ package roll
 
 import (
 	"errors"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,6 +21,8 @@ const (
 	leastRows = 3
 	// leastSteps is the least sum that is unlikely, counted in the largest amount that divides all its parts.
 	leastSteps = 20
+	// leastRoundedSteps is the same for a sum that is a little off, counted in the width of its error. Those are many more.
+	leastRoundedSteps = leastSteps * leastSteps
 )
 
 var errTotals = errors.New(`it seems to be a line of totals. Delete it, or if it is a member, write "` + isMember + `" beside it in a column headed "answer"`)
@@ -51,9 +54,17 @@ func (b block) comesTo(sum charter.Amount) bool {
 	return sum > 0 && (sum == b.balances || sum == b.balances-b.owed)
 }
 
+// comesNear allows for books that keep fractions of the least unit, and round each row and the total apart.
+func (b block) comesNear(sum charter.Amount) bool {
+	slack := charter.Amount(math.Sqrt(float64(b.withMoney)))
+	isNear := func(exact charter.Amount) bool { return max(sum-exact, exact-sum) <= slack }
+	return b.withMoney > 1 && (isNear(b.balances) || isNear(b.balances-b.owed)) && sum/(2*slack+1) >= leastRoundedSteps
+}
+
+// isSummedBy reports whether a row is this block's line of totals, whatever the rest of the file has.
 func (b block) isSummedBy(member *row) bool {
 	if !b.comesTo(member.balance) {
-		return false
+		return b.comesNear(member.balance)
 	}
 	number := strings.TrimFunc(plain.Text(member.number), func(c rune) bool { return c < '0' || c > '9' })
 	return member.says(totalsWord) || b.withMoney > 1 && (member.balance/b.gcd >= leastSteps || number == strconv.Itoa(b.rows))
@@ -97,29 +108,5 @@ func (r *Roll) findTotals() {
 		if others.isSummedBy(member) || others.comesTo(member.balance) && others.withMoney >= leastRows || isOutOfDate {
 			hold(member)
 		}
-	}
-}
-
-// findSubtotals holds the rows that sum up those before them: all, or those since the last such row, or since an empty line.
-func findSubtotals(rows []*row, totals map[*row]bool, hold func(*row)) {
-	var all, section, paragraph block
-	isApart := func(at int) bool {
-		return at == 0 || at == len(rows) || max(rows[at].line-rows[at-1].line, rows[at-1].line-rows[at].line) > 1
-	}
-	for at, member := range rows {
-		endsParagraph := isApart(at+1) && paragraph.withMoney >= leastRows
-		if all.isSummedBy(member) || section.isSummedBy(member) || endsParagraph && paragraph.isSummedBy(member) {
-			hold(member)
-		}
-		if totals[member] {
-			section, paragraph = block{}, block{}
-			continue
-		}
-		if isApart(at) {
-			paragraph = block{}
-		}
-		all.add(member)
-		section.add(member)
-		paragraph.add(member)
 	}
 }

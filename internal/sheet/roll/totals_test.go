@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter/chartertest"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 )
 
 func read(t *testing.T, file string) *Roll {
@@ -27,6 +28,11 @@ func TestARowThatSumsUpOthersIsHeldWhateverItIsCalled(t *testing.T) {
 		"100 210 320.50 630.50* 75", "100 210 -30 320.50 600.50*", "100 210 -30 320.50 630.50*",
 		"10.10 20.25 30.35* 7.15 8.20 15.35*", "10.10 20.25 30.35* 7.15 8.20 15.35* 45.70*", "30.35* 10.10 20.25 15.35* 7.15 8.20",
 		"10.10 20.25 30.35* 7.15 8.20 45.70* 3", "99 4 | 10.10 20.25 3 33.35* | 17",
+		"123.45 123.45* 10.10 20.25 30.35* 153.80*", "10.10 20.25 30.35* 7.15 7.15* 1.01 8.20 9.21*", "10.10 20.25 30.35* 7.15 7.15*",
+		"123.45* 123.45 30.35* 10.10 20.25", "12.34 12.34* 67.80 67.80* 80.14*", "50 50 100* 10.10 20.25 30.35*", "10.10 20.25 30.35* 50 50 100*",
+		"5 -30 -25* 10.10 20.25 30.35*", "100 250 400 750* 200 300 500*", "50 50 100* 50 100 150* 250*", "750* 100 250 400 500* 200 300",
+		"100.10 210.27 320.50 630.88*", "630.86* 100.10 210.27 320.50", "10.10 20.25 30.36* 17.15 8.20 25.34* 3",
+		"50 50 100 50 50 100", "50 50 50 50 50 50 150", strings.Repeat("50 50 100 ", 30), strings.Repeat("100 200 300 ", 30), "0.02 0.03 0.06",
 		"50 50 100", "100 200 300", "50 50", "50 50 100 50 50 100 25", "50 50 50 150 20", "0 0 0 0", "0 0 70 70",
 	} {
 		file, line := "number,name,balance\n", 1
@@ -74,6 +80,7 @@ func TestOrdinaryRollsAreSeldomHeld(t *testing.T) {
 	for kind, balance := range map[string]func() int{
 		"cents":  func() int { return int(random.ExpFloat64() * 200_00) },
 		"tens":   func() int { return int(random.ExpFloat64()*20) * 10_00 },
+		"dues":   func() int { return max(1, random.IntN(20)-15) * 50_00 },
 		"shares": func() int { return (1 + random.IntN(4)) * 50_00 },
 	} {
 		held := 0
@@ -90,5 +97,14 @@ func TestOrdinaryRollsAreSeldomHeld(t *testing.T) {
 		if t.Logf("%s: %d of %d files have a row that is held", kind, held, files); held > files/20 {
 			t.Fail()
 		}
+	}
+}
+
+func TestARoundTotalOfTwoMembersIsHeldInAnyLanguage(t *testing.T) {
+	if knownbug.StillFails(t, "a-small-round-total-passes-for-a-member", "the total passes for a member") {
+		return
+	}
+	if read(t, "number,name,balance\n1,Ann,100\n3,Bo,200\n31.12,I alt,300").rows[2].fault == nil {
+		t.Error("the total passes for a member")
 	}
 }
