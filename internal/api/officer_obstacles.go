@@ -8,6 +8,9 @@ import (
 	"kestrelsound.coop/islandline/order"
 )
 
+// tooSmallForRun keeps a payroll, or a roll's opening balances, from being begun and not finished.
+const tooSmallForRun = "the treasury's balance is too small for all of this payroll's proposals that wait"
+
 // obstacleToApproval is for one of the recent proposals, which waits. It names no balance, since a registrar may not be told it.
 func (s *officerAPI) obstacleToApproval(view *store.View, recent []ledger.Proposal, at int, waiting charter.Amount) string {
 	first := s.draftsOf(view, recent[at])[0].Body
@@ -30,7 +33,7 @@ func (s *officerAPI) obstacleToApproval(view *store.View, recent []ledger.Propos
 	case waiting > balance && first.Kind() != order.KindStanding:
 		return "the treasury's balance is too small"
 	case isRun && !s.runWaitsFor(view, recent[at+1:], run.Run, 0) && s.runWaitsFor(view, recent[:at], run.Run, balance-waiting):
-		return "the treasury's balance is too small for all of this payroll's proposals that wait"
+		return tooSmallForRun
 	}
 	return ""
 }

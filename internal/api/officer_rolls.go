@@ -106,6 +106,16 @@ func (b rollBooks) Treasury(ctx context.Context) (charter.Amount, error) {
 	return account.Balance, err
 }
 
+func (b rollBooks) ObstacleToPaying(ctx context.Context, sum charter.Amount) (obstacle string, err error) {
+	err = b.peek(ctx, func(view *store.View) error {
+		if sum > view.Balance(charter.Treasury) {
+			obstacle = tooSmallForRun
+		}
+		return nil
+	})
+	return obstacle, err
+}
+
 func (b rollBooks) PaidAlone(ctx context.Context, account charter.AccountID) (alone bool, err error) {
 	payee := charter.Address{Region: b.node.Region(), Account: account}
 	err = b.peek(ctx, func(view *store.View) error {
@@ -149,10 +159,8 @@ func (b rollBooks) Waiting(ctx context.Context) (waiting []*order.Signed, err er
 			if len(drafts) != 1 || drafts[0].Signers[0].Key != recent[i].By {
 				return nil
 			}
-			if run, is := drafts[0].Body.(order.PayRun); is && run.Run == roll.Run {
-				if state, _ := b.stateOfDraft(view, recent[i], drafts[0]); state == client.ProposalWaiting {
-					waiting = append(waiting, drafts[0])
-				}
+			if state, _ := b.stateOfDraft(view, recent[i], drafts[0]); state == client.ProposalWaiting {
+				waiting = append(waiting, drafts[0])
 			}
 			return nil
 		})

@@ -113,3 +113,39 @@ func TestARollWarnsOfAMemberWhoHasJoinedInAnotherWay(t *testing.T) {
 		t.Errorf("the warnings are %q", plan.Warnings)
 	}
 }
+
+func TestABalanceThatIsProposedByHandIsHeld(t *testing.T) {
+	r := startLimited(t)
+	file := adaWith("Ada,0.03")
+	r.openRoll(file)
+	byHand := r.draftOf(order.Pay{To: r.firstOfRoll(file), Amount: 3})
+	r.decree(order.Propose{Orders: byHand.Bytes()}, r.officers.Treasurer)
+	r.holdsRow(file, "waits for approval")
+	if plan := r.planRoll(adaWith("Ada,0.03,owed"), client.RollFund); len(plan.Parts) != 1 {
+		t.Errorf("the answer is not taken: %q", plan.Faults)
+	}
+}
+
+func TestNoneOfARollIsApprovedUnlessTheTreasuryCanPayItAll(t *testing.T) {
+	r := startLimited(t)
+	file := rollOf(2)
+	r.openRoll(file)
+	for _, sofar := range [][]byte{[]byte("number,name,balance\n0,Member 0,0.01\n1,Member 1,0\n"), file} {
+		part := r.planRoll(sofar, client.RollFund).Parts[0]
+		r.decree(order.Propose{Orders: r.draftOf(must(order.ParseBody(part))(t)).Bytes()}, r.officers.Treasurer)
+	}
+	other := r.decree(order.Open{Members: []order.Member{{Key: charter.NewSecret().Key(), Name: "Bo"}}}, r.officers.Registrars[0]).Opened
+	leave := func(sum charter.Amount) client.RollPlan {
+		balance := must(r.client.As(r.officers.Treasurer).Account(r.ctx, charter.Treasury))(t).Balance
+		draft := r.draftOf(order.Pay{To: must(r.Network.Charter.ParseAddress(other))(t), Amount: balance - sum})
+		draft.Countersign(r.officers.Registrars[0])
+		must(r.client.Submit(r.ctx, draft))(t)
+		return r.planRoll(file, client.RollApprove)
+	}
+	if plan := leave(2); plan.Obstacle != "" || len(plan.Drafts) == 0 {
+		t.Errorf("with just enough, the obstacle is %q", plan.Obstacle)
+	}
+	if plan := leave(1); !strings.Contains(plan.Obstacle, "too small") || len(plan.Drafts) > 0 {
+		t.Errorf("with too little, %d drafts are offered, and the obstacle is %q", len(plan.Drafts), plan.Obstacle)
+	}
+}

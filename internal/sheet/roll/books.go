@@ -16,7 +16,7 @@ const Run = "#opening balances"
 // Books are a region's. No read may see an earlier state than the read before it.
 type Books interface {
 	State(context.Context) (State, error)
-	// Waiting returns the orders of the [Run] that wait for a second officer.
+	// Waiting returns the treasury's orders that wait for a second officer.
 	Waiting(context.Context) ([]*order.Signed, error)
 	// Accounts visits the members' accounts, oldest first.
 	Accounts(context.Context, func(Account)) error
@@ -26,6 +26,8 @@ type Books interface {
 	FromTreasury(context.Context, charter.AccountID) (received charter.Amount, isWhole bool, err error)
 	// Treasury returns its balance, which only a treasurer may ask for.
 	Treasury(context.Context) (charter.Amount, error)
+	// ObstacleToPaying says why proposals of the [Run] that come to a sum cannot all be approved, or nothing. Any approver may ask.
+	ObstacleToPaying(context.Context, charter.Amount) (string, error)
 }
 
 // A State is what a plan needs of the region as a whole.
@@ -49,8 +51,9 @@ type Account struct {
 	Letter              ledger.Letter
 	LetterStands        bool
 
-	proposed  charter.Amount
-	paidAlone bool
+	proposed       charter.Amount
+	proposedByHand bool
+	paidAlone      bool
 }
 
 // A register is what the ledger has of the members who were brought in.
@@ -58,7 +61,7 @@ type register struct {
 	State
 	accounts []*Account // oldest first
 	byID     map[charter.AccountID]*Account
-	waiting  []*order.Signed
+	waiting  []*order.Signed // of the [Run]
 	// others has the accounts that were opened in another way, by the placeholder of the number on their cards.
 	others map[charter.Key]charter.AccountID
 	// unnumbered has those whose cards have no number, by their names.
@@ -71,7 +74,8 @@ func readRegister(ctx context.Context, books Books) (r *register, err error) {
 	if r.State, err = books.State(ctx); err != nil {
 		return nil, err
 	}
-	if r.waiting, err = books.Waiting(ctx); err != nil {
+	waiting, err := books.Waiting(ctx)
+	if err != nil {
 		return nil, err
 	}
 	err = books.Accounts(ctx, func(account Account) {
@@ -84,10 +88,18 @@ func readRegister(ctx context.Context, books Books) (r *register, err error) {
 			r.unnumbered[membersearch.NameKey(account.Name)] = account.ID
 		}
 	})
-	for _, draft := range r.waiting {
-		for _, row := range draft.Body.(order.PayRun).Rows {
-			if payee := r.byID[row.To.Account]; payee != nil && row.To.Region == draft.Region {
+	for _, draft := range waiting {
+		run, _ := draft.Body.(order.PayRun)
+		if run.Run == Run {
+			r.waiting = append(r.waiting, draft)
+		}
+		for _, row := range order.PaymentsOf(draft.Body, draft.Region) {
+			switch payee := r.byID[row.To.Account]; {
+			case payee == nil || row.To.Region != draft.Region:
+			case run.Run == Run:
 				payee.proposed = row.Amount
+			default:
+				payee.proposedByHand = true
 			}
 		}
 	}

@@ -77,10 +77,22 @@ func (p *planner) agrees(row order.RunRow) bool {
 	return member.isDue() && row == p.payment(member) || row == order.RunRow{To: p.payment(member).To, Amount: member.balance, Memo: memo}
 }
 
-func (p *planner) approve(agreed []*order.Signed, by charter.Key) {
+func (p *planner) proposedTotal() (total charter.Amount) {
+	for _, member := range p.rows {
+		if member.state() == proposed {
+			total += member.account.proposed
+		}
+	}
+	return total
+}
+
+func (p *planner) approve(ctx context.Context, books Books, agreed []*order.Signed, by charter.Key) (err error) {
 	if len(agreed) < len(p.waiting) {
 		p.plan.Obstacle = "what was proposed does not agree with this file"
-		return
+		return nil
+	}
+	if p.plan.Obstacle, err = books.ObstacleToPaying(ctx, p.proposedTotal()); err != nil || p.plan.Obstacle != "" {
+		return err
 	}
 	offered := map[charter.AccountID]bool{}
 	for _, draft := range slices.Backward(agreed) { // The oldest comes last.
@@ -99,4 +111,5 @@ func (p *planner) approve(agreed []*order.Signed, by charter.Key) {
 	if len(p.plan.Drafts) == 0 && len(agreed) > 0 {
 		p.plan.Obstacle = "this key proposed the balances, and only another treasurer or a registrar can approve them"
 	}
+	return nil
 }

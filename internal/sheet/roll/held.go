@@ -43,7 +43,7 @@ func (r *row) isDue() bool {
 	return r.account.Paid < r.balance && (r.account.Paid == 0 || r.account.paidAlone)
 }
 
-// lookUpPayments finds whether an unfunded member has had her balance in some other way. Few have had anything.
+// lookUpPayments finds whether an unfunded member has had her balance in some other way, or is about to. Few have had anything.
 func (p *planner) lookUpPayments(ctx context.Context, books Books, member *row) (err error) {
 	if account := member.account; account != nil && 0 < account.Paid && account.Paid < member.balance {
 		if account.paidAlone, err = books.PaidAlone(ctx, account.ID); err != nil {
@@ -54,6 +54,9 @@ func (p *planner) lookUpPayments(ctx context.Context, books Books, member *row) 
 		return nil
 	}
 	for _, account := range append(member.withdrawn, member.account) {
+		if account != nil && account.proposedByHand && !account.Closed {
+			member.blame(`a payment to %s outside the roll waits for approval. If that is her balance, decline it or write 0. If not, write %q beside it in a column headed "answer"`, p.address(account.ID), isOwed)
+		}
 		if account == nil || !account.HasHistory {
 			continue
 		}

@@ -108,7 +108,7 @@ func (r *Roll) Plan(ctx context.Context, books Books, asked Request) (_ client.R
 	case asked.Step == client.RollFund:
 		err = p.fund(ctx, books)
 	case asked.Step == client.RollApprove:
-		p.approve(agreed, asked.By)
+		err = p.approve(ctx, books, agreed, asked.By)
 	case asked.Step == client.RollLetters:
 		p.write(asked.By, asked.Number)
 	case asked.Step == client.RollList:
