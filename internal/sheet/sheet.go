@@ -22,7 +22,7 @@ type Table struct {
 	// AmountHeading is the heading of the amounts, if a person has named it. Other columns are then passed over.
 	// Otherwise only the amount column's own name is believed, since any other word may change what its figures are.
 	AmountHeading string
-	// StandsAlone, if set, reports whether a cell cannot be a part of an amount, though it begins with a digit.
+	// StandsAlone, if set, reports whether a cell cannot be a part of an amount, though it has digits.
 	// Only [Table.ReadHeaded] asks, and only of a row that has as many cells as the header.
 	StandsAlone func(cell string) bool
 }

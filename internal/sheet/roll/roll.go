@@ -15,8 +15,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/currency"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/membersearch"
@@ -156,12 +159,25 @@ func (r *Roll) addBalance(member *row, cell string) error {
 var (
 	phoneStart  = regexp.MustCompile(`^(\d[ ()-]*){6}`)
 	streetStart = regexp.MustCompile(`^\d+\pL? \pL\S* \pL`) // One word alone could be a currency.
+	boxNumber   = regexp.MustCompile(`^(\pL{1,3})\.? ?\d+$`)
+	// shortCurrencies are how books shorten a currency's name, where that is no ISO code.
+	shortCurrencies = strings.Fields("kr dkr ikr nkr skr fr sfr k n r rs rp rm sh shs ksh tsh ush tk zł kč ft")
 )
+
+// isBoxNumber tells "Box 12" and "Apt 4" from "KSD 12" and "kr 4", which may be the thousands of a balance.
+func (r *Roll) isBoxNumber(cell string) bool {
+	parts := boxNumber.FindStringSubmatch(cell)
+	if parts == nil {
+		return false
+	}
+	_, notISO := currency.ParseISO(parts[1])
+	return notISO != nil && !strings.EqualFold(parts[1], r.network.Currency.Code) && !slices.Contains(shortCurrencies, strings.ToLower(parts[1]))
+}
 
 // isPhoneOrStreet lets those stand beside a whole balance, which a spreadsheet saves with no decimals.
 func (r *Roll) isPhoneOrStreet(cell string) bool {
 	if cell = plain.Text(cell); cell == "" || !unicode.IsDigit(rune(cell[0])) {
-		return false
+		return r.isBoxNumber(cell)
 	}
 	return phoneStart.MatchString(cell) && len(membersearch.PhoneKey(cell)) > r.network.Currency.Decimals || streetStart.MatchString(cell)
 }

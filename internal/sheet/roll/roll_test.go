@@ -127,6 +127,14 @@ func TestALettersSecretGivesItsKeyOnlyWithItsAccount(t *testing.T) {
 func TestARowIsReadRightlyOrRefusedAsPeopleSaveIt(t *testing.T) {
 	for file, want := range map[string]string{
 		"number,name,address,balance\n1,Ann,1,250.00":                       "may be one amount",
+		"number,name,address,balance\n1,Ann,KSD 1,250.00":                   "may be one amount",
+		"number,name,address,balance\n1,Ann,kr 1,250.00":                    "may be one amount",
+		"number,name,address,balance\n1,Ann,NOK 1,250.00":                   "may be one amount",
+		"number,name,address,balance\n1,Ann,$1,250.00":                      "may be one amount",
+		"number,name,address,balance\n1,Ann,Box 12,250.00":                  `1 "" 25000 0`,
+		"number,name,address,balance\n1,Ann,APT. 4,250.00":                  `1 "" 25000 0`,
+		"number,name,address,balance\n1,Ann,Vik 12,50":                      `1 "" 5000 0`,
+		"number,name,address,balance\n1,Ann,B12,250.00":                     `1 "" 25000 0`,
 		"number,name,address number,balance\n1,Ann,1,250.00":                `1 "" 25000 0`,
 		"number,name,phone,balance\n1,Ann,5551234,50":                       `1 "5551234" 5000 0`,
 		"number;name;balance\n1;Ann;1 250,-":                                "is not an amount",
