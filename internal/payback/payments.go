@@ -48,19 +48,18 @@ func RegionOf(address string) string {
 	return region
 }
 
-// MayBePartOf reports whether a payment could have repaid some of another, to a second account of its payer's.
-func (p *Payment) MayBePartOf(whole *Payment) bool {
-	return p.Left < whole.Left && RegionOf(p.Party) != RegionOf(whole.Party)
+// MayRepayElsewhere reports whether a payment could have gone to a second account of another's payer. Its sum says nothing,
+// since people repay a part, or round up.
+func (p *Payment) MayRepayElsewhere(received *Payment) bool {
+	return RegionOf(p.Party) != RegionOf(received.Party)
 }
 
 // isLike reports whether a payment may be with the same person. Nobody is told whose
 // a purse is, only where its holder lives, and that it is in another region.
 func (p *Payment) isLike(other *Payment, homes Homes) bool {
-	if other.Left == p.Left || other.Left == p.Named.Amount {
-		return RegionOf(other.Party) != RegionOf(p.Party)
-	}
+	isVerySum := other.Left == p.Left || other.Left == p.Named.Amount
 	one, another := homes.of(p.Party), homes.of(other.Party)
-	return other.MayBePartOf(p) && (one == another || one == "" || another == "")
+	return other.MayRepayElsewhere(p) && (isVerySum || one == another || one == "" || another == "")
 }
 
 type claim struct {

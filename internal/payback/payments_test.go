@@ -3,6 +3,7 @@ package payback
 import (
 	"testing"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/client"
 	"kestrelsound.coop/islandline/order"
 )
@@ -34,5 +35,18 @@ func TestARefundThatACorrectionCreditedCounts(t *testing.T) {
 	})
 	if got[0].Left != 30 {
 		t.Errorf("%d is left of 50, after a refund of 20", got[0].Left)
+	}
+}
+
+func TestAnySumPaidToAPursesHomeMayHaveRepaidIt(t *testing.T) {
+	for _, repaid := range []charter.Amount{10_00, 19_50, 19_51, 20_00, 100_00} {
+		own := Payments([]client.Line{
+			{Seq: 1, Kind: client.KindReceived, Amount: 19_50, Counterparty: "skerry-9", Order: order.ID{1}, Meaning: plain},
+			{Seq: 2, Kind: client.KindPaid, Amount: -repaid, Counterparty: "holm-3", Order: order.ID{2}, Meaning: plain},
+			{Seq: 3, Kind: client.KindPaid, Amount: -20_00, Counterparty: "voe-3", Order: order.ID{3}, Meaning: plain},
+		})
+		if found := own[0].Repayments(own, nil, Homes{"skerry-9": "holm"}); len(found) != 1 || found[0].Seq != 2 {
+			t.Errorf("after %d, %d payments may have repaid it", repaid, len(found))
+		}
 	}
 }

@@ -60,6 +60,20 @@ func TestAPartThatWasRepaidToAPursesHomeIsNotReturnedAgain(t *testing.T) {
 	cai.see("Returned 35.00")
 }
 
+func TestASumThatWasRoundedUpAndRepaidToAPursesHomeIsNotReturnedAgain(t *testing.T) {
+	w := calm(t)
+	ann, cai := w.enrol(t, w.skerry, "Ann"), w.enrol(t, w.holm, "Cai")
+	ann.loadPurse(w.holm, "70")
+	ann.review(cai.address, "19.50", "wool")
+	ann.see("Your purse on Holm")
+	ann.press("Pay 19.50")
+	ann.see("Paid 19.50")
+	cai.orders(order.Pay{To: must(w.Charter.ParseAddress(ann.address))(t), Amount: 20_00})
+
+	cai.beginToGiveBack("wool")
+	cai.see("You have paid 20.00 KSD since to "+ann.address+", which may be theirs too", "pays them twice")
+}
+
 func (m member) beginToGiveBack(memo string) {
 	m.Helper()
 	m.open(fmt.Sprintf("%s/wallet#line?seq=%d", m.origin, m.lineOf(memo)))

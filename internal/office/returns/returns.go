@@ -193,7 +193,7 @@ const mostHomesAsked = 8
 func (f *Finder) askHomes(homes payback.Homes, account *keyring.Actor, received *payback.Payment, payments []*payback.Payment) error {
 	parties := []string{received.Party}
 	for _, payment := range slices.Backward(payments) {
-		if payment.Amount < 0 && payment.Time >= received.Time && payment.MayBePartOf(received) {
+		if payment.Amount < 0 && payment.Time >= received.Time && payment.MayRepayElsewhere(received) {
 			parties = append(parties, payment.Party)
 		}
 	}

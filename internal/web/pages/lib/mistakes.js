@@ -90,7 +90,7 @@ export function repaidBy(later, { payment, left }, homes = new Map()) {
   const others = later.filter(payment.amount < 0 ? canBeGivenBack : canBeAskedBack);
   const homeOf = (/** @type {string} */ address) => (homes.has(address) ? homes.get(address) : islandOf(address));
   const mayLiveTogether = (/** @type {string} */ address) => !homeOf(party) || !homeOf(address) || homeOf(party) === homeOf(address);
-  const fits = (/** @type {Line} */ line) => [left, Math.abs(payment.amount)].includes(Math.abs(line.amount)) || (Math.abs(line.amount) < left && mayLiveTogether(partyTo(line)));
+  const fits = (/** @type {Line} */ line) => [left, Math.abs(payment.amount)].includes(Math.abs(line.amount)) || mayLiveTogether(partyTo(line));
   const alike = others.filter((line) => islandOf(partyTo(line)) !== islandOf(party) && fits(line) && stands(line) > 0);
   return { paidSince: total(others.filter((line) => partyTo(line) === party)), perhaps: total(alike), alike: alike.at(-1) };
 }
@@ -105,8 +105,8 @@ const mostHomesAsked = 8;
  */
 export async function readRepaid(account, later, standing, homes) {
   const [party, here] = [partyTo(standing.payment), islandOf(account.address)];
-  const parts = later.filter((line) => canBeAskedBack(line) && -line.amount < standing.left && islandOf(partyTo(line)) !== islandOf(party));
-  const local = [party, ...parts.map(partyTo).reverse()].filter((address) => islandOf(address) === here);
+  const elsewhere = later.filter((line) => canBeAskedBack(line) && islandOf(partyTo(line)) !== islandOf(party));
+  const local = [party, ...elsewhere.map(partyTo).reverse()].filter((address) => islandOf(address) === here);
   const ask = async (/** @type {string} */ address) => {
     const payee = await account.region.ask(`/v1/payees/${address}`, { key: account.key });
     homes.set(address, payee.name_withheld ? undefined : islandOf(payee.visitor ?? address));
