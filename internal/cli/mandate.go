@@ -33,33 +33,54 @@ type whichMandate struct {
 }
 
 // resolve returns the name to sign, which is that of her mandate if she has one, however it was spelt. If she has several
-// that differ only in spelling, it chooses the greatest by rank, and ends the others.
-func (w whichMandate) resolve(s *session, member *keyring.Actor, rank func(client.Mandate) int64) (payee charter.Address, name string, err error) {
+// that differ only in spelling, it chooses the greatest by rank, and returns the ends of the others.
+func (w whichMandate) resolve(s *session, member *keyring.Actor, rank func(client.Mandate) int64) (payee charter.Address, name string, ends []order.Body, err error) {
 	if payee, err = s.keys.ParseAddress(w.Payee); err != nil {
-		return payee, "", err
+		return payee, "", nil, err
 	}
 	if payee.Region != member.Region.ID {
-		return payee, "", failure.Usagef("%s is in another region, and a mandate holds only within one. Nothing changed.", w.Payee)
+		return payee, "", nil, failure.Usagef("%s is in another region, and a mandate holds only within one. Nothing changed.", w.Payee)
 	}
 	if name, err = order.MandateName(w.Name); err != nil {
-		return payee, "", failure.Usagef("%v. Nothing changed.", err)
+		return payee, "", nil, failure.Usagef("%v. Nothing changed.", err)
 	}
 	given, err := member.Mandates(s.Patience(), member.AccountID)
 	twins := slices.DeleteFunc(given.Mandates, func(m client.Mandate) bool {
 		return m.Payee != s.Charter.FormatAddress(payee) || plain.Words(m.Name) != plain.Words(name)
 	})
 	if err != nil || len(twins) == 0 {
-		return payee, name, err
+		return payee, name, nil, err
 	}
 	name = slices.MaxFunc(twins, func(a, b client.Mandate) int { return cmp.Compare(rank(a), rank(b)) }).Name
 	for _, twin := range twins {
 		if twin.Name != name && !twin.Ended {
-			if _, err := s.outbox.Send(member, outbox.Flags{}, order.EndMandate{Payee: payee.Account, Name: twin.Name}); err != nil {
-				return payee, "", err
-			}
+			ends = append(ends, order.EndMandate{Payee: payee.Account, Name: twin.Name})
 		}
 	}
-	return payee, name, nil
+	return payee, name, ends, nil
+}
+
+// sendAfter sends the ends of a mandate's twins, and then the order that was asked for, whatever became of them. They go first, since
+// each would supersede new terms that had no answer yet. It fails unless all are done.
+func sendAfter(ends []order.Body, asked order.Body, flags outbox.Flags, send func(outbox.Flags, order.Body) (client.Receipt, error)) (client.Receipt, error) {
+	var unfinished error
+	for _, end := range ends {
+		if _, err := send(outbox.Flags{}, end); err != nil && failure.Of(err).Code != client.CodeNoMandate {
+			unfinished = cmp.Or(unfinished, err)
+		}
+	}
+	receipt, err := send(flags, asked)
+	return receipt, cmp.Or(err, unfinished)
+}
+
+func (w whichMandate) sendAndReport(s *session, member *keyring.Actor, ends []order.Body, asked order.Body, done string, args ...any) error {
+	receipt, err := sendAfter(ends, asked, w.Order, func(flags outbox.Flags, body order.Body) (client.Receipt, error) {
+		return s.outbox.Send(member, flags, body)
+	})
+	if err != nil {
+		return err
+	}
+	return s.reportApplied(receipt, w.Order, asked, done, args...)
 }
 
 // byLastCollection keeps the mandate that knows whether the present period has been collected.
@@ -88,11 +109,11 @@ func (c giveMandateCommand) Run(s *session, member *keyring.Actor) error {
 	if err != nil {
 		return err
 	}
-	payee, name, err := c.Which.resolve(s, member, byLastCollection)
+	payee, name, ends, err := c.Which.resolve(s, member, byLastCollection)
 	if err != nil {
 		return err
 	}
-	return s.sendAndReport(member, c.Which.Order, order.GiveMandate{Payee: payee.Account, Name: name, Cap: limit, Every: c.Every},
+	return c.Which.sendAndReport(s, member, ends, order.GiveMandate{Payee: payee.Account, Name: name, Cap: limit, Every: c.Every},
 		"%s may collect up to %s for %s, once in each %s, beginning with this one. That lasts until you end it, or this key is revoked.",
 		s.Charter.FormatAddress(payee), s.Money(limit), name, c.Every)
 }
@@ -102,11 +123,11 @@ type endMandateCommand struct {
 }
 
 func (c endMandateCommand) Run(s *session, member *keyring.Actor) error {
-	payee, name, err := c.Which.resolve(s, member, byBeingLive)
+	payee, name, ends, err := c.Which.resolve(s, member, byBeingLive)
 	if err != nil {
 		return err
 	}
-	err = s.sendAndReport(member, c.Which.Order, order.EndMandate{Payee: payee.Account, Name: name}, "%s can collect no more for %s.", s.Charter.FormatAddress(payee), name)
+	err = c.Which.sendAndReport(s, member, ends, order.EndMandate{Payee: payee.Account, Name: name}, "%s can collect no more for %s.", s.Charter.FormatAddress(payee), name)
 	if err != nil && failure.Of(err).Code == client.CodeNoMandate {
 		return failure.Of(err).Hinting(`"islandline mandate list" shows each one's payee and name`)
 	}
