@@ -188,9 +188,7 @@ func (t *trial) fund(l *roll) {
 	if corrected {
 		t.declineAll(l.region)
 	}
-	early := t.attempt(l, "approve", l.Rows) // It must fail if some balances are not yet proposed, and for no other reason.
-	isPartial := strings.Contains(early.Stdout, "is left out, and is still to be funded")
-	t.Record.Expect(promise.Rolls, early.Exit == map[bool]int{false: record.ExitDone, true: record.ExitFailed}[isPartial], "approve ended wrongly: %v; %s", early, early.Stderr)
+	t.approveWhatIsProposed(l)
 	t.complete(l, "fund")
 	t.complete(l, "approve")
 	l.funded = len(l.Rows)
