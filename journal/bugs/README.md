@@ -7,8 +7,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 209 | 1 | 6 |
-| Wrong answers | 379 | 2 | 2 |
+| Money or keys lost, doubled or taken | 213 | 2 | 7 |
+| Wrong answers | 381 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 196 | 7 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 49 | 1 | 0 |
@@ -19,11 +19,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
+- [Old twin mandates can both be collected](old-twin-mandates-can-both-be-collected.md)
 
 **Limits**
 
 - [A payroll is paid again under a second name, after six days](a-payroll-under-a-second-name-is-paid-again.md)
 - [A rollback that shows no outage is credited across a gap](a-rollback-with-no-outage-is-credited-across-a-gap.md)
+- [A small round total passes for a member](a-small-round-total-passes-for-a-member.md)
 - [Machines given up for lost still spend, if they cannot know that they were long off](lost-machines-that-cannot-know-still-spend.md)
 - [A restore brings back a key whose revocation no other region has confirmed](restore-revives-a-key-at-home.md)
 - [A machine put back with its mark loses payments, if its peers heard nothing since](resumed-snapshot-among-nodes-that-heard-nothing.md)
@@ -74,6 +76,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A region that had lost one old volume could never confirm](a-lost-volume-ended-all-corrections.md)
 - [A lowered mandate left its twin in force](a-lowered-mandate-left-its-twin-in-force.md)
 - [A machine that booted from a snapshot was believed, though its hypervisor said so](a-machine-booted-from-a-snapshot-was-believed.md)
+- [A mandate's end stopped at its twin](a-mandates-end-stopped-at-its-twin.md)
 - [A member who works with a thief doubles her purse](a-member-who-works-with-a-thief-doubles-her-purse.md)
 - [A payment whose memo ended in brackets held no row](a-memo-in-brackets-held-no-row.md)
 - [A migration revived the orders that an old restore had voided](a-migration-revived-voided-orders.md)
@@ -116,6 +119,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A row that had come back was paid twice after a restore](a-returned-row-was-paid-twice-after-a-restore.md)
 - [A revocation was dropped, if an earlier record of its slice halted the stream](a-revocation-behind-a-halt-was-dropped.md)
 - [A roll funded again what a forgotten account had spent abroad](a-roll-funded-a-forgotten-account-again.md)
+- [A roll paid beside a waiting payment by hand](a-roll-paid-beside-a-waiting-payment-by-hand.md)
 - [A roll took a whole sum for a debt](a-roll-took-a-whole-sum-for-a-debt.md)
 - [A roll took the thousands of a balance for an address](a-roll-took-the-thousands-of-a-balance-for-an-address.md)
 - [A rollback that was cured as a theft took true payments from their payees](a-rollback-cured-as-a-theft-took-true-payments-back.md)
@@ -128,6 +132,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A rotten node gave up a log that nobody could check](a-rotten-node-gave-up-a-log-that-nobody-could-check.md)
 - [A rotten node gave up another history, and raised no alarm](a-rotten-node-gave-up-another-history.md)
 - [Recovery ended while the refund of a sale that was paid twice was at sea](a-round-was-final-while-a-duplicates-refund-was-at-sea.md)
+- [A rounded-up repayment was returned again](a-rounded-up-repayment-was-returned-again.md)
 - [A crash before one mark let an old copy of a machine pass for current](a-run-went-on-after-a-crash-had-cut-its-mark-short.md)
 - [A sale on a till changed its id at an upgrade, and could be paid twice](a-sale-changed-its-id-at-an-upgrade.md)
 - [A sale that level 1 corrected could be free after a second loss](a-sale-corrected-at-level-1-is-free-after-a-second-loss.md)
@@ -192,6 +197,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One lost volume kept the rest from the follower](one-lost-volume-kept-the-rest-from-the-follower.md)
 - [One new key in a restart had true payments taken back as forgeries](one-new-key-made-true-payments-forgeries.md)
 - [One slow clock hid a long outage, and lost machines spent](one-slow-clock-hid-a-long-outage.md)
+- [One small ward hid every later total](one-small-ward-hid-every-later-total.md)
 - [One treasurer's cent kept a member from her balance](one-treasurers-cent-kept-a-member-from-her-balance.md)
 - [A pulled stick lost both the old file and the new](pulled-stick-lost-both-versions.md)
 - [`recover` kept a draft that lacked a waiver or a cap](recover-kept-a-draft-that-lacked-a-flag.md)
@@ -257,6 +263,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 - [A backup key typed from paper was refused](a-backup-key-typed-from-paper-was-refused.md)
 - [A backup to an empty mount point did not say so](a-backup-to-an-empty-mount-point-did-not-say-so.md)
+- [A box number stopped a roll](a-box-number-stopped-a-roll.md)
 - [A cancel that awaited a volume was dropped, and its payment credited](a-cancel-that-awaited-a-volume-was-dropped.md)
 - [A cancel that awaits a volume is known to one node only](a-cancel-that-awaits-a-volume-is-known-to-one-node.md)
 - [A cancelled export still got a certificate](a-cancelled-export-got-a-certificate.md)
@@ -393,6 +400,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A roll in Arabic digits was refused](a-roll-in-arabic-digits-was-refused.md)
 - [A roll opened a second account with no remark](a-roll-opened-a-second-account-with-no-remark.md)
 - [A roll with ".0" filed wrong numbers](a-roll-with-point-zero-filed-wrong-numbers.md)
+- [A roll's approval paid part when funds were short](a-rolls-approval-paid-part-when-funds-were-short.md)
 - [A rotten node called sound peers lost, and their clocks wrong](a-rotten-node-called-sound-peers-lost.md)
 - [A row whose memo was corrected was paid twice](a-row-with-a-corrected-memo-was-paid-twice.md)
 - [A row that began with a number sign vanished](a-row-with-a-number-sign-vanished.md)
