@@ -160,7 +160,9 @@ func TestOnlyACancelRequestThatNeedsTheSliceNeedsLevel4(t *testing.T) {
 }
 
 func TestANewerFormatIsNamedAsSuch(t *testing.T) {
-	raw := reporting().Slice(0, 2)
+	newest := reporting()
+	newest.Control(certificate.RevocationReport{Home: 7, Order: []byte("any bytes"), Heard: 300})
+	raw := newest.Slice(3, 5)
 	raw[1]++
 	if _, err := certificate.Verify(network.Charter, raw); !errors.Is(err, certificate.ErrNewerFormat) {
 		t.Error(err)
