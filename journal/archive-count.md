@@ -26,7 +26,7 @@ A drive that is cloned block by block passes for its original, and rot is still 
 | Three copies in reach of every node | A drive in a safe, or one node without its mounts, would stop `status --wait` in every procedure |
 | Three in reach of some node | With drives of their own, the last node that has them passes, and is then taken out |
 | Pass on no peer's word | A home's backup brings back the node's own notes, with the same result. And with the archive in a safe, five new nodes would call it lost |
-| **No node is short, and not just one or two can read a volume** | Chosen. A node is short if it could make or read a copy now, or could not have three with all that is out of reach |
+| **No node is short, and not just one or two can read a volume** | Chosen. A node is short if it could make or read a copy now, or could not have three with those out of reach that [may have it](bugs/full-drives-in-a-safe-hid-the-loss-of-newer-ones.md) |
 
 ## Lost is not the same as uncounted
 

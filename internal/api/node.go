@@ -103,6 +103,8 @@ type backupSource interface {
 // A monitor reports the node's health.
 type monitor interface {
 	Status() node.Status
+	// LookAtArchive brings what Status says of the archive up to date. It may take seconds.
+	LookAtArchive()
 	Consensus() consensus.Status
 	Counts() node.Counts
 	Timing() *timing.Meter

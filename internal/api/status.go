@@ -38,6 +38,7 @@ func (s *Server) addStatusRoutes() {
 // nothing else works.
 func (s *Server) getStatus(ctx context.Context, _ *struct{}) (client.Status, error) {
 	if overseer.judge(s.region(), bearer(ctx)) == nil {
+		s.node.LookAtArchive()
 		return s.fullStatus(), nil
 	}
 	if s.overseesAnyRegion(bearer(ctx)) {

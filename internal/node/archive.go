@@ -18,6 +18,8 @@ const (
 	archiveRest     = 2 * time.Second
 	// archiveGrace is how long a node that stops waits for a directory that hangs.
 	archiveGrace = 5 * time.Second
+	// lookPatience outlasts a look at a directory that hangs, and not a command's five seconds for a node's status.
+	lookPatience = 3500 * time.Millisecond
 )
 
 // openArchive returns nil if the node has none.
@@ -59,6 +61,22 @@ func (n *Node) tendArchive() {
 func (n *Node) keepScreenfuls() {
 	for step, more := 0, true; more && n.life.Err() == nil; step++ {
 		more, _ = repair.RenewOneStep(n.life, n.Store, step, n.runner.Demand)
+	}
+}
+
+// LookAtArchive comes before a status on which an operator may act, since she may have just changed a drive.
+func (n *Node) LookAtArchive() {
+	if n.config.archive == nil {
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		n.config.archive.Look()
+	}()
+	select {
+	case <-done:
+	case <-time.After(lookPatience):
 	}
 }
 

@@ -184,7 +184,7 @@ func (h Holdings) IsArchived(number uint64) bool {
 	return archived
 }
 
-// IsSecured reports whether it has three copies there.
+// IsSecured reports whether it has been read back from there.
 func (h Holdings) IsSecured(number uint64) bool {
 	_, unsecured := slices.BinarySearch(h.Unsecured, number)
 	return h.IsArchived(number) && !unsecured

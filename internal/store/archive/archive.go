@@ -8,7 +8,8 @@
 // sealed label. It takes nobody's word for that, so the log, the ledger and the other nodes have no
 // part in it. No copy is ever deleted.
 //
-// A volume that has had three such copies is secured, and has a note of its name in the node's home. So the node
+// A volume that has left for such copies is secured, as is one that a restored node reads back from any.
+// It has a note of its name in the node's home. So the node
 // does not take it for lost, or fetch it again, while any of the archive is out of reach. That says nothing of
 // how many copies it has now, which only [Archive.CopiesOf] does.
 package archive
@@ -19,6 +20,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,9 +82,12 @@ type Archive struct {
 	dirs            []*directory
 	looking, noting sync.Mutex
 	tending
+	// looks counts the calls of Look that have had their turn.
+	looks atomic.Uint64
 
 	mu      sync.Mutex
-	readOn  map[string][]string // the drives on which a copy was read back; these five by the names of files
+	readOn  map[string][]string // the drives on which a copy was read back; these six by the names of files
+	everOn  map[string][]string // those, and any that have since lost it
 	secured map[string]bool
 	suspect map[string]bool // a copy may be damaged
 	spoilt  map[string]bool // no sound copy can be made from what is in reach
@@ -101,7 +106,7 @@ func Open(config Config) (*Archive, error) {
 		config.IdentityOf = device.Identity
 	}
 	a := &Archive{
-		config: config, tending: newTending(), readOn: map[string][]string{},
+		config: config, tending: newTending(), readOn: map[string][]string{}, everOn: map[string][]string{},
 		secured: map[string]bool{}, suspect: map[string]bool{}, spoilt: map[string]bool{}, lost: map[string]bool{},
 	}
 	for _, path := range config.Dirs {

@@ -83,12 +83,13 @@ func TestOnlyCopiesThatWereReadBackAndAreInReachCount(t *testing.T) {
 			}
 			return n.restart()
 		}, 0, true},
-		"the empty notes of release 0.4": {func(n *node) *node {
-			for _, name := range must(n.disk.List("/home/notes")) {
-				must(0, must(n.disk.Create("/home/notes/"+name, "")).Close())
-			}
+		"the empty notes of release 0.4": {func(n *node) *node { n.emptyNotes(); return n.restart() }, 3, false},
+		"a drive that is changed for its copy after an upgrade from 0.4": {func(n *node) *node {
+			n.emptyNotes()
+			n = n.restart()
+			n.identities = map[string]string{"/a": "another"}
 			return n.restart()
-		}, 3, false},
+		}, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNode(t)
@@ -202,4 +203,45 @@ func TestVerifyCallsNoCopyDamagedThatItCouldNotRead(t *testing.T) {
 	if got := fmt.Sprint(sound[0], unreadable.Volumes[0], damaged[0]); got != "[1] [2] [3]" || !errors.Is(unreadable.Cause, fs.ErrPermission) {
 		t.Errorf("the sound, the unreadable and the damaged are %s, with error %v", got, err)
 	}
+}
+
+func (n *node) emptyNotes() {
+	for _, name := range must(n.disk.List("/home/notes")) {
+		must(0, must(n.disk.Create("/home/notes/"+name, "")).Close())
+	}
+}
+
+func TestDrivesInASafeStandForNoVolumeThatWentToOthers(t *testing.T) {
+	for name, identities := range map[string]map[string]string{"emptied": nil, "replaced": {"/a": "new", "/b": "new", "/c": "new"}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNode(t, func(n *node) { n.others = []string{"/x", "/y", "/z"} })
+			n.tend()
+			n.identities = identities
+			for _, dir := range dirs {
+				n.emptyDrive(dir)
+			}
+			for range 2 {
+				if n.tend(); n.Failure() == nil {
+					t.Error("it raises no alarm")
+				}
+				n.expectCount(0, true)
+				n.expect(oldest, oldest) // Nor is it lost, until those have answered.
+				must(0, n.books.Close())
+				n.start()
+			}
+		})
+	}
+}
+
+func TestWhatARestoredNodeReadOnTwoDrivesIsNotLostWhenTheyAreUnplugged(t *testing.T) {
+	n := newNode(t)
+	n.tend()
+	must(0, errors.Join(n.disk.RemoveAll("/home"), n.disk.RemoveAll("/c")))
+	n = n.restart()
+	n.tend()
+	n.expectCount(2, false)
+	must(0, errors.Join(n.disk.RemoveAll("/a"), n.disk.RemoveAll("/b")))
+	n = n.restart()
+	n.tend()
+	n.expect(oldest, oldest)
 }

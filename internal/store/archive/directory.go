@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,11 @@ func newDirectory(disk vfs.FS, root string) *directory {
 }
 
 func (d *directory) seen() *sight { return d.sight.Load() }
+
+// hasMounted reports whether a drive was seen at this directory, now or earlier.
+func (d *directory) hasMounted(drive string) bool {
+	return strings.HasPrefix(drive, fmt.Sprintf("%q ", d.root))
+}
 
 func (d *directory) path(name string) string { return d.fs.PathJoin(d.root, subdir, name) }
 

@@ -102,11 +102,23 @@ func (a *Archive) report(failure error) {
 }
 
 // Look finds what is in reach. Call it every few seconds, since Tend may be busy.
-func (a *Archive) Look() { a.lookAt(a.dirs...) }
+// Calls that wait for their turn share the first look that begins after them.
+func (a *Archive) Look() {
+	before := a.looks.Load()
+	a.looking.Lock()
+	defer a.looking.Unlock()
+	if a.looks.CompareAndSwap(before, before+1) {
+		a.lookInTurn(a.dirs)
+	}
+}
 
 func (a *Archive) lookAt(dirs ...*directory) {
 	a.looking.Lock()
 	defer a.looking.Unlock()
+	a.lookInTurn(dirs)
+}
+
+func (a *Archive) lookInTurn(dirs []*directory) {
 	var looks sync.WaitGroup
 	for _, dir := range dirs {
 		looks.Go(func() {
@@ -206,7 +218,7 @@ func (a *Archive) mend(ctx context.Context, label volume.Label) error {
 	case away == 0 || a.is(a.lost, label):
 		a.judge(label, true, true)
 		return errNoCopy
-	case away < Copies:
+	case a.awayWith(label) < Copies:
 		return errOnlyAway
 	default:
 		return nil
@@ -235,9 +247,10 @@ func (a *Archive) judge(label volume.Label, spoilt, lost bool) {
 	a.mark(a.lost, label, lost)
 }
 
-// renewNote keeps what was read of a volume that had been secured.
+// renewNote keeps what was read of a volume that has left. One sound copy is enough: with no note,
+// the volume would be taken for lost as soon as that drive was unplugged.
 func (a *Archive) renewNote(label volume.Label) error {
-	if !a.is(a.secured, label) {
+	if !a.is(a.secured, label) && a.CopiesOf(label) == 0 {
 		return nil
 	}
 	return a.note(label)

@@ -4,7 +4,7 @@ import "kestrelsound.coop/islandline/internal/store/chunked"
 
 // An Archive has closed volumes that have left the shelf. Only Read waits for it.
 type Archive interface {
-	// IsSecured reports whether three copies of a volume have been read back. They may be out of reach now.
+	// IsSecured reports whether a volume has been read back from the archive, which may be out of reach now.
 	IsSecured(Label) bool
 	// InReach reports whether there was lately a copy to read.
 	InReach(Label) bool
