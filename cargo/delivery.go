@@ -18,6 +18,21 @@ type Manifest struct {
 	// Relayed is what the answering node holds for other regions, control first.
 	// Only a leader keeps any for long.
 	Relayed []Span `json:"relayed,omitempty"`
+	// Sources has the present epoch of each other region, as far as the node has heard. Those of epoch 0 are left out.
+	Sources []SourceEpoch `json:"sources,omitempty"`
+}
+
+// A SourceEpoch is that of the keys which now sign a region's parcels.
+type SourceEpoch struct {
+	Region charter.RegionID `json:"region"`
+	Epoch  uint32           `json:"epoch"`
+}
+
+// IsRetired reports whether another region's parcel was signed by keys that its source has since changed.
+func (m Manifest) IsRetired(parcel *Parcel) bool {
+	return slices.ContainsFunc(m.Sources, func(source SourceEpoch) bool {
+		return source.Region == parcel.Stream.Source && parcel.Epoch < source.Epoch
+	})
 }
 
 // Wanted selects cargo to load. Its zero value selects every notice and all

@@ -30,8 +30,12 @@ func (c *Courier) Manifest(ctx context.Context) (manifest cargo.Manifest, err er
 	err = c.node.ViewStale(func(view ledger.View) error {
 		unsettled := Unsettled(view, network, c.node.Region())
 		manifest = cargo.Manifest{Charter: network.Number, Unsettled: cargo.Wanted{}.Of(unsettled), Relayed: c.spool.Spans()}
-		if own := network.Region(c.node.Region()); own != nil {
-			manifest.Epoch = own.Epoch
+		for _, region := range network.Regions {
+			if region.ID == c.node.Region() {
+				manifest.Epoch = region.Epoch
+			} else if region.Epoch > 0 {
+				manifest.Sources = append(manifest.Sources, cargo.SourceEpoch{Region: region.ID, Epoch: region.Epoch})
+			}
 		}
 		return nil
 	})

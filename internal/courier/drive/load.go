@@ -199,17 +199,17 @@ func (d *Drive) review(region charter.RegionID, manifest cargo.Manifest, stuck m
 		}
 		return true
 	})
-	d.findRelayed(manifest.Relayed, network, stuck, found, loaded)
+	d.findRelayed(manifest, network, stuck, found, loaded)
 	loaded.Found = found.List()
 	return damaged
 }
 
 // findRelayed looks for parcels that the region holds for others. Whether they
 // are still needed is for their source and their destination to say. Of a stream that is
-// stuck, it passes over the files that no unload would take.
-func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, stuck map[certificate.Stream]bool, found cargo.Spans, loaded *Loaded) {
+// stuck, it passes over the files that no unload would take. What retired keys signed stands only for its very bytes.
+func (d *Drive) findRelayed(manifest cargo.Manifest, network *charter.Charter, stuck map[certificate.Stream]bool, found cargo.Spans, loaded *Loaded) {
 	held := cargo.Spans{}
-	held.Add(relayed...)
+	held.Add(manifest.Relayed...)
 	for stream := range held {
 		files, _ := d.files(dirFor(stream.Destination), nameFor(stream.Source)+"-"+stream.Kind.String())
 		for _, f := range files {
@@ -222,7 +222,7 @@ func (d *Drive) findRelayed(relayed []cargo.Span, network *charter.Charter, stuc
 					return
 				}
 				found.Add(parcel.Span)
-				if f.isRelayed() {
+				if f.isRelayed() || manifest.IsRetired(parcel) {
 					loaded.relayed[nameParcel(piece)] = true
 				} else {
 					loaded.fromSource.Add(parcel.Span)
