@@ -46,14 +46,14 @@ func (h RegionHealth) Healthy() bool {
 }
 
 // AskEveryRegion returns an answer for each region of the surveyor's charter. A desk is not told when another
-// region replaces a node, so if any is missed it asks for the swaps and amendments. Those serve this run, and are not saved.
+// region replaces a node, or a region is added, so it asks for the swaps and amendments. Those serve this run, and are not saved.
 func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, error) {
 	answers, err := sv.askRegions(watchers, nil)
 	if err != nil {
 		return nil, err
 	}
 	known, papers := sv.Charter, *sv.Papers
-	notices, _ := sv.NoticesOf(sv.Ctx, ownRegionPatience, informants(known, answers)...)
+	notices, _ := sv.NoticesOf(sv.Ctx, ownRegionPatience, informants(known, watchers[0].Region.ID, answers)...)
 	_ = papers.Amend(slices.DeleteFunc(notices, func(notice []byte) bool { return !charter.Changes(notice) })...) // It keeps what it has verified.
 	sv.Charter = papers.Current
 	return sv.askRegions(watchers, slices.DeleteFunc(answers, func(status RegionStatus) bool {
@@ -61,8 +61,8 @@ func (sv *Surveyor) AskEveryRegion(watchers []*keyring.Actor) ([]RegionStatus, e
 	}))
 }
 
-// informants are the regions that may know why some node is not ready: its own, and one other in case none of those answers.
-func informants(held *charter.Charter, answers []RegionStatus) (regions []charter.RegionID) {
+// informants are the regions that may know why a node of theirs is not ready, and one that is sound, which is the desk's own if it can be.
+func informants(held *charter.Charter, own charter.RegionID, answers []RegionStatus) (regions []charter.RegionID) {
 	var sound []charter.RegionID
 	for i, status := range answers {
 		if !slices.ContainsFunc(status.Nodes, func(node NodeAnswer) bool { return !node.Ready }) {
@@ -71,8 +71,8 @@ func informants(held *charter.Charter, answers []RegionStatus) (regions []charte
 			regions = append(regions, held.Regions[i].ID)
 		}
 	}
-	if 0 < len(sound) && len(sound) < len(answers) {
-		regions = append(regions, sound[0])
+	if len(sound) > 0 {
+		regions = append(regions, sound[max(slices.Index(sound, own), 0)])
 	}
 	return regions
 }
