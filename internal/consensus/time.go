@@ -237,6 +237,15 @@ func (c *Core) Time() clock.Stamp {
 	return now
 }
 
+// reckonedDate is the region's date by the steady clock alone, which leaves out any time that this node was down.
+// It allows for what the region may have dated since its last stamp.
+func (c *Core) reckonedDate() int64 {
+	if c.time.toldAt == never {
+		return c.time.logged.After(c.config.Steady() - c.time.logged.madeBy + idleStampMs).Date
+	}
+	return c.time.told.After(c.config.Steady() - c.time.told.madeBy).Date
+}
+
 // ConfirmTime takes an operator's word for the date, as clock.Stamp.Confirm does.
 // Only the leader can. It returns the index of the entry that records it.
 func (c *Core) ConfirmTime(date int64) (index uint64, err error) {

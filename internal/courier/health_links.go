@@ -105,7 +105,7 @@ func (c *Courier) callInDistress(calls *distressCalls) {
 // byEitherClock adds a copy that has the region's time to a report that the machine's clock has dated far later. The
 // blackout may have been long, or that clock may be fast. Only the listener can tell, and it keeps the later that it believes.
 func (c *Courier) byEitherClock(own health.Held) [][]byte {
-	if earlier, needed := own.Backdated(c.node.Now()); needed {
+	if earlier, needed := own.Backdated(c.node.Reckoned()); needed {
 		earlier.Node = c.node.ID()
 		if raw, err := health.Sign(c.node.Charter(), earlier, c.node.Keys()); err == nil {
 			return [][]byte{own.Raw, raw}

@@ -125,7 +125,15 @@ type misdated struct {
 	by time.Duration
 }
 
-func (n misdated) Now() charter.Time { return n.Node.Now() + charter.Time(n.by.Milliseconds()) }
+func (n misdated) Reckoned() charter.Time { return n.Node.Now() + charter.Time(n.by.Milliseconds()) }
+
+// Now with no leader is as a node gives it that has restarted: never before its machine's clock.
+func (n misdated) Now() charter.Time {
+	if n.Leader() == 0 {
+		return max(n.Reckoned(), n.Node.Now())
+	}
+	return n.Reckoned()
+}
 
 // A leaderless one is as it is just after a blackout.
 type leaderless struct{ Node }

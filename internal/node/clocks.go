@@ -15,6 +15,9 @@ import (
 // Now returns the region's time, which is what deadlines and passes are judged by.
 func (n *Node) Now() charter.Time { return charter.Time(n.runner.Now()) }
 
+// Reckoned is Now, less what only this machine's clock says of how long it was down.
+func (n *Node) Reckoned() charter.Time { return charter.Time(n.runner.Status().Reckoned) }
+
 // Era returns the era of the region's time. Ask for it before the time that it goes with:
 // a deadline that was reckoned in a false future must not be given the era that follows.
 func (n *Node) Era() order.Era { return order.EraAfter(n.runner.SetBacks()) }

@@ -22,6 +22,7 @@ If the clock is over an hour ahead of the region's time, a node with no leader a
 A counter in place of the date was weighed and not built. It needs a new format, so it would wait for the switch, and a region that lost its disks would have to learn its own count from others.
 The region's time alone was not enough either. A lone survivor that had been away for a week would be outranked by the healthy reports of that week.
 The first try sent both copies in one call, which a listener refuses.
+The half for fast clocks did not hold on a node that had restarted, and [needed a second fix](fast-clocks-hid-a-blackout-after-a-restart.md).
 
 ## What it cost
 

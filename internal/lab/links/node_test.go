@@ -117,3 +117,5 @@ func (i *island) release() {
 		i.region.Flush()
 	}
 }
+
+func (n node) Reckoned() charter.Time { return n.Now() }
