@@ -7,9 +7,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 213 | 2 | 7 |
-| Wrong answers | 381 | 2 | 2 |
-| Crashes, hangs, and what stays stuck | 196 | 7 | 0 |
+| Money or keys lost, doubled or taken | 214 | 2 | 7 |
+| Wrong answers | 386 | 2 | 2 |
+| Crashes, hangs, and what stays stuck | 197 | 7 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -243,6 +243,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Two old disks outvoted the last entries of a node whose store had rotted](two-old-disks-outvote-a-rotten-nodes-last-entries.md)
 - [Two old disks outvoted a sound log whose store had rotted](two-old-disks-outvoted-a-sound-log.md)
 - [The TypeScript client paid one id twice after a restore](typescript-paid-one-id-twice-after-a-restore.md)
+- [Upgraded nodes counted drives that they had never read](upgraded-nodes-counted-drives-they-never-read.md)
 - [The wallet destroyed the only key to a purse](wallet-destroyed-a-purses-only-key.md)
 - [A wallet that had removed a device let it return after a restore](wallet-let-a-removed-device-return-after-a-restore.md)
 - [What a thief did at a purse outlives the cure](what-a-thief-did-at-a-purse-outlives-the-cure.md)
@@ -387,6 +388,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
 - [A restore spoiled a till's closings](a-restore-spoiled-a-tills-closings.md)
+- [A restored region's unplugged archive counted as lost](a-restored-regions-unplugged-archive-counted-as-lost.md)
 - [A resumed payroll was called refused on a retry](a-resumed-payroll-was-called-refused-on-a-retry.md)
 - [A retired purse's debt was never repaid](a-retired-purses-debt-was-never-repaid.md)
 - [A retried refund named the wrong payee](a-retried-refund-named-the-wrong-payee.md)
@@ -501,11 +503,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [The desk hid a forgotten freeze if the region was busy](desk-hid-a-forgotten-freeze-when-busy.md)
 - [`doctor` passed what it had not checked](doctor-passed-what-it-had-not-checked.md)
 - [Waiting for an export succeeded though the money came back](export-wait-exited-0-on-a-refund.md)
+- [Fast clocks hid a blackout after a restart](fast-clocks-hid-a-blackout-after-a-restart.md)
 - [Fast clocks made room under a renewed cap](fast-clocks-made-room-under-a-renewed-cap.md)
 - [Feeds ended without close_notify](feeds-ended-without-close-notify.md)
 - [A member's own money was taken for a load forged in her name](forged-load-took-a-members-money.md)
 - [The corrections can leave forged money in a purse](forged-money-is-left-in-a-purse.md)
 - [After a restore, a payment to a forgotten purse went to the treasury](forgotten-purse-paid-to-the-treasury.md)
+- [Full drives in a safe hid the loss of newer ones](full-drives-in-a-safe-hid-the-loss-of-newer-ones.md)
 - [Headings were refused for their words, and not for their units](headings-were-refused-for-words-and-not-for-units.md)
 - [Headquarters saw another region's swap as an outage](headquarters-saw-a-swap-as-an-outage.md)
 - [Exports that a cap held passed cancels made just before a link opened](held-exports-passed-cancels-as-a-link-opened.md)
@@ -572,11 +576,13 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [After many blackouts, stale clocks took a region back ten days](stale-clocks-took-a-region-back-ten-days.md)
 - [Statements gave a corrected payment to the treasury](statements-gave-a-corrected-payment-to-the-treasury.md)
 - [Statements misnamed a load, and refused true currencies](statements-misnamed-a-load-and-refused-true-currencies.md)
+- [`status --all` left out a region that was added](status-all-left-out-an-added-region.md)
 - [`status --all` passed a region that `status` failed](status-all-passed-a-region-that-status-failed.md)
 - [Status asked for a vouch where none was needed](status-asked-for-a-vouch-too-soon.md)
 - [After a restore, `status` asked for founders who had started](status-asked-for-founders-who-had-started.md)
 - [`status` said that retired nodes were missing from the charter](status-called-retired-nodes-missing.md)
 - [`status` never counted down the wait of an idle restored region](status-never-counted-down-a-restored-regions-wait.md)
+- [`status --wait` passed before a new drive was seen](status-passed-before-a-new-drive-was-seen.md)
 - [`status` said that a region took payments with two nodes ready](status-said-that-two-nodes-take-payments.md)
 - [`status` took swapped-out nodes for the region](status-took-swapped-nodes-for-the-region.md)
 - [With an old charter, `status` passed without asking a successor](status-with-an-old-charter-passed-without-the-successor.md)
@@ -675,6 +681,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A dead leaver kept its vote, and a living one lost it](a-dead-leaver-kept-its-vote.md)
 - [A deep audit gave up at one bad node, and did not say why](a-deep-audit-gave-up-at-one-bad-node.md)
 - [A drive that was loaded before a swap never delivered](a-drive-loaded-before-a-swap-never-delivered.md)
+- [A drive that waited at a hub through a swap never delivered](a-drive-that-waited-at-a-hub-through-a-swap-never-delivered.md)
 - [After many power cuts, most of a sound drive was skipped](a-drive-was-half-skipped-after-many-power-cuts.md)
 - [One failed write while a snapshot was installed hung the node](a-failed-install-hung-the-node.md)
 - [After a kill and then a pulled stick, a file had to be put back by hand](a-file-must-be-put-back-by-hand-after-a-kill-and-a-pull.md)
