@@ -69,7 +69,7 @@ const oldPurseRow = "Holm Ready to spend there An old kind of purse. The next up
 func TestTheWalletFollowsAnOldPurseThatTheSwitchSendsHome(t *testing.T) {
 	w, ada, cora := withOldPurse(t)
 	w.cutOff(w.skerry)
-	w.switchTo(t, charter.GateOldPursesRetired)
+	w.switchTo(t, charter.NewestLevel)
 	ada.see("Holm Ready to spend there Being replaced. It stops paying when Holm hears from Skerry")
 	ada.review(cora.address, "15.00", "")
 	ada.press("Pay 15.00")
@@ -90,7 +90,7 @@ func TestATravellerWhoCannotReachHomeSeesHerOldPurseGoThere(t *testing.T) {
 	ada.leave(w.skerry)
 	ada.see(oldPurseRow + "40.00")
 	w.cutOff(w.skerry)
-	w.switchTo(t, charter.GateOldPursesRetired)
+	w.switchTo(t, charter.NewestLevel)
 	nodetest.Eventually(t, "a boat to retire the purse", func(ctx context.Context) bool {
 		sail(t, w.skerry, w.holm)
 		old, err := w.holm.Client().As(w.holm.Operator).OldPurses(ctx)
