@@ -22,7 +22,7 @@ var reportStories = flag.Int("reports", 90, "how many random stories of keys rev
 type handset struct {
 	*charter.Secret
 	added, confined, left int // at home
-	giver                 *handset
+	giver, revoker        *handset
 }
 
 // A strike is a revocation that a purse accepted.
@@ -57,7 +57,18 @@ func TestAKeyRevokedAtAPurseSpendsNowhereAndNoFalseReportCostsAKey(t *testing.T)
 	}
 }
 
-func playFeud(t *testing.T, seed uint64) {
+func TestAFeudInWhichSheRevokesAKeyAtHomeAndAtAPurse(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := beginFeud(t, seed)
+		for _, move := range strings.Fields("add add add add both settle") {
+			f.do(move)
+		}
+		f.end()
+	}
+}
+
+func beginFeud(t *testing.T, seed uint64) *feud {
 	f := &feud{trip: setOut(t), dice: rand.New(rand.NewPCG(seed, 6)), move: 1, backups: map[charter.RegionID]*ledgertest.Books{}}
 	t.Cleanup(func() { t.Log(strings.Join(f.told, ", ")) })
 	f.handsets = []*handset{{Secret: f.ada.Secret, added: 1}}
@@ -65,6 +76,11 @@ func playFeud(t *testing.T, seed uint64) {
 	for _, move := range strings.Fields("add add load:2 load:3 settle backup") {
 		f.do(move)
 	}
+	return f
+}
+
+func playFeud(t *testing.T, seed uint64) {
+	f := beginFeud(t, seed)
 	moves := strings.Fields("add add add revoke revoke confine recover dismiss swaps load:2 load:3 strike:2 strike:2 strike:2 strike:3 " +
 		"control:1 control:1 control:2 control:3 exports:1 exports:2 restart:1 restart:2 settle settle")
 	moves = append(moves, strings.Fields([]string{"", "forge forge forge cure", "backup reopen:1 reopen:2 loop"}[seed%3])...)
@@ -106,6 +122,11 @@ func (f *feud) doAtHome(move string) {
 		f.add()
 	case "revoke":
 		f.revoke(oneOfThese(f.dice, f.live()...))
+	case "both":
+		f.strike(f.holm)
+		if s := f.strikes[len(f.strikes)-1]; carriedOut(with(f.ada, s.by), order.RevokeKey{Key: s.of.Key()}) {
+			s.of.left, s.of.revoker = f.move, s.by
+		}
 	case "swaps": // enough links to need a new purse
 		for range 4 {
 			if added := f.add(); added != nil {
@@ -211,8 +232,8 @@ func (f *feud) add() *handset {
 }
 
 func (f *feud) revoke(h *handset) {
-	if carriedOut(f.manager(), order.RevokeKey{Key: h.Key()}) {
-		h.left = f.move
+	if by := oneOfThese(f.dice, f.managers()...); carriedOut(with(f.ada, by), order.RevokeKey{Key: h.Key()}) {
+		h.left, h.revoker = f.move, by
 	}
 }
 
@@ -265,8 +286,9 @@ func (f *feud) binds(s *strike) bool {
 func (s *strike) mayBeObeyed() bool { return s.by.outlived(s.of) }
 
 // reaches reports whether a key is the one that was struck, or was added by it and through keys that the purse did not have.
+// It reaches none that it added if the same signer has revoked it at home.
 func (s *strike) reaches(h *handset) bool {
-	return h == s.of || h.giver != nil && !slices.Contains(s.seen, h) && s.reaches(h.giver)
+	return h == s.of || s.of.revoker != s.by && h.giver != nil && !slices.Contains(s.seen, h) && s.reaches(h.giver)
 }
 
 // watchHome demands a reason for each key that leaves, and for a freeze.

@@ -141,6 +141,30 @@ func TestKeysThatARevokedKeyAddedUnseenGoWithIt(t *testing.T) {
 	}
 }
 
+func TestKeysThatSheKeptAtHomeOutlastTheSameRevocationAtAPurse(t *testing.T) {
+	for _, story := range []string{"by her tablet", "by a tablet that she then gives up", "by the old phone itself"} {
+		t.Run(story, func(t *testing.T) {
+			s := tell(t)
+			old, remover := s.travelWithTwoPhones(), s.ada
+			if story == "by the old phone itself" {
+				remover = old
+			}
+			phone := s.adding(old, "new phone")
+			s.accepted(remover.Order(revoking(old)))
+			s.accepted(remover.In(s.holm).Order(revoking(old)))
+			laptop := s.adding(phone, "laptop")
+			if story == "by a tablet that she then gives up" {
+				s.accepted(phone.Order(revoking(remover)))
+			}
+			s.holm.Sail(s.skerry)
+			if s.Settle(); reads(old) || !s.paysAtHome(phone) || !s.paysAtHome(laptop) {
+				t.Error("the old phone reads, or a key that she kept has gone")
+			}
+			s.passesTheDeepAudit()
+		})
+	}
+}
+
 func TestAPurseKeepsAndReportsTheRevocationOfAKeyThatItDoesNotKnow(t *testing.T) {
 	s := tell(t)
 	s.newPurse()

@@ -130,6 +130,7 @@ func (l *Ledger) revokeKey(signed *order.Signed, revoke order.RevokeKey) Refusal
 		l.saveAccount(account)
 		l.note(account.ID, KeyRevoked, o, revoke.Key.String())
 	default:
+		l.noteRevokersAtHome(signed, revoke.Key)
 		l.endGrants(account, l.revokeAtHome(account, []charter.Key{revoke.Key}, l.causedBy(o)), l.causedBy(o))
 	}
 	return refusal

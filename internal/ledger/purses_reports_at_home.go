@@ -102,14 +102,32 @@ func (v View) survivorsOf(account charter.AccountID, former charter.Key) (left s
 // adds that many keys, each by the last, between two boats.
 const MaxUnseenGivers = 8
 
+func revokerKey(account charter.AccountID, revoked, signer charter.Key) []byte {
+	return append(barKey(order.KindRevokeKey, account, revoked), signer[:]...)
+}
+
+// noteRevokersAtHome must come before the order takes effect, since a key may revoke itself.
+func (l *Ledger) noteRevokersAtHome(signed *order.Signed, revoked charter.Key) {
+	if l.Level() < charter.GateGrantsEndWithKeys {
+		return
+	}
+	for _, signer := range l.EntitledSigners(signed) {
+		l.putCount(lastOrderTable, revokerKey(signed.Account, revoked, signer), 1)
+	}
+}
+
 // addedUnseen returns the keys that a revoked one has added, itself or through others, and of which
 // the purse had not heard. Only a region's first report of a key counts, so no replay can name an earlier word.
+// A signer who has revoked the key at home too saw them all there, and kept them.
 func (l *Ledger) addedUnseen(account *Account, revoked, signer charter.Key, in charter.RegionID, heard uint64) (unseen []charter.Key) {
 	first := appendKey(barKey(order.KindRevokeKey, account.ID, revoked), uint64(in))
 	if heard == 0 || l.view.Get(lastOrderTable, first) != nil {
 		return nil
 	}
 	l.putCount(lastOrderTable, first, heard)
+	if l.view.Get(lastOrderTable, revokerKey(account.ID, revoked, signer)) != nil {
+		return nil
+	}
 	root := l.view.rootOf(account.ID, revoked)
 	comesFromRevoked := func(key charter.Key) bool {
 		for range MaxUnseenGivers {

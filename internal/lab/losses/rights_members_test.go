@@ -53,6 +53,11 @@ var memberLosses = []keyLoss{
 			s.atHomeDoes(order.RevokeKey{Key: s.kept.Key()}, s.lost)
 		},
 	},
+	{
+		name: "revoked-at-home-and-at-the-purse", atHomeOnly: true, verdict: afterBothRevocations,
+		lose: func(s *scene) { s.atHomeDoes(order.RevokeKey{Key: s.lost.Key()}, s.kept) },
+		then: func(s *scene) { s.revokeAtPurseBy(s.kept) },
+	},
 	{name: "confined", lose: func(s *scene) { s.confine(s.lost) }, verdict: afterConfinement},
 	{
 		name: "confined-and-revoked", twist: true, verdict: afterRevocation(false),
@@ -81,6 +86,11 @@ func afterRevocation(atPurse bool) func(legacy, condition, bool) verdict {
 		}
 		return stays
 	}
+}
+
+// afterBothRevocations keeps all that she could see at home, unless home forgets that she looked.
+func afterBothRevocations(l legacy, c condition, ofLostKey bool) verdict {
+	return afterRevocation(c.forgets)(l, c, ofLostKey)
 }
 
 // afterStandoff asks nothing to stay but restrictions, since the account is frozen until it is recovered.

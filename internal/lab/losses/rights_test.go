@@ -63,6 +63,8 @@ type keyLoss struct {
 	then  func(*scene) // what follows before any cargo crosses
 	// verdict is for a legacy of the lost key's, or else of a key that was not lost.
 	verdict func(l legacy, c condition, ofLostKey bool) verdict
+	// atHomeOnly is set if the keys that it added unseen stay. A purse admits none on the word of a key that it has revoked.
+	atHomeOnly bool
 }
 
 // A condition says when cargo crosses and which region burns. Cargo always crosses at the end.
@@ -188,7 +190,12 @@ func (tr troupe) judgeRow(t *testing.T, staged *scene, l legacy, loss keyLoss) {
 		}
 		for _, ofLostKey := range []bool{true, false} {
 			if want := loss.verdict(l, c, ofLostKey); want != eitherWay {
-				tr.play(staged.copy(), l, loss, c, ofLostKey).judgeLegacy(t, l, c, want)
+				judged := l
+				if loss.atHomeOnly && l.nature == device && c.unseen && ofLostKey && want == stays {
+					judged.uses = maps.Clone(l.uses)
+					maps.DeleteFunc(judged.uses, func(use string, _ func(*scene) bool) bool { return strings.HasSuffix(use, "at the purse") })
+				}
+				tr.play(staged.copy(), l, loss, c, ofLostKey).judgeLegacy(t, judged, c, want)
 			}
 		}
 	}
