@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 214 | 2 | 7 |
+| Money or keys lost, doubled or taken | 215 | 2 | 7 |
 | Wrong answers | 386 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 197 | 7 | 0 |
 | Security | 115 | 3 | 2 |
@@ -64,6 +64,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A frozen member hid the freeze, by a revocation behind the fence](a-frozen-member-hid-the-freeze-from-a-restore.md)
 - [A half-copied follower passed as a nightly backup](a-half-copied-follower-passed-as-a-nightly.md)
 - [A hand-over that was run again confirmed what the follower lacked](a-hand-over-run-again-confirmed-what-the-follower-lacked.md)
+- [A phone that she kept is revoked by her own removal of another](a-kept-phone-is-revoked-by-her-own-removal.md)
 - [A key that a removed phone added still spends](a-key-added-by-a-removed-phone-still-spends.md)
 - [A kill and then a pulled stick lost both versions of a file](a-kill-and-then-a-pull-loses-both-versions.md)
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
