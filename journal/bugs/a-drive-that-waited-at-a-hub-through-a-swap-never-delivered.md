@@ -14,8 +14,8 @@ A tester, which was a model, left a drive of 9,000 payments at a hub while their
 
 ## How it was fixed
 
-The manifest gives the other regions' epochs too. A parcel of an earlier one stands only for its very bytes, so the relay adds any other that it holds.
+The manifest gives the other regions' epochs too. A parcel of an earlier one stands only for its very bytes, so the relay adds any other that it holds. Its logbook had the same fault, and now forgets a source's records when that source's epoch changes.
 
 ## What it cost
 
-Such a drive carries both copies. A relay's logbook that noted those records before the swap still leaves them off a load of only what is new; a plain load takes them.
+Such a drive carries both copies.

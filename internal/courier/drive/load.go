@@ -39,7 +39,7 @@ type Loaded struct {
 	Unsettled cargo.Spans `json:"-"`
 
 	madeRoom bool
-	epoch    uint32 // the manifest's
+	manifest cargo.Manifest
 	// A parcel that a relay left may be junk that a stolen key has labelled. So only the records that
 	// their own source left are not asked for again. Of the rest, the very same frames are left out.
 	fromSource cargo.Spans
@@ -102,8 +102,8 @@ func (d *Drive) LoadNew(ctx context.Context, region charter.RegionID, harbour Ha
 	unsettled := slices.Concat(manifest.Unsettled, manifest.Relayed)
 	loaded.Unsettled = cargo.Spans{}
 	loaded.Unsettled.Add(unsettled...)
-	loaded.epoch = manifest.Epoch
-	earlier = earlier.in(manifest.Epoch).without(stuck).without(d.controlOfExports(earlier, unsettled))
+	loaded.manifest = manifest
+	earlier = earlier.in(manifest).without(stuck).without(d.controlOfExports(earlier, unsettled))
 	for _, parcel := range earlier.Relayed {
 		loaded.relayedEarlier[parcel] = true
 	}

@@ -260,12 +260,14 @@ func TestARelayLoadsAfreshWhatTheSourceLeftUnderRetiredKeys(t *testing.T) {
 	var resealed bytes.Buffer // No two sealings give the same bytes.
 	check(t, home.Load(t.Context(), &resealed, cargo.Wanted{}))
 	relay := recordedHarbour{manifest: cargo.Manifest{Relayed: manifest.Unsettled}, stream: resealed.Bytes()}
+	var logbook Logbook
 	for _, step := range []struct {
 		swaps uint32
 		want  uint64
 	}{{0, 0}, {1, 3}, {1, 0}} {
 		relay.manifest.Sources = []cargo.SourceEpoch{{Region: home.ID, Epoch: manifest.Epoch + step.swaps}}
-		loaded, err := drive.Load(t.Context(), 3, relay, cargo.Wanted{}, nil)
+		loaded, err := drive.LoadNew(t.Context(), 3, relay, cargo.Wanted{}, logbook, nil)
+		logbook = loaded.Logbook(logbook)
 		if got := cargo.Records(loaded.Written); err != nil || got != step.want {
 			t.Errorf("after %d swaps the drive was given %d records, want %d: %v", step.swaps, got, step.want, err)
 		}

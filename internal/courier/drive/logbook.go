@@ -14,6 +14,8 @@ type Logbook struct {
 	FromSource []cargo.Span `json:"from_source"`
 	// Epoch is that of the keys which signed those.
 	Epoch uint32 `json:"epoch,omitempty"`
+	// Sources has the same of other regions.
+	Sources []cargo.SourceEpoch `json:"sources,omitempty"`
 	// Relayed has the other parcels. One may be junk that a stolen key has labelled,
 	// so it stands only for its very bytes, and not for its records.
 	Relayed []ParcelName `json:"relayed"`
@@ -31,7 +33,7 @@ func nameParcel(piece cargo.Piece) ParcelName {
 
 // Logbook returns what is still unsettled of an earlier logbook, and all that this load wrote or found.
 func (l *Loaded) Logbook(earlier Logbook) Logbook {
-	earlier, fromSource := earlier.in(l.epoch), cargo.Spans{}
+	earlier, fromSource := earlier.in(l.manifest), cargo.Spans{}
 	fromSource.Add(l.StillUnsettled(earlier.FromSource)...)
 	fromSource.Add(l.fromSource.List()...)
 	relayed := slices.DeleteFunc(slices.Clone(earlier.Relayed), func(parcel ParcelName) bool {
@@ -40,13 +42,19 @@ func (l *Loaded) Logbook(earlier Logbook) Logbook {
 	for parcel := range l.relayed {
 		relayed = append(relayed, parcel)
 	}
-	return Logbook{fromSource.List(), earlier.Epoch, relayed}
+	return Logbook{fromSource.List(), earlier.Epoch, earlier.Sources, relayed}
 }
 
 // in returns a logbook that has forgotten what keys of an earlier epoch signed.
-func (l Logbook) in(epoch uint32) Logbook {
-	if l.Epoch < epoch {
-		l.FromSource, l.Epoch = nil, epoch
+func (l Logbook) in(manifest cargo.Manifest) Logbook {
+	if l.Epoch < manifest.Epoch {
+		l.FromSource, l.Epoch = nil, manifest.Epoch
+	}
+	for _, source := range manifest.Sources {
+		if !slices.Contains(l.Sources, source) {
+			l.FromSource = slices.DeleteFunc(slices.Clone(l.FromSource), func(span cargo.Span) bool { return span.Stream.Source == source.Region })
+			l.Sources = append(slices.DeleteFunc(slices.Clone(l.Sources), func(old cargo.SourceEpoch) bool { return old.Region == source.Region }), source)
+		}
 	}
 	return l
 }
