@@ -100,6 +100,9 @@ func (s *siege) do(move string) {
 	s.told = append(s.told, move)
 	s.Now += 1000
 	if len(s.liveKeys()) == 0 { // A stop has taken her last, since home forgot the next.
+		if home, _ := s.skerry.Account(s.ada.Account); !home.Frozen || !home.MustRecover {
+			s.Fatal("the account has no key, and does not wait for a recovery")
+		}
 		s.skerry.AsRegistrars(order.Recover{Account: s.ada.Account, Key: s.newDevice()})
 	}
 	s.ada.Secret = s.devices[oneOfThese(s.dice, s.liveKeys()...)]

@@ -79,6 +79,14 @@ func (d *deep) followDismissals(later *charter.Charter) {
 		return
 	}
 	officers, treasurers := later.Dismissed(d.inForce, d.report.Region)
+	if d.inForce.NetworkLevel() < charter.GateDismissalsEndGrants {
+		for grant, giver := range d.givers {
+			ofTreasury := grant.Account == charter.Treasury && grant.Kind == order.KindStanding
+			if ofTreasury && !slices.Contains(later.Region(d.report.Region).Treasurers, giver) {
+				treasurers = append(treasurers, giver)
+			}
+		}
+	}
 	d.endAllowancesOf(charter.Treasury, treasurers)
 	for _, key := range officers {
 		if treasury.holds(key) {

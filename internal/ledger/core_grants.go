@@ -42,10 +42,10 @@ type giver struct {
 	// The rest is of a key that was added.
 
 	root charter.Key // the first of its line of givers: one that has none
-	told []toldAt    // each purse that the account had then
+	told []toldAt    // each purse that the account had then, or that a restore may have made home forget
 }
 
-// toldAt is the rank of the word that first told a region.
+// toldAt is the rank of the word that first told a region. For one that was not told it is the generation's first.
 type toldAt struct {
 	region charter.RegionID
 	rank   uint64
@@ -75,8 +75,13 @@ func (l *Ledger) noteGiver(grant Grant, signed *order.Signed) {
 	by := giver{key: l.EntitledSigners(signed)[0]}
 	if grant.Kind == order.KindAddKey {
 		by.root = l.view.rootOf(grant.Account, by.key)
-		for _, region := range l.view.Purses(grant.Account) {
-			by.told = append(by.told, toldAt{region, l.peer(region).sizes[certificate.Controls] + 1})
+		purses := l.view.Purses(grant.Account)
+		for _, p := range l.exchange.peers {
+			if slices.Contains(purses, p.Region) {
+				by.told = append(by.told, toldAt{p.Region, p.sizes[certificate.Controls] + 1})
+			} else if p.floor() > 0 {
+				by.told = append(by.told, toldAt{p.Region, p.floor()})
+			}
 		}
 	}
 	l.put(giverTable, grant.key(), &by)
@@ -165,8 +170,22 @@ func (l *Ledger) followDismissals(was *charter.Charter) {
 	var officers, treasurers []charter.Key
 	if l.charter.NetworkLevel() >= charter.GateDismissalsEndGrants {
 		officers, treasurers = l.charter.Dismissed(was, l.summary.Region)
+		if was.NetworkLevel() < charter.GateDismissalsEndGrants {
+			treasurers = append(treasurers, l.dismissedGivers()...)
+		}
 	}
-	if dropsTreasurer := l.charter.DropsTreasurer(was, l.summary.Region); dropsTreasurer || len(officers) > 0 {
+	if dropsTreasurer := l.charter.DropsTreasurer(was, l.summary.Region); dropsTreasurer || len(officers)+len(treasurers) > 0 {
 		l.endOffice(officers, dropsTreasurer, l.suspecting(treasurers))
 	}
+}
+
+// dismissedGivers returns the former treasurers who are on record as the givers of the treasury's allowances.
+func (l *Ledger) dismissedGivers() (former []charter.Key) {
+	for _, p := range l.exchange.peers {
+		by := l.view.giverOf(Grant{Account: charter.Treasury, Kind: order.KindStanding, Region: p.Region}).key
+		if by != (charter.Key{}) && !slices.Contains(l.home().Treasurers, by) {
+			former = append(former, by)
+		}
+	}
+	return former
 }

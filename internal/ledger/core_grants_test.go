@@ -107,6 +107,30 @@ func TestADismissalEndsATreasurersAllowanceAndAnOfficersKeyThatReads(t *testing.
 	s.passesTheDeepAudit()
 }
 
+func TestTheSwitchEndsTheAllowanceOfATreasurerWhoWasDismissedBeforeIt(t *testing.T) {
+	s := tellOf(t, ledgertest.NewAtLevel4(3))
+	announce := func(amendment []byte) {
+		for _, region := range s.Ledgers {
+			region.Unload([][]byte{amendment})
+		}
+	}
+	for _, region := range s.Ledgers {
+		region.Activate()
+	}
+	region, second := *s.Charter.Region(s.skerry.ID), with(s.skerry.Treasury(), s.Secret("second treasurer"))
+	region.Treasurers = append(slices.Clone(region.Treasurers), second.Secret.Key())
+	announce(s.Amend(region))
+	s.accepted(s.skerry.Treasury().Order(order.Standing{Region: 2, Cap: 5, Low: 5, High: 5}))
+	s.accepted(second.Order(order.Standing{Region: 3, Cap: 5, Low: 5, High: 5}))
+	region.Treasurers = region.Treasurers[1:]
+	announce(s.Amend(region))
+	if announce(s.Switch()); !slices.Equal(liveAllowances(second), []charter.RegionID{3}) {
+		t.Errorf("the allowances for %v are live", liveAllowances(second))
+	}
+	s.Settle()
+	s.passesTheDeepAudit()
+}
+
 func TestKeysThatARevokedKeyAddedUnseenGoWithIt(t *testing.T) {
 	for _, covers := range []string{"nothing", "by revoking the phone", "by a long line of keys", "by revoking her key too"} {
 		t.Run(covers, func(t *testing.T) {

@@ -68,6 +68,10 @@ func (l *Ledger) reportRevocation(purse *Account, signed *order.Signed, revoked 
 	r := Report{Order: l.linkOf(signed, 1), First: home.sizes[certificate.Controls]}
 	if l.NetworkLevel() >= charter.GateReportsSayWhatWasHeard {
 		r.Heard = purse.keysAsOf + 1
+		// This report replaces any earlier one, which home may yet lose. Words that came in between showed her no key of his.
+		if earlier, stands := l.standingReport(home, purse.Home, revoked); stands && earlier.Heard != 0 && earlier.First >= home.vouching.robbedBelow {
+			r.Heard = min(r.Heard, earlier.Heard)
+		}
 	}
 	l.sendReport(home, purse.Home, revoked, r)
 }

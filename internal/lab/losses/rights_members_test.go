@@ -3,6 +3,7 @@ package losses
 import (
 	"fmt"
 	"slices"
+	"testing"
 
 	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/ledger"
@@ -54,6 +55,14 @@ var memberLosses = []keyLoss{
 		},
 	},
 	{
+		name: "revoked-at-the-purse-again-after-a-boat", atPurse: true, verdict: afterRevocation(true),
+		lose: func(s *scene) { s.revokeAtPurseBy(s.kept) },
+		then: func(s *scene) {
+			s.do("control:1")
+			s.revokeAtPurseBy(s.kept)
+		},
+	},
+	{
 		name: "revoked-at-home-and-at-the-purse", atHomeOnly: true, verdict: afterBothRevocations,
 		lose: func(s *scene) { s.atHomeDoes(order.RevokeKey{Key: s.lost.Key()}, s.kept) },
 		then: func(s *scene) { s.revokeAtPurseBy(s.kept) },
@@ -71,6 +80,31 @@ var memberLosses = []keyLoss{
 			s.does(treasuryOf(home), order.Recover{Account: s.ada.Account, Key: s.heir.Key()}, s.Regions[home].Registrars...)
 		},
 	},
+}
+
+func TestAPurseThatHomeForgotTakesOnlyTheKeysThatWereAddedUnseen(t *testing.T) {
+	defer failOnWrong(t)
+	s := newScene()
+	s.kept = s.ada.secret
+	seen, unseen := s.Secret("seen"), s.Secret("unseen")
+	s.atHomeDoes(order.AddKey{Key: s.lost.Key()}, s.kept)
+	s.do("backup")
+	s.do("reopened:1")
+	s.do("runbook")
+	s.atHomeDoes(order.AddKey{Key: seen.Key()}, s.lost)
+	s.do("backup")
+	s.atHomeDoes(order.LoadPurse{Region: holder, Amount: firstLoad}, s.kept)
+	s.settle()
+	s.do("reopened:1")
+	s.atHomeDoes(order.AddKey{Key: unseen.Key()}, s.lost)
+	s.does(s.purseAddress(), order.RevokeKey{Key: s.lost.Key()}, s.kept)
+	s.do("runbook")
+	if s.settle(); s.readsAtHome(s.lost) || s.readsAtHome(unseen) {
+		t.Error("the thief has kept a key")
+	}
+	if !s.paysAtHome(seen, snack) {
+		t.Error("a key that the purse had has gone")
+	}
 }
 
 // afterRevocation keeps the keys that the revoker could see: at home all, and at the purse those of which it had heard.
