@@ -61,7 +61,7 @@ func TestAFeudInWhichSheRevokesAKeyAtHomeAndAtAPurse(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		f := beginFeud(t, seed)
-		for _, move := range strings.Fields("add add add add both settle") {
+		for _, move := range strings.Fields("add add add add both settle strike:3 add add add add settle") {
 			f.do(move)
 		}
 		f.end()
@@ -146,6 +146,7 @@ func (f *feud) doAtHome(move string) {
 		f.watchHome()
 		f.awaitRegistrars()
 		f.checkHeard()
+		f.checkUnseenKeysGone()
 	case "backup":
 		for _, region := range f.Ledgers {
 			f.backups[region.ID], f.backedUp = region.Books.Clone(), f.move
@@ -338,6 +339,21 @@ func (f *feud) checkHeard() {
 			if f.pays(account, h) || carriedOut(with(account, h), order.RevokeKey{Key: f.manager().Secret.Key()}) ||
 				carriedOut(with(account, h), order.SendHome{Region: account.Region.ID}) {
 				f.Fatalf("confined handset %d gives orders in region %d", slices.Index(f.handsets, h), account.Region.ID)
+			}
+		}
+	}
+}
+
+// checkUnseenKeysGone is for the keys that a key added after a region first struck it. A new generation may void the report.
+func (f *feud) checkUnseenKeysGone() {
+	if slices.ContainsFunc(f.Charter.Regions, func(r charter.Region) bool { return r.Generation != 0 }) {
+		return
+	}
+	for i, s := range f.strikes {
+		repeats := slices.ContainsFunc(f.strikes[:i], func(earlier *strike) bool { return earlier.of == s.of && earlier.purse.Region == s.purse.Region })
+		for _, h := range f.live() {
+			if !repeats && f.binds(s) && s.by != s.of && h.giver == s.of && h.added > s.at && s.reaches(h) {
+				f.Fatalf("handset %d was added by a key that a purse had revoked, and stays", slices.Index(f.handsets, h))
 			}
 		}
 	}

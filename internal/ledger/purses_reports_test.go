@@ -131,6 +131,33 @@ func TestADeclinedReportBarsNoLaterPurseInWhateverOrderHomeIsHeard(t *testing.T)
 	}
 }
 
+// At level 5 home declines a confined signer only for a key that came after its confinement.
+func TestADeclinedReportOfALaterKeyBarsNoLaterPurse(t *testing.T) {
+	for _, backwards := range []bool{false, true} {
+		s := tell(t)
+		gateway := s.travelWithTwoPhones()
+		s.accepted(gateway.Order(order.ConfineKey{Key: gateway.Secret.Key()}))
+		tablet := s.adding(s.ada, "tablet")
+		s.refused(gateway.In(s.holm).Order(revoking(tablet)), ledger.UnknownKey)
+		s.accepted(s.ada.Order(revoking(gateway)))
+		s.outgrowDeed()
+		s.accepted(s.ada.Order(order.LoadPurse{Region: s.holm.ID, Amount: 5}))
+		if s.skerry.Sail(s.holm); s.paysAtHolm(tablet) {
+			t.Error("the report barred nothing")
+		}
+
+		first := s.skerry.Size(s.skerry.Stream(s.holm.ID, control))
+		s.holm.Sail(s.skerry)
+		for at := s.skerry.Size(s.skerry.Stream(s.holm.ID, control)); backwards && at > first; at-- {
+			s.holm.Unload([][]byte{s.skerry.Slice(s.holm, control, at-1, at)})
+		}
+		if s.Settle(); !s.paysAtHome(tablet) || !s.paysAtHolm(tablet) {
+			t.Errorf("backwards %t: a confined key has cost her a later one", backwards)
+		}
+		s.passesTheDeepAudit()
+	}
+}
+
 func TestNothingOfLevel4IsSentBeforeTheSwitchAndPursesAreToldAfterIt(t *testing.T) {
 	s := tellOf(t, ledgertest.NewAtLevel3(2))
 	gateway, old := s.travelWithTwoPhones(), with(s.ada, s.Secret("old phone"))
