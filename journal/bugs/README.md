@@ -7,7 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 215 | 2 | 7 |
+| Money or keys lost, doubled or taken | 218 | 2 | 7 |
 | Wrong answers | 386 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 197 | 7 | 0 |
 | Security | 115 | 3 | 2 |
@@ -147,6 +147,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A second hand-over to the same key succeeded, and revoked nothing](a-second-hand-over-revoked-nothing.md)
 - [A second import moved a live ledger aside](a-second-import-moved-a-live-ledger-aside.md)
 - [A stolen phone came back, if its region was restarted twice before the corrections](a-second-restart-revived-a-stolen-phone.md)
+- [A second revocation spares the thief's key after a restore](a-second-revocation-spares-the-thiefs-key.md)
 - [Entries from a rotten log elected a leader under a replaced membership](a-sequel-elected-a-leader-under-a-replaced-membership.md)
 - [A short code took ten times the price](a-short-code-took-a-slipped-point.md)
 - [A load that a forgotten purse had spent went back to its payer](a-spent-load-goes-back-to-its-payer.md)
@@ -158,10 +159,12 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
+- [A thief's key outlasts a restore that forgot the purse](a-thiefs-key-outlasts-a-restore-that-forgot-the-purse.md)
 - [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
 - [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
 - [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
 - [A trader's refund of a stolen payment was repaid too](a-traders-refund-of-a-stolen-payment-was-repaid-too.md)
+- [A treasurer who was dismissed before the switch keeps his allowance](a-treasurer-dismissed-before-the-switch-keeps-his-allowance.md)
 - [A refund that level 1 had made void stayed void when its payment stood again](a-void-refund-stayed-void-when-its-payment-stood-again.md)
 - [A void refund was not collected from a purse that had gone home](a-void-was-not-collected-from-a-purse-that-went-home.md)
 - [A wallet called a standing payment undone, and paid it again](a-wallet-called-a-standing-payment-undone.md)
