@@ -49,6 +49,7 @@ func TestAStopThatWasDraftedBeforeAPeersRestoreIsRefused(t *testing.T) {
 	a := attack{T: t, world: familyNamed("debt").begin()}
 	a.play("swap runbook older:1 backup older:2 freeze runbook reopened:1")
 	stale := a.draft(a.region(home), a.confirmations(), a.honestly).Orders("a loss")[0]
+	stale.Exports = nil // They are outdated too, and would be refused before the stops are judged.
 	a.play("restore:2")
 	a.hear(a.region(home))
 	if refusal := a.region(home).AsTrustees(stale).Refusal; len(stale.Stops) == 0 || refusal != ledger.CorrectionOutdated {
