@@ -102,6 +102,10 @@ func TestAPurseThatMayHaveForgottenARevocationIsShownToNobody(t *testing.T) {
 
 	refused(r.client.As(stolen).Account(r.ctx, purse))(t, client.CodeInDoubt)
 	refused(r.client.As(stolen).History(r.ctx, purse, client.HistoryQuery{}))(t, client.CodeInDoubt)
+	// A key that the restore forgot is not finally refused, or its forwarder would exit.
+	forgotten := r.Network.Secret("forgotten")
+	refused(r.client.As(forgotten).Account(r.ctx, purse))(t, client.CodeInDoubt)
+	refused(r.client.As(forgotten).Account(r.ctx, dave))(t, client.CodeForbidden)
 	home := r.Network.Charter.FormatAddress(charter.Address{Region: 2, Account: 77})
 	if found := must(r.client.As(hers).FindPurse(r.ctx, home))(t); !slices.Equal(found, []string{r.address(purse)}) {
 		t.Errorf("she finds %v, where she must revoke the key again", found)

@@ -168,7 +168,7 @@ func (s *session) persist(log *slog.Logger, ask func() error) error {
 func (s *session) forwarded(member keyring.Actor, home string) (client.Account, error) {
 	account, err := member.Account(s.Patience(), member.AccountID)
 	isReplaced := err == nil && account.Home != "" && !slices.ContainsFunc(account.Keys, func(held client.AccountKey) bool { return held.Key == member.Key.Public() })
-	if isReplaced || client.Declined(err) && home != "" {
+	if isReplaced || client.Declined(err) && !keyring.IsInDoubt(err) && home != "" {
 		return s.keys.PresentPurse(member, cmp.Or(account.Home, home))
 	}
 	return account, err
