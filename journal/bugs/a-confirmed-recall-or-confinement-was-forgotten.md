@@ -15,7 +15,7 @@ Testers, which were models, stopped the follower, recalled a purse or confined a
 ## How it was fixed
 
 A table gives every kind of order its effect on rights, and a test fails for a kind that it lacks. A cap, and a reconciliation with a stop, wait too.
-The command line keeps a recall until it is copied, or until that purse is loaded again. From level 5 a recall passes the fence, as all that can be signed afresh does. A gateway looks at every key again when its region's history changes.
+The command line keeps a recall until it is copied. From level 5 a recall passes the fence, as all that can be signed afresh does. A gateway looks at every key again when its region's history changes.
 
 ## What it cost
 

@@ -135,7 +135,7 @@ func takesPlaceOf(later, earlier *order.Signed) bool {
 		now, same := later.Body.(order.Recover)
 		return same && now.Account == was.Account
 	case order.SendHome: // Given again, it would end the next trip.
-		if load, loads := later.Body.(order.LoadPurse); loads && later.Account == earlier.Account && load.Region == was.Region {
+		if loadsAgain(later, earlier) {
 			return true
 		}
 	case order.SetLimit:

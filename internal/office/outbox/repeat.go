@@ -81,7 +81,11 @@ func (r *Repeater) repeatUnanswered(region *client.Client, signed *order.Signed)
 	if err != nil {
 		return err
 	}
-	kept := r.uncopied(signed, r.DraftingTime(signed.Region).Time)
+	given := r.DraftingTime(signed.Region).Time
+	if info, err := saved.Stat(); err == nil && signed.Body.Kind() == order.KindSendHome {
+		given = min(given, charter.Time(info.ModTime().UnixMilli())) // It must not take what was loaded in between.
+	}
+	kept := r.uncopied(signed, given)
 	if err := kept.write(); err != nil {
 		saved.Close()
 		return err
@@ -122,6 +126,9 @@ func (r *Repeater) signAfresh(region *client.Client, kept uncopiedOrder) error {
 	by, err := r.keys.SignerOf(kept.Signed)
 	if err != nil {
 		return failure.Newf("%s\nIt could not be signed again: %v", forgotten, err).Hinting("name a key that may give it with --as")
+	}
+	if recall, is := kept.Body.(order.SendHome); is {
+		return r.recallAfresh(by, kept, recall, forgotten)
 	}
 	// The version that the order saw may be forgotten too, so only a later one shows that it is no longer wanted.
 	if present, err := by.Seen(r.Patience(), kept.Order); err != nil {

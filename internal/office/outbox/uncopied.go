@@ -60,7 +60,9 @@ func (b *Outbox) keepUntilCopied(region *client.Client, signed *order.Signed, re
 		if receipt.Replayed && earlier.Generation >= signed.Generation {
 			continue // A replay may be the older of the two.
 		}
-		if earlier.path != latest.path && (takesPlaceOf(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
+		if loadsAgain(signed, earlier.Signed) {
+			earlier.noteLoad()
+		} else if earlier.path != latest.path && (takesPlaceOf(signed, earlier.Signed) || earlier.Region == signed.Region && receipt.Time-earlier.applied > charter.Time(uncopiedLife.Milliseconds())) {
 			earlier.forget()
 		}
 	}
