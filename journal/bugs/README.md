@@ -10,6 +10,9 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Money or keys lost, doubled or taken | 218 | 2 | 7 |
 | Wrong answers | 386 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 197 | 7 | 0 |
+| Money or keys lost, doubled or taken | 217 | 2 | 7 |
+| Wrong answers | 387 | 3 | 2 |
+| Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
 | Security | 115 | 3 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -70,6 +73,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A late USSD callback paid what was called not paid](a-late-callback-paid-what-was-called-not-paid.md)
 - [A late stamp hid a long outage, and lost machines spent](a-late-stamp-hid-a-long-outage.md)
 - [A line of totals was funded as a member](a-line-of-totals-was-funded-as-a-member.md)
+- [A load dropped a kept recall](a-load-dropped-a-kept-recall.md)
 - [A load that was spent twice was repaid only by the next](a-load-spent-twice-waits-for-the-next.md)
 - [A long purse was charged a forgery that it had just refunded](a-long-purse-was-charged-a-forgery-that-it-had-refunded.md)
 - [A stolen phone came back, if the loss of history also made its region's keys void](a-loss-that-voided-keys-revived-a-stolen-phone.md)
@@ -212,6 +216,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Refunds of a sale that were charged in two rounds were not added up](refunds-of-a-sale-in-two-rounds-were-not-added-up.md)
 - [One registrar passed his own account off as a recovered one](registrar-faked-a-recovery.md)
 - [Replacing nodes whose own archives were not mounted lost history](replacing-nodes-with-unmounted-archives-lost-history.md)
+- [A resend behind the fence lost a recall](resend-behind-the-fence-lost-a-recall.md)
 - [`resend` did not repeat an unanswered freeze after a restore](resend-did-not-repeat-an-unanswered-freeze.md)
 - [`resend` let go of a recovery that it had only drafted](resend-let-go-of-a-recovery-that-it-had-only-drafted.md)
 - [`resend` undid a later order](resend-undid-a-later-order.md)
@@ -256,6 +261,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A resent recall takes a later load that was forgotten too](a-resent-recall-takes-a-forgotten-load.md)
 - [A till says "Live" for four seconds](a-till-says-live-for-four-seconds.md)
 - [A sale that 0.2.0 closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 
@@ -388,6 +394,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A request that was partly repaid offered all or nothing](a-request-that-was-partly-repaid-offered-all-or-nothing.md)
 - [A resaved roll left members with phones unfunded](a-resaved-roll-left-members-with-phones-unfunded.md)
 - [A roll that had lost its leading zeros seemed unopened](a-resaved-roll-seemed-unopened.md)
+- [A resent recall took a later load](a-resent-recall-took-a-later-load.md)
 - [A restart drops a request to send a purse home, if a load followed it](a-restart-drops-a-recall-that-a-load-followed.md)
 - [A restarted node let a key past its budget](a-restarted-node-forgot-budgets.md)
 - [A restore can leave a purse abroad, though its owner was told that it would come home](a-restore-can-leave-a-recalled-purse-abroad.md)
@@ -696,6 +703,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [At level 2 a forgotten statement hides a halt from the peer](a-forgotten-statement-hides-a-halt-at-level-2.md)
 - [A forwarder exited after an outage with a wrong clock](a-forwarder-exited-after-an-outage-with-a-wrong-clock.md)
 - [A forwarder of webhooks exited while its purse was in doubt](a-forwarder-exited-at-a-purse-in-doubt.md)
+- [A forwarder exited on a key that came back](a-forwarder-exited-on-a-key-that-came-back.md)
 - [A founder whose ledger hung at its first write did not know it](a-founders-first-write-was-not-watched.md)
 - [A grant had no room for two backup keys](a-grant-had-no-room-for-two-backup-keys.md)
 - [An island with only a boat reached only its ports of call](a-harbour-kept-a-boats-cargo-for-others.md)
