@@ -7,10 +7,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 218 | 2 | 7 |
-| Wrong answers | 386 | 2 | 2 |
-| Crashes, hangs, and what stays stuck | 197 | 7 | 0 |
-| Money or keys lost, doubled or taken | 217 | 2 | 7 |
+| Money or keys lost, doubled or taken | 220 | 2 | 7 |
 | Wrong answers | 387 | 3 | 2 |
 | Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
 | Security | 115 | 3 | 2 |
