@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/internal/ledger/ledgertest"
 	"kestrelsound.coop/islandline/order"
@@ -238,6 +239,25 @@ func TestALastKeyThatAPurseRevokesReadsAndCancelsNowhere(t *testing.T) {
 	s.Settle()
 	s.has(recovered, 95) // Both purses had no key, and came home.
 	s.passesTheDeepAudit()
+}
+
+func TestALastKeyThatWasReportedBeforeLevel5ReadsNothingAfterTheSwitch(t *testing.T) {
+	if knownbug.StillFails(t, "a-last-key-reported-before-level-5-still-reads", "the key still reads") {
+		return
+	}
+	s := tellOf(t, ledgertest.NewAtLevel4(2))
+	stolen := s.travelWithTwoPhones()
+	s.accepted(s.ada.In(s.holm).Order(revoking(stolen)))
+	s.accepted(stolen.Order(revoking(s.ada)))
+	s.Settle()
+	switched := [][]byte{s.Switch()}
+	for _, region := range s.Ledgers {
+		region.Activate()
+		region.Unload(switched)
+	}
+	if s.Settle(); reads(stolen) {
+		t.Error("the key still reads")
+	}
 }
 
 func TestAPurseThatIsSentHomeDrawsNothingMore(t *testing.T) {

@@ -1,8 +1,8 @@
 # A thief's key outlasts a restore that forgot the purse
 
 - Kind: lost data
-- State: fixed
-- Test: `losses.TestAPurseThatHomeForgotTakesOnlyTheKeysThatWereAddedUnseen`
+- State: open
+- Test: `losses.TestAPurseThatHomeForgotRepeatsAReportFromBeforeItHeardOfTheRestore`
 
 ## How it showed
 
@@ -11,11 +11,13 @@ A tester, which was a model, restored home from a backup older than her purse. A
 ## What caused it
 
 Home recorded when it told each purse that it knew of. It took any other purse to be a later one, and so to have seen the key.
+Also, a report that is made before the purse's region has heard of the restore is lost with the old generation. Only a word from home draws it again, and home sends none to a purse that it has forgotten.
 
-## How it was fixed
+## What was tried
 
-For every other region it records where the streams' generation began. A purse whose last word is older than that has not seen the key.
+The first cause is fixed: for each other region home records where the streams' generation began, and a purse whose last word is older has not seen the key. That costs an added key about ten bytes for each region whose streams have been restarted. `TestAPurseThatHomeForgotTakesOnlyTheKeysThatWereAddedUnseen` shows it.
+The tester's script still failed, and so showed the second cause. A forgotten purse must repeat its reports unasked, in bounded steps, and home must take them with no purse on its books. There was no time to build that.
 
-## What it cost
+## Known issue
 
-An added key keeps about ten bytes for each region whose streams have been restarted.
+The trustees' stop revokes the stolen phone, but not the keys that it added. Her history at home shows them, and she can revoke them there.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/lab/knownbug"
 	"kestrelsound.coop/islandline/internal/ledger"
 	"kestrelsound.coop/islandline/order"
 )
@@ -83,6 +84,17 @@ var memberLosses = []keyLoss{
 }
 
 func TestAPurseThatHomeForgotTakesOnlyTheKeysThatWereAddedUnseen(t *testing.T) {
+	revokeAtAForgottenPurse(t, false)
+}
+
+func TestAPurseThatHomeForgotRepeatsAReportFromBeforeItHeardOfTheRestore(t *testing.T) {
+	if knownbug.StillFails(t, "a-thiefs-key-outlasts-a-restore-that-forgot-the-purse", "the thief has kept a key") {
+		return
+	}
+	revokeAtAForgottenPurse(t, true)
+}
+
+func revokeAtAForgottenPurse(t *testing.T, inASplit bool) {
 	defer failOnWrong(t)
 	s := newScene()
 	s.kept = s.ada.secret
@@ -95,9 +107,12 @@ func TestAPurseThatHomeForgotTakesOnlyTheKeysThatWereAddedUnseen(t *testing.T) {
 	s.do("backup")
 	s.atHomeDoes(order.LoadPurse{Region: holder, Amount: firstLoad}, s.kept)
 	s.settle()
+	s.split = inASplit
 	s.do("reopened:1")
 	s.atHomeDoes(order.AddKey{Key: unseen.Key()}, s.lost)
 	s.does(s.purseAddress(), order.RevokeKey{Key: s.lost.Key()}, s.kept)
+	s.split = false
+	s.hear(s.region(holder))
 	s.do("runbook")
 	if s.settle(); s.readsAtHome(s.lost) || s.readsAtHome(unseen) {
 		t.Error("the thief has kept a key")
