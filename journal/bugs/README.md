@@ -7,10 +7,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
-| Money or keys lost, doubled or taken | 220 | 2 | 7 |
+| Money or keys lost, doubled or taken | 219 | 3 | 7 |
 | Wrong answers | 387 | 3 | 2 |
 | Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
-| Security | 115 | 3 | 2 |
+| Security | 115 | 4 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -18,6 +18,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 
 **Open**
 
+- [A thief's key outlasts a restore that forgot the purse](a-thiefs-key-outlasts-a-restore-that-forgot-the-purse.md)
 - [A sale that the first pages paid can be paid again from the other account](an-unfiled-sale-is-paid-again-from-the-other-account.md)
 - [Old twin mandates can both be collected](old-twin-mandates-can-both-be-collected.md)
 
@@ -160,7 +161,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A theft from a purse is not repaid if a restore lost its evidence](a-theft-is-not-repaid-if-a-restore-lost-its-evidence.md)
 - [A thief buried his revocation under others, and a restore brought his key back](a-thief-buried-his-revocation.md)
 - [A thief's payment that a restore forgot was charged to the purse's owner](a-thiefs-forgotten-payment-was-charged-to-the-member.md)
-- [A thief's key outlasts a restore that forgot the purse](a-thiefs-key-outlasts-a-restore-that-forgot-the-purse.md)
 - [A thief's payment was miscounted if a correction also moved its sale](a-thiefs-payment-was-miscounted-if-a-correction-moved-its-sale.md)
 - [A thief's payment of a sale was repaid, and then refunded by a correction](a-thiefs-sale-was-repaid-and-refunded.md)
 - [A third region's void refund is not collected from a purse that has gone home](a-third-regions-void-is-not-collected-from-a-purse-that-went-home.md)
@@ -875,6 +875,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A drive gives its bearer the amount of a lone payment](a-drive-gives-away-a-lone-amount.md)
+- [A last key that was reported before level 5 still reads](a-last-key-reported-before-level-5-still-reads.md)
 - [Phones trust a stolen node's certificate after the node is replaced](phones-trust-a-stolen-nodes-certificate.md)
 - [Three old machines can sign where no news has come](three-old-machines-sign-where-no-news-has-come.md)
 
