@@ -81,7 +81,7 @@ func (r *Repeater) leftOfRecall(by *keyring.Actor, kept uncopiedOrder, recall or
 		return s.From == account.Address && s.To == abroad && !s.Ended
 	})
 	end := kept.Order
-	end.Body = order.EndStanding{Region: recall.Region}
+	end.Body = order.EndStanding(recall)
 	if allows {
 		if version, err := by.Seen(ctx, end); err != nil || version.Time() > kept.applied {
 			return nil, err // The allowance is a later one.
