@@ -159,7 +159,7 @@ func (n *Network) Found() {
 		n.Trustees = append(n.Trustees, n.newKey(fmt.Sprint("trustee-", i+1), n.Path("roll")))
 	}
 	authority := []string{"init", "authority", "safe", "--domain", "kestrel.internal"}
-	if n.build == Current || n.build == Odd {
+	if n.build == Current || n.build == Odd || n.build == Previous {
 		authority = append(authority, "--no-passphrase")
 	}
 	n.Do(authority...)

@@ -24,7 +24,7 @@ const SpareInterval = 2 * time.Second
 // AskForNews returns the amendments and swaps that each of a region's nodes has beyond a charter. They have not been verified.
 func (c Config) AskForNews(ctx context.Context, known *charter.Charter) (documents [][][]byte) {
 	region := known.Region(c.Region)
-	client := c.sparesTLS(known)
+	client := c.sparesTLS(func() *charter.Charter { return known })
 	documents = make([][][]byte, len(region.Nodes))
 	var asking sync.WaitGroup
 	for i, node := range region.Nodes {
@@ -41,17 +41,19 @@ func (c Config) AskForNews(ctx context.Context, known *charter.Charter) (documen
 	return documents
 }
 
-func (c Config) sparesTLS(known *charter.Charter) *tls.Config {
-	secret := c.Keys.TLS[0]
-	if self := known.Region(c.Region).Spare(c.ID); self != nil {
-		secret = cmp.Or(c.Keys.TLSSecret(self.TLSKey), secret)
-	}
-	return charter.MutualTLS(func() *charter.Secret { return secret }, anyKey)
+// sparesTLS shows, at each handshake, the key that the charter then names.
+func (c Config) sparesTLS(known func() *charter.Charter) *tls.Config {
+	return charter.MutualTLS(func() *charter.Secret {
+		if self := known().Region(c.Region).Spare(c.ID); self != nil {
+			return cmp.Or(c.Keys.TLSSecret(self.TLSKey), c.Keys.TLS[0])
+		}
+		return c.Keys.TLS[0]
+	}, anyKey)
 }
 
 // AnswerAsSpare listens where the machine would as a node, until stop is called. The charter must name it as a spare.
-func (c Config) AnswerAsSpare(known *charter.Charter, log *slog.Logger) (stop func(), err error) {
-	listener, err := net.Listen("tcp", cmp.Or(c.Listen, known.Region(c.Region).Spare(c.ID).Peer))
+func (c Config) AnswerAsSpare(known func() *charter.Charter, log *slog.Logger) (stop func(), err error) {
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, known().Region(c.Region).Spare(c.ID).Peer))
 	if err != nil {
 		return nil, err
 	}

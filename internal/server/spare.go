@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
+	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/consensus"
 	"kestrelsound.coop/islandline/internal/home"
 	"kestrelsound.coop/islandline/internal/node"
@@ -16,7 +18,9 @@ import (
 
 // WaitAsSpare returns once the machine is no longer an idle spare, or ctx ends. Open the home again afterwards.
 func WaitAsSpare(ctx context.Context, h *home.Home, papers *home.Papers, config node.Config, log *slog.Logger) error {
-	stop, err := config.AnswerAsSpare(papers.Current, log)
+	var known atomic.Pointer[charter.Charter]
+	known.Store(papers.Current)
+	stop, err := config.AnswerAsSpare(known.Load, log)
 	if err != nil {
 		return err
 	}
@@ -28,6 +32,7 @@ func WaitAsSpare(ctx context.Context, h *home.Home, papers *home.Papers, config 
 		if err := followNews(ctx, h, papers, config); err != nil {
 			return err
 		}
+		known.Store(papers.Current)
 		if !IsIdleSpare(papers, config) {
 			log.Info("no longer a spare")
 			return nil
