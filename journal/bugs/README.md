@@ -11,6 +11,10 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 387 | 3 | 2 |
 | Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
 | Security | 115 | 4 | 2 |
+| Money or keys lost, doubled or taken | 215 | 2 | 7 |
+| Wrong answers | 386 | 2 | 2 |
+| Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
+| Security | 115 | 3 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
@@ -750,6 +754,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A slow line stopped feeds and statements](a-slow-line-stopped-feeds-and-statements.md)
 - [A relay that was slow to answer was sent only questions](a-slow-relay-was-sent-only-questions.md)
 - [A spare that led kept a crossed swap unsigned](a-spare-that-led-kept-a-crossed-swap-unsigned.md)
+- [A spare whose key had been rotated was refused](a-spare-with-a-rotated-key-was-refused.md)
 - [A stalled drive stopped the archive, with no alarm](a-stalled-drive-stopped-the-archive.md)
 - [A start that was mended from its mark wrote a passing gap down for good](a-start-mended-from-its-mark-wrote-a-passing-gap-down.md)
 - [A successor waited too long for its vote](a-successor-waited-too-long-for-its-vote.md)
