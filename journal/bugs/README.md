@@ -9,12 +9,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 219 | 3 | 7 |
 | Wrong answers | 387 | 3 | 2 |
-| Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 199 | 7 | 0 |
 | Security | 115 | 4 | 2 |
-| Money or keys lost, doubled or taken | 215 | 2 | 7 |
-| Wrong answers | 386 | 2 | 2 |
-| Crashes, hangs, and what stays stuck | 198 | 7 | 0 |
-| Security | 115 | 3 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
