@@ -18,3 +18,17 @@ Today's code must give 0.4.0's answer and digest after each entry. So an ungated
 The generator lost its part for books from below the floor, which only 0.3 can make. Its story of a stopped network had to change: from level 4 a region that is half corrected sends no money, so the corrections are now finished before the drive is loaded.
 
 The upgrade's scripts and drills start from the real programs of both 0.3.0 and 0.4.0.
+
+## What the fixes cost the main job
+
+Nothing that three runs can show. `drill flood --phones --lines 0` ran in turn with 0.4.0, on a 32-core AMD EPYC that had nothing else to do. The new code was cbee36db, in which credits wait for the follower.
+Every run kept every promise, and left nobody unanswered. The new drill's phones send hellos of Chromium's size.
+
+| Commit | Seed | Wait, ms | Drain, s | Memory, MiB | Withheld, core-s |
+|---|---|---|---|---|---|
+| fb153be6 | 136731788422 | 111 | 119 | 1,286 | 14 |
+| cbee36db | 63469851666 | 99 | 77 | 1,310 | 2 |
+| fb153be6 | 321086674273 | 109 | 90 | 1,296 | 4 |
+| cbee36db | 904364790833 | 112 | 94 | 1,268 | 12 |
+| fb153be6 | 317370388648 | 110 | 88 | 1,270 | 3 |
+| cbee36db | 816006515573 | 112 | 98 | 1,294 | 8 |
