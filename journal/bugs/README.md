@@ -9,7 +9,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 219 | 3 | 7 |
 | Wrong answers | 387 | 3 | 2 |
-| Crashes, hangs, and what stays stuck | 199 | 7 | 0 |
+| Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
 | Under load | 49 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
@@ -665,6 +665,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [An open wallet that polled kept the old pages for minutes](a-polling-wallet-kept-the-old-pages.md)
 - [A restore stops phones that have no signal](a-restore-stops-phones-with-no-signal.md)
 - [A node that cannot prove its stale ledger replaceable needs room for a second](a-stranded-node-fills-its-own-disk.md)
+- [`recover` cannot replace a spare that only the backup swapped in](recover-cannot-replace-a-spare-that-only-the-backup-swapped-in.md)
 - [Rot in the last writes of all five logs stops a region](rot-at-the-end-of-all-five-logs-stops-the-region.md)
 - [Five stores that each need a bad block to start do not mend each other](stores-that-cannot-start-do-not-mend-each-other.md)
 - [Two disks lost before a dead node's successor votes stop the region](two-disks-lost-before-a-successor-votes.md)
