@@ -1242,3 +1242,5 @@ Two cases of the table of failovers changed with the wallet: it stands back afte
 
 `httpd.TestAHandshakeWaitsForACoreAndAStalledOneHoldsNone` waited for three bytes of a hello to have a turn, which they [no longer get](bugs/a-hello-in-two-segments-hid-a-hedge.md). It now stalls after a whole record, and keeps every assertion. A new test has the stall within a record.
 The case of the table of failovers that stood back after two quick resets became five, for [the new rules](coming-and-going.md). A model wrote these changes, and no other has checked them yet.
+
+`long_payroll.txtar` demanded that a closed account in a run's second proposal stop the approval after the first had been paid. [That was the bug](bugs/an-approval-paid-part-of-a-payroll-when-funds-were-short.md). It now demands that nothing is paid, and reaches the stop part of the way by a proposal that was declined.
