@@ -38,6 +38,7 @@ func (o *failover) cutDown() error {
 			return nil
 		})
 	}
+	o.readOutage(o.ctx, down)
 	o.Sayf("%v fall silent for %v, and the first of them led", down, o.DownFor)
 	return err
 }

@@ -17,10 +17,13 @@ import (
 
 func TestALongFloodIsMeasuredUntilTwoSilentNodesAreBack(t *testing.T) {
 	const lasting = 2 * time.Second
-	options := Options{Scale: 0.001, Rate: 30, Days: 90, Down: 2, DownFor: lasting, Marks: true, Follower: true}
+	options := Options{Scale: 0.001, Rate: 30, Days: 90, Down: 2, DownFor: lasting, Marks: true, Follower: true, Where: filepath.Join(t.TempDir(), "where.md")}
 	report, r := withPhones(t, "flood", options, append(floodKeys, "catch_up_s", "backup_lag_p99_ms", "till_worst_window_p99_ms")...)
 	if want := 30_000 * 90 / 21; int(report.Credited+report.Refused) != want {
 		t.Errorf("%d certificates were credited and %d refused, of %d", report.Credited, report.Refused, want)
+	}
+	if tables, err := os.ReadFile(options.Where); !strings.Contains(string(tables), "| the outage |") {
+		t.Errorf("the tables are %q, and %v", tables, err)
 	}
 	if len(r.Faults) != 2 || slices.Equal(r.Faults[0].Struck, r.Faults[1].Struck) {
 		t.Fatalf("the faults were %+v", r.Faults)

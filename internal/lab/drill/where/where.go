@@ -15,7 +15,8 @@ const floorSeconds = 270e-9
 
 // A Flood is what was measured of one.
 type Flood struct {
-	From, Until  record.Time
+	From, Until record.Time
+	// Certificates is zero if only a part of the flood was measured, which has no limit.
 	Certificates int
 	// Phases are in the order in which they ended. The first ended as the flood began.
 	Phases []Phase
@@ -25,7 +26,7 @@ type Flood struct {
 	Waits                []measure.Wait
 }
 
-// A Phase has a Reading from each node.
+// A Phase has a Reading from each node that was up.
 type Phase struct {
 	Name  string
 	Nodes []Reading
@@ -33,13 +34,18 @@ type Phase struct {
 
 // A Reading is when a node had applied all of a phase, and its metrics then.
 type Reading struct {
+	Node    int // from 0
 	At      record.Time
 	Metrics map[string]float64
 }
 
 // Tables returns the limit, the phases, the nodes and the payments.
 func (f *Flood) Tables() string {
-	return strings.Join([]string{f.limit(), f.phases(), f.nodes(), f.payments()}, "\n")
+	tables := []string{f.phases(), f.nodes(), f.payments()}
+	if f.Certificates > 0 {
+		tables = slices.Insert(tables, 0, f.limit())
+	}
+	return strings.Join(tables, "\n")
 }
 
 func (f *Flood) seconds() float64 { return f.Until.Sub(f.From).Seconds() }
@@ -64,7 +70,7 @@ func (f *Flood) phases() string {
 		for _, node := range phase.Nodes {
 			ends = append(ends, node.At.Sub(f.From).Seconds())
 		}
-		last := 1 + slices.Index(ends, slices.Max(ends))
+		last := 1 + phase.Nodes[slices.Index(ends, slices.Max(ends))].Node
 		slices.Sort(ends)
 		g, nodes := between(f.Phases[i].Nodes, phase.Nodes), float64(len(ends))
 		t.row("%s | %.2f | %.2f | %d | %.0f | %.0f | %s", phase.Name, ends[len(ends)/2], ends[len(ends)-1], last,
@@ -85,11 +91,12 @@ func (f *Flood) nodes() string {
 	first, last := f.ends()
 	for i := range last {
 		g, cores, time := between(first[i:i+1], last[i:i+1]), 100/f.Cores, 100/f.seconds()
-		name := fmt.Sprint(i + 1)
+		node := last[i].Node
+		name := fmt.Sprint(node + 1)
 		if last[i].Metrics["islandline_leader"] == 1 {
 			name += ", leader"
 		}
-		t.row("%s"+strings.Repeat(" | %.0f", 9), name, (f.Busy[i]-f.Kernel[i])*cores, f.Kernel[i]*cores, 100-f.Busy[i]*cores,
+		t.row("%s"+strings.Repeat(" | %.0f", 9), name, (f.Busy[node]-f.Kernel[node])*cores, f.Kernel[node]*cores, 100-f.Busy[node]*cores,
 			g.sum(stage("write"))*time, g.sum(stage("bulk_job"))*time, g.sum(stage("urgent_job"))*time,
 			g.state("members_waiting")*time, g.state("cores_full")*time, g.state("collecting")*time)
 	}

@@ -16,8 +16,8 @@ import (
 
 func TestTheTablesCountOnlyWhatHappenedDuringTheFlood(t *testing.T) {
 	const second = record.Time(time.Second)
-	reading := func(at record.Time, quick, all, yielding, paced float64) Reading {
-		return Reading{at, map[string]float64{
+	reading := func(node int, at record.Time, quick, all, yielding, paced float64) Reading {
+		return Reading{node, at, map[string]float64{
 			`islandline_stage_seconds_bucket{stage="commit",le="0.01"}`: quick,
 			`islandline_stage_seconds_bucket{stage="commit",le="0.11"}`: all,
 			`islandline_stage_seconds_bucket{stage="commit",le="+Inf"}`: all,
@@ -26,14 +26,14 @@ func TestTheTablesCountOnlyWhatHappenedDuringTheFlood(t *testing.T) {
 			`islandline_state_seconds_total{state="bulk_paced"}`:        paced,
 		}}
 	}
-	before, follower := reading(second, 0, 1000, 50, 0), reading(11*second, 0, 1000, 50, 0)
+	before, follower := reading(0, second, 0, 1000, 50, 0), reading(0, 11*second, 0, 1000, 50, 0)
 	flood := Flood{
 		From: second, Until: 11 * second, Certificates: 10_000_000, Cores: 2,
 		Before: []float64{1, 1, 1}, Busy: []float64{1.5, 1.5, 1.5}, Kernel: []float64{0.5, 0.5, 0.5},
 		Waits: []measure.Wait{{Before: time.Millisecond, After: 2 * time.Millisecond}},
 		Phases: []Phase{
 			{"the lead-in", []Reading{before, before, before}},
-			{"exports", []Reading{follower, reading(13*second, 80, 1100, 52, 8), follower}},
+			{"exports", []Reading{follower, reading(1, 13*second, 80, 1100, 52, 8), follower}},
 		},
 	}
 	tables := flood.Tables()
@@ -47,6 +47,17 @@ func TestTheTablesCountOnlyWhatHappenedDuringTheFlood(t *testing.T) {
 		if !strings.Contains(tables, want) {
 			t.Errorf("no %q in:\n%s", want, tables)
 		}
+	}
+}
+
+func TestTheTablesOfAnOutageHaveOnlyTheSurvivors(t *testing.T) {
+	survivors := []Reading{{Node: 2}}
+	flood := Flood{
+		Until: record.Time(time.Second), Cores: 2, Busy: []float64{0, 0, 1.5}, Kernel: []float64{0, 0, 0.5},
+		Waits: []measure.Wait{{}}, Phases: []Phase{{"before", survivors}, {"the outage", survivors}},
+	}
+	if tables := flood.Tables(); !strings.Contains(tables, "| 3 | 50 | 25 | 25 |") || strings.Contains(tables, "\n| 1 |") || strings.Contains(tables, "Least") {
+		t.Errorf("the tables are:\n%s", tables)
 	}
 }
 
