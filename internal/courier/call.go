@@ -113,12 +113,16 @@ func (c *Courier) awaitReason(ctx context.Context, p *peer, s *search) bool {
 			s.probedAt = time.Now()
 		}
 		opening = false
+		work := p.work
+		if why == business && p.waiting.Load() > 0 {
+			work = nil // More records change nothing, and in a flood each peer gains some twenty times a second.
+		}
 		select {
 		case <-p.calling:
 			s.invited = true
 		case <-p.windowOpening:
 			opening = true
-		case <-p.work:
+		case <-work:
 		case <-time.After(wait):
 		case <-ctx.Done():
 		}
