@@ -33,3 +33,16 @@ func TestReplicasThatWriteTheSameBytesDoNotAllFlushTogether(t *testing.T) {
 		t.Errorf("all five flushed after the same bytes: %v", moments)
 	}
 }
+
+func TestImportsBringTheNextFlushNearerByLessThanTheyWriteAndPaymentsDoNot(t *testing.T) {
+	m := newMarket(t)
+	shareCounted := func(entries ...entry) float64 {
+		check(0, m.Flush())
+		before := m.books.head.history.end()
+		m.run(entries...)
+		return float64(m.flushes.unflushed) / float64(m.books.head.history.end()-before)
+	}
+	if imports, payments := shareCounted(m.imports(2000)), shareCounted(m.sales(150, "")...); imports == 0 || imports > 0.5 || payments < 0.8 {
+		t.Errorf("%.2f of the imports' bytes were counted, and %.2f of the payments'", imports, payments)
+	}
+}

@@ -16,6 +16,7 @@ func (b *books) Post(p *ledger.Posting) { b.post(p, b.ledger.Slot(p.Account)) }
 const fetchedAhead = 8
 
 func (b *books) PostImports(imports *ledger.Imports) {
+	defer b.countAsImported(b.unflushed)
 	slots := imports.Slots
 	b.ExpectPostings(slots[:min(fetchedAhead, len(slots))])
 	for row, p := range imports.Postings() {
