@@ -234,3 +234,38 @@ func TestThePaceComesThroughACollectionUnchanged(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsStrainedOnlyWhileItsMembersMayGoUnanswered(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		cores    float64
+		wait     time.Duration
+		away     bool
+		strained bool
+	}{
+		"a flood fills its cores":            {cores: 1.9, wait: 30 * time.Millisecond},
+		"a node is away, and is not missed":  {cores: 1.1, away: true},
+		"a node is away, and it is busy":     {cores: 1.5, away: true, strained: true},
+		"its members are about to dial anew": {cores: 1, wait: 100 * time.Millisecond, strained: true},
+	} {
+		r := newRegion(t, 19, quick)
+		leader, a, b, _, _ := r.settle()
+		for _, n := range []*member{leader, a} {
+			n.withProcessor(story.cores, 0)
+			n.withWait(story.wait)
+		}
+		if story.away {
+			b.cutPower()
+		}
+		r.run(5000)
+		for _, n := range []*member{leader, a} {
+			if n.core.strain.Holds() != story.strained {
+				t.Errorf("%s: node %d is strained: %t", name, n.core.self.id, !story.strained)
+			}
+			n.withProcessor(0.5, 0)
+		}
+		if r.run(5000); leader.core.strain.Holds() || a.core.strain.Holds() {
+			t.Errorf("%s: the strain outlasts its cause", name)
+		}
+	}
+}

@@ -25,6 +25,7 @@
 // collects garbage. While another node is away, half full is enough. As long as any node is pressed, only
 // a trickle of bulk enters the log. Otherwise bulk keeps a pace that each calm tick raises, and each pressed one
 // lowers unless a node is collecting. So the rule needs to know nothing of what an entry costs.
+// A node that cannot spare even the trickle proposes smaller entries: see [Strain].
 //
 // # Changing leaders
 //

@@ -22,6 +22,7 @@ type (
 )
 
 func (idleLog) BatchDelay() time.Duration    { return 0 }
+func (idleLog) Strained() bool               { return false }
 func (roomyHost) RegionRoom() consensus.Room { return consensus.Ample }
 
 func (roomyHost) BeginCredits() (end func())           { return func() {} }

@@ -85,3 +85,24 @@ func TestASliceWaitsForCompanyOnlyWhileAnotherIsUnderWay(t *testing.T) {
 		}
 	})
 }
+
+// A strainedLog is that of a node whose members wait.
+type strainedLog struct{ idleLog }
+
+func (strainedLog) Strained() bool { return true }
+
+func TestAStrainedNodeProposesEachFullSliceAlone(t *testing.T) {
+	local := replicatest.Lone(t)
+	synctest.Test(t, func(t *testing.T) {
+		config := configFor(t, local)
+		config.Log = strainedLog{}
+		n, proposed := NewImports(config), make(chan bool, maxImportBatches)
+		go n.proposeBatches(func([]byte, consensus.Lane, func(any, error)) { proposed <- true })
+		for range maxImportBatches {
+			n.importing <- queuedSlice{Part: replica.Part{Weight: fullLoad / 4}}
+		}
+		if synctest.Wait(); len(proposed) != maxImportBatches {
+			t.Errorf("%d slices went in %d proposals", maxImportBatches, len(proposed))
+		}
+	})
+}

@@ -17,6 +17,7 @@ type Log interface {
 	Propose(ctx context.Context, proposal []byte, lane consensus.Lane) (result any, err error)
 	Barrier(ctx context.Context) error
 	BatchDelay() time.Duration
+	Strained() bool
 }
 
 // A Host is what the pipelines ask of the node that runs them.
