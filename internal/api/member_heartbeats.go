@@ -19,6 +19,9 @@ const (
 	// afterLoss is how long standbys beat as screens do once another node has gone. Its tills take
 	// up to 4 s to miss it, and lean on a standby for up to 10 s more if they hear from that.
 	afterLoss = 15 * time.Second
+	// firstRound is how soon they have all beaten. A till may have last heard the lost node two
+	// seconds before it went, and stops saying "Live" after three.
+	firstRound = 500 * time.Millisecond
 )
 
 // heartbeats wake every feed now and then, a few at a time, so that none needs a timer.
@@ -110,11 +113,11 @@ func (h *heartbeats) noteAbsent(absent door.Nodes) {
 }
 
 // standbySteps returns how far their wheel turns in this step. After a loss it goes round
-// once as fast as a screen's, and then as a quiet screen's.
+// once in firstRound, and then as a quiet screen's.
 func (h *heartbeats) standbySteps() int {
 	period := client.StandbyHeartbeat
-	if h.hurried > afterLoss-client.LiveHeartbeat {
-		period = client.LiveHeartbeat
+	if h.hurried > afterLoss-firstRound {
+		period = firstRound
 	} else if h.hurried > 0 {
 		period = client.QuietHeartbeat
 	}

@@ -42,8 +42,8 @@ func TestStandbysBeatAsScreensDoForAWhileAfterANodeHasGone(t *testing.T) {
 		beats   int
 	}{
 		{0, 10 * time.Second, 1},
-		{0b10, time.Second, 1}, {0b10, 14 * time.Second, 7}, {0b10, 10 * time.Second, 1},
-		{0b110, time.Second, 1}, {0b100, 14 * time.Second, 7}, {0, 10 * time.Second, 1},
+		{0b10, time.Second / 2, 1}, {0b10, 14 * time.Second, 7}, {0b10, 8 * time.Second, 1},
+		{0b110, time.Second / 2, 1}, {0b100, 14 * time.Second, 7}, {0, 8 * time.Second, 1},
 	} {
 		steps := 0
 		for range c.lasting / beatStep {
@@ -66,7 +66,7 @@ func TestAStandbyBeatsTenSecondsAfterItsLastLineUnlessANodeHasGone(t *testing.T)
 		{told: []int64{3}, beats: []int64{13, 23}},
 		{told: []int64{3, 12, 21}, beats: nil},
 		{told: []int64{9, 20}, beats: []int64{19, 30}},
-		{told: []int64{28}, loss: 29, beats: []int64{10, 20, 30}},
+		{told: []int64{28}, loss: 29, beats: []int64{10, 20, 30, 30}}, // The first round is over in half a second.
 	} {
 		h := newHeartbeats(nil)
 		f := &feed{standby: true, watch: new(store.Watch)}

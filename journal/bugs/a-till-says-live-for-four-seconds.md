@@ -1,8 +1,8 @@
-# A till says "Live" for four seconds
+# A till said "Live" for four seconds
 
 - Kind: wrong answer
-- State: open
-- Test: `web.TestLiveLapsesWithinThreeSeconds`
+- State: fixed
+- Test: `web.TestLiveLapsesWithinThreeSeconds`, `api.TestStandbysBeatAsScreensDoForAWhileAfterANodeHasGone`
 
 ## How it showed
 
@@ -12,10 +12,13 @@ A tester, which was a model, paused all five nodes. The till said "Live" for 3.9
 
 Quiet feeds were made to beat every two seconds, to save a node's work, and the page's patience grew with that.
 
-## What was tried
+## How it was fixed
 
-Nothing yet. With three seconds and the same heartbeat, a till would say "Reconnecting" whenever it leaves a silent node. A quicker heartbeat costs every node, so the two must be weighed together.
-
-## Known issue
+"Live" lapses after 2.9 s. A quicker heartbeat would have cost every node for ever, so it stays at two seconds.
+Instead, when a node goes, the others' standbys all beat within half a second, and not one. A busy node knows of the loss in 150 ms, so a till that last heard its own node two seconds earlier hears a standby at 2.65 s.
 
 The test reads the page's constant, since a browser's timers cannot show 0.9 s steadily.
+
+## What it cost
+
+Next to no more writes. A wallet has no standbys, and a quiet region takes seconds to miss a node. Those screens now say "Reconnecting" for about 0.6 s before they leave a silent node, as does any whose heartbeat comes 0.9 s late.
