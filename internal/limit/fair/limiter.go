@@ -116,7 +116,7 @@ func (l *Limiter[Caller]) Retire(p *Permit[Caller]) { l.demote(p, retiredRank) }
 func (l *Limiter[Caller]) HasRetired() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.holdings) > 0 && l.ranking.top().stillest().isRetired()
+	return len(l.holdings) > 0 && isRetired(l.ranking.top().stillest().moved)
 }
 
 // Sideline has a permit go before those in use by its caller, or by one who holds as much, until
@@ -125,7 +125,7 @@ func (l *Limiter[Caller]) Sideline(p *Permit[Caller]) { l.demote(p, sidelinedRan
 
 const retiredRank, sidelinedRank = math.MinInt64, math.MinInt64 / 2
 
-func (p *Permit[Caller]) isRetired() bool { return p.moved < sidelinedRank }
+func isRetired(moved int64) bool { return moved < sidelinedRank }
 
 func (l *Limiter[Caller]) demote(p *Permit[Caller], rank int64) {
 	l.mu.Lock()

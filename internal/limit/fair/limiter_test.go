@@ -103,13 +103,34 @@ func TestTheCallerAtTheTopAlwaysHoldsMost(t *testing.T) {
 		permits = append(permits, r.Enter(byte(random.IntN(20)), 1+random.Int64N(5), func() {}))
 		recent := permits[max(0, len(permits)-100):]
 		r.Touch(recent[random.IntN(len(recent))])
+		r.Retire(recent[random.IntN(len(recent))])
+		r.Touch(recent[random.IntN(len(recent))])
+		r.Sideline(recent[random.IntN(len(recent))])
+		r.Resize(recent[random.IntN(len(recent))], 1+random.Int64N(5))
 		r.Leave(recent[random.IntN(len(recent))])
 		for _, held := range r.holdings {
-			top, ranked := r.ranking.top(), r.ranking.holdings
-			if top != ranked[0] || ranked[held.rank] != held || ranked.Less(held.rank, 0) {
+			if held.standing().goesBefore(r.ranking.top().standing()) || r.ranking.places[held.rank].holding != held {
 				t.Fatalf("caller %d is ranked wrongly", held.caller)
 			}
 		}
+	}
+}
+
+// The limiter is full, and each phone does to it what a connection does.
+func BenchmarkAPhoneAtAFullNode(b *testing.B) {
+	const room, thinking = 16384, 5000
+	l := New[int](room, room)
+	var scanned [thinking]*Permit[int]
+	for phone := 0; b.Loop(); phone++ {
+		if p := scanned[phone%thinking]; p != nil {
+			l.Touch(p)
+			l.Retire(p)
+		}
+		p := l.Enter(phone, 1, func() {})
+		l.Sideline(p)
+		l.Touch(p)
+		l.Touch(p)
+		scanned[phone%thinking] = p
 	}
 }
 
