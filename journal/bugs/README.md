@@ -8,7 +8,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Kind | Fixed | Open | Limits |
 |---|---|---|---|
 | Money or keys lost, doubled or taken | 219 | 3 | 7 |
-| Wrong answers | 387 | 3 | 2 |
+| Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
 | Under load | 49 | 1 | 0 |
@@ -259,7 +259,6 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Open**
 
 - [A resent recall takes a later load that was forgotten too](a-resent-recall-takes-a-forgotten-load.md)
-- [A till says "Live" for four seconds](a-till-says-live-for-four-seconds.md)
 - [A sale that 0.2.0 closed counts again if it is unloaded again](an-old-closings-sale-counts-again-when-unloaded-again.md)
 
 **Limits**
@@ -441,6 +440,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A theft from a purse was not repaid if it was found after the switch](a-theft-that-was-found-after-the-switch-was-not-repaid.md)
 - [A till asked again for a code that had been called off](a-till-asked-again-for-a-code-that-was-called-off.md)
 - [A till said Paid of a sale whose refund a correction had charged](a-till-said-paid-of-a-sale-whose-refund-a-correction-charged.md)
+- [A till said "Live" for four seconds](a-till-says-live-for-four-seconds.md)
 - [An open till was blind after a rollback](a-till-was-blind-after-a-rollback.md)
 - [A till's "Refunded" could be three seconds old](a-tills-refunded-could-be-seconds-old.md)
 - [A title with hyphens was taken for an address](a-title-with-hyphens-was-taken-for-an-address.md)
