@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"kestrelsound.coop/islandline/charter"
@@ -19,12 +20,18 @@ type island struct {
 	region   *ledgertest.Region
 	member   ledgertest.Member
 	dir      string
+	config   courier.Config
 	couriers map[charter.NodeID]*courier.Courier
 
-	changed chan struct{} // guarded by world.books
+	books   *sync.Mutex   // is the world's, unless the story never looks at two ledgers at once
+	changed chan struct{} // guarded by books
 	charter atomic.Pointer[charter.Charter]
 	leader  atomic.Uint64
 	cramped atomic.Bool
+	// reticent is set if it makes no statement, and so acknowledges nothing.
+	reticent atomic.Bool
+	// imported, if set, is told of each slice that has been taken. It is called within a change.
+	imported func(slice []byte)
 }
 
 func linkAddress(region charter.RegionID, node charter.NodeID) string {
@@ -33,8 +40,8 @@ func linkAddress(region charter.RegionID, node charter.NodeID) string {
 
 // change is the way to write to the ledger.
 func (i *island) change(write func()) {
-	i.world.books.Lock()
-	defer i.world.books.Unlock()
+	i.books.Lock()
+	defer i.books.Unlock()
 	write()
 	i.charter.Store(i.region.Charter())
 	close(i.changed)
@@ -51,7 +58,7 @@ func (i *island) dirOf(id charter.NodeID) string { return filepath.Join(i.dir, f
 
 func (i *island) start(id charter.NodeID) {
 	w := i.world
-	config := w.config
+	config := i.config
 	config.Dir, config.Network = i.dirOf(id), port{w.network, i.region.ID}
 	if *verbose {
 		config.Log = slog.New(slog.NewTextHandler(w.t.Output(), nil)).With("region", i.region.ID, "node", id)

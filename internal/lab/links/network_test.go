@@ -31,6 +31,10 @@ type network struct {
 	regionOf  map[string]charter.RegionID
 	listeners map[string]*listener
 	windows   map[edge]chan struct{} // each is closed with its link
+	// dishes, if set, has one for each region. Without them a link has no limit, and loses nothing.
+	dishes map[charter.RegionID]*dish
+	// dialled, if set, is told of each call between regions.
+	dialled func(from, to charter.RegionID, address string)
 }
 
 func newNetwork() *network {
@@ -80,11 +84,21 @@ func (p port) Dial(ctx context.Context, address string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	if err := pause(ctx, 2*delay); err != nil {
-		return nil, err
+	if region != p.region && p.dialled != nil {
+		p.dialled(p.region, region, address)
 	}
 	near, far := newConn(window, delay), newConn(window, delay)
 	near.other, far.other = far, near
+	if region != p.region && p.dishes != nil {
+		near.way, far.way = way{p.dishes[p.region], p.dishes[region]}, way{p.dishes[region], p.dishes[p.region]}
+	}
+	for _, end := range []*conn{near, far} {
+		select {
+		case <-end.carry(0):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	select {
 	case called.calls <- far:
 		return near, nil
@@ -122,7 +136,7 @@ func (l *listener) Addr() net.Addr { return &net.TCPAddr{} }
 // A packet with no data ends its stream.
 type packet struct {
 	data    []byte
-	arrives time.Time
+	arrived <-chan time.Time
 }
 
 // A conn loses what is in flight when its window closes, and fails a while later.
@@ -130,6 +144,7 @@ type conn struct {
 	other  *conn
 	window <-chan struct{}
 	delay  time.Duration
+	way    way
 
 	incoming chan packet
 	unread   []byte
@@ -147,7 +162,7 @@ func (c *conn) Read(into []byte) (int, error) {
 		var next packet
 		select {
 		case next = <-c.incoming:
-			c.await(time.Until(next.arrives))
+			c.await(next.arrived)
 		case <-c.window:
 		case <-c.closed:
 		}
@@ -155,7 +170,7 @@ func (c *conn) Read(into []byte) (int, error) {
 		case isClosed(c.closed):
 			return 0, net.ErrClosed
 		case isClosed(c.window):
-			c.await(noticeAfter)
+			c.await(time.After(noticeAfter))
 			return 0, syscall.ETIMEDOUT
 		case next.data == nil:
 			return 0, io.EOF
@@ -167,11 +182,19 @@ func (c *conn) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-func (c *conn) await(duration time.Duration) {
+func (c *conn) await(event <-chan time.Time) {
 	select {
-	case <-time.After(duration):
+	case <-event:
 	case <-c.closed:
 	}
+}
+
+// carry says when so many bytes have reached the other end.
+func (c *conn) carry(bytes int) <-chan time.Time {
+	if c.way == (way{}) {
+		return time.After(c.delay)
+	}
+	return c.way.carry(bytes, c.other.closed)
 }
 
 func isClosed(signal <-chan struct{}) bool {
@@ -188,7 +211,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	select {
-	case c.other.incoming <- packet{slices.Clone(data), time.Now().Add(c.delay)}:
+	case c.other.incoming <- packet{slices.Clone(data), c.carry(len(data))}:
 		return len(data), nil
 	case <-c.closed:
 		return 0, net.ErrClosed
@@ -202,7 +225,7 @@ func (c *conn) Close() error {
 		close(c.closed)
 		go func() {
 			select {
-			case c.other.incoming <- packet{arrives: time.Now().Add(c.delay)}:
+			case c.other.incoming <- packet{arrived: c.carry(0)}:
 			case <-c.other.closed:
 			}
 		}()

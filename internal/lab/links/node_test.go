@@ -39,16 +39,16 @@ func (n node) Now() charter.Time {
 }
 
 func (n node) Changed() <-chan struct{} {
-	n.world.books.Lock()
-	defer n.world.books.Unlock()
+	n.books.Lock()
+	defer n.books.Unlock()
 	return n.changed
 }
 
 func (n node) CatchUp(ctx context.Context) error { return pause(ctx, localDelay) }
 
 func (n node) ViewStale(read func(ledger.View) error) error {
-	n.world.books.Lock()
-	defer n.world.books.Unlock()
+	n.books.Lock()
+	defer n.books.Unlock()
 	return read(n.region.View)
 }
 
@@ -72,7 +72,7 @@ func (n node) Cut(under certificate.SignedCheckpoint, want certificate.Interval)
 
 func (n node) Statement(ctx context.Context) (statement []byte, err error) {
 	_ = n.ViewStale(func(view ledger.View) error {
-		if n.region.StatementDue() {
+		if n.region.StatementDue() && !n.reticent.Load() {
 			n.region.Notices()
 		}
 		for notice := range view.NoticesOf(ledger.Statement, n.region.ID) {
@@ -90,6 +90,9 @@ func (n node) Import(ctx context.Context, raw []byte) (counts ledger.Counts, err
 	n.change(func() {
 		counts, err = n.region.Take(raw)
 		n.release()
+		if err == nil && n.imported != nil {
+			n.imported(raw)
+		}
 	})
 	return counts, replica.Skipped(err)
 }

@@ -30,7 +30,6 @@ type world struct {
 	t       *testing.T
 	dice    *rand.Rand
 	began   time.Time
-	config  courier.Config
 	network *network
 	islands []*island
 	// edges are the links that come back when the faults end.
@@ -46,6 +45,17 @@ type world struct {
 
 // newWorld lays its islands out in a chain, with every link closed.
 func newWorld(t *testing.T, dice *rand.Rand, regions int, level charter.Level, bitsPerSecond int64) *world {
+	w := foundWorld(t, dice, regions, level)
+	for _, i := range w.islands {
+		i.config = courier.Config{RelayAfter: hop, BitsPerSecond: bitsPerSecond}
+		i.switchOn()
+	}
+	w.tell("%d regions at level %d, with %d bit/s", regions, level, bitsPerSecond)
+	return w
+}
+
+// foundWorld switches no island on.
+func foundWorld(t *testing.T, dice *rand.Rand, regions int, level charter.Level) *world {
 	founders := chartertest.New("links", regions)
 	founders.Charter.Level, founders.Charter.NumberedInOrder = level, charter.MaxAccounts
 	for _, region := range founders.Charter.Regions {
@@ -54,20 +64,18 @@ func newWorld(t *testing.T, dice *rand.Rand, regions int, level charter.Level, b
 		}
 	}
 	w := &world{
-		t: t, dice: dice, began: time.Now(), config: courier.Config{RelayAfter: hop, BitsPerSecond: bitsPerSecond},
+		t: t, dice: dice, began: time.Now(),
 		network: newNetwork(), ledgers: ledgertest.Found(founders), balances: map[*island]charter.Amount{},
 	}
 	for _, region := range w.ledgers.Ledgers {
-		i := &island{world: w, region: region, dir: t.TempDir(), couriers: map[charter.NodeID]*courier.Courier{}, changed: make(chan struct{})}
+		i := &island{world: w, books: &w.books, region: region, dir: t.TempDir(), couriers: map[charter.NodeID]*courier.Courier{}, changed: make(chan struct{})}
 		i.change(func() { i.member = region.Member("member", funds) })
 		w.islands, w.balances[i] = append(w.islands, i), funds
 		if region.ID > 1 {
 			w.edges = append(w.edges, edge{region.ID - 1, region.ID})
 		}
 		t.Cleanup(i.switchOff)
-		i.switchOn()
 	}
-	w.tell("%d regions at level %d, with %d bit/s", regions, level, bitsPerSecond)
 	return w
 }
 
