@@ -139,4 +139,7 @@ const (
 
 	// GateFreezesRanked has a confirmation say which freeze a purse, or its home, last knew of. Regions keep that from their activation.
 	GateFreezesRanked = Level5
+
+	// GateLeadersNamed has a link's first answer say which node leads each region, as far as is known.
+	GateLeadersNamed = Level5
 )

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/charter"
 	"kestrelsound.coop/islandline/internal/alarm/health"
 	"kestrelsound.coop/islandline/internal/wire"
 )
@@ -57,35 +56,19 @@ func (c *Courier) takeBulletin(body []byte, mostReports int) (health.Condition, 
 
 // askSiblings returns the conditions of those that answer. Each is given this node's reports, and gives its own.
 func (c *Courier) askSiblings(ctx context.Context, patience time.Duration) (answered []health.Condition) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var (
-		mu     sync.Mutex
-		asking sync.WaitGroup
-	)
+	var mu sync.Mutex
 	ours := bulletin{reports: c.heldReports()}.encode()
-	for _, node := range c.home().Nodes {
-		if node.ID == c.node.ID() {
-			continue
+	c.callSiblings(ctx, patience, func(line *line) {
+		if condition, err := c.askSibling(line, ours); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			answered = append(answered, condition)
 		}
-		asking.Go(func() {
-			if condition, err := c.askSibling(ctx, node, ours); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answered = append(answered, condition)
-			}
-		})
-	}
-	asking.Wait()
+	})
 	return answered
 }
 
-func (c *Courier) askSibling(ctx context.Context, node charter.Node, ours []byte) (health.Condition, error) {
-	line, err := c.dialSibling(ctx, node)
-	if err != nil {
-		return health.Condition{}, err
-	}
-	defer line.hangUp()
+func (c *Courier) askSibling(line *line, ours []byte) (health.Condition, error) {
 	if err := writeMessage(line, kindBulletin, ours); err != nil {
 		return health.Condition{}, err
 	}

@@ -27,7 +27,7 @@ const reconsiderEvery = 10 * time.Second
 func (c *Courier) keepLink(ctx context.Context, p *peer) {
 	p.keeper.Lock()
 	defer p.keeper.Unlock()
-	p.last = lastCall{}
+	p.last = c.recallLastCall(p)
 	var (
 		// The neighbours get a head start. If they answer, no other peer need be tried.
 		search       = search{probedAt: time.Now().Add(min(dialTime, c.probeInterval()))}
@@ -185,7 +185,9 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.routes.lost(time.Now(), p.region)
-	c.routes.uncalled[p.region] = p.hungUp
+	if s.welcomed || !errors.Is(err, errElsewhere) { // To be sent to its leader is no reason to look for a relay.
+		c.routes.uncalled[p.region] = p.hungUp
+	}
 	return s.welcomed, err
 }
 
@@ -193,6 +195,8 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 // probe will most likely find nobody, so it takes one only once it has been answered.
 func (c *Courier) connectInTurn(ctx context.Context, p *peer, search *search) (conn net.Conn, opened func(), err error) {
 	opened = func() {}
+	p.awaited.Store(!c.isSmall() && search.misses == 0 && !c.awaitsOnlyOutcomes(p))
+	defer p.awaited.Store(false)
 	if !search.routine {
 		opened = c.turnstile.enter(ctx, p.worth)
 		if c.reasonFor(p) == noReason {

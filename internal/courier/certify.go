@@ -122,7 +122,7 @@ func (s *session) firstLacking() (map[certificate.Stream]certificate.Interval, e
 				stream := certificate.Stream{Source: s.node.Region(), Destination: region, Kind: kind}
 				unsettled := unsettledIn(view, stream)
 				lacking := s.sent.Lacking(unsettled)
-				if len(lacking) == 0 || to.leavesOut(lacking[0], unsettled[0].Records.First) {
+				if len(lacking) == 0 || to.leavesOut(lacking[0], unsettled[0].Records.First) || s.gathersOutcomes(view, lacking) {
 					continue
 				}
 				next := lacking[0].Records

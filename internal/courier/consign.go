@@ -19,6 +19,7 @@ type consignments struct {
 	// destinations are the peer itself, and those that it is to relay for.
 	destinations     map[charter.RegionID]*destination
 	began, reviewDue time.Time
+	controlSentAt    time.Time // of this region's, for the peer itself
 	// cleared is what the peer needs no more of. Sent adds what is on its way.
 	cleared, sent cargo.Spans
 	checkpoints   map[certificate.Stream]certificate.SignedCheckpoint
@@ -91,6 +92,7 @@ func (s *session) open(asked []charter.RegionID, have []cargo.Span) error {
 	}
 	maps.DeleteFunc(s.cleared, superseded)
 	maps.DeleteFunc(s.sent, superseded)
+	defer s.noteCleared()
 	return s.node.ViewStale(func(view ledger.View) error {
 		for _, span := range have {
 			// The newest unsettled record goes whatever the peer says. If this region
@@ -208,6 +210,9 @@ func (s *session) consignFrom(stream certificate.Stream, own map[certificate.Str
 	if err := s.announceOwn(parcel.Span); err != nil {
 		return false, err
 	}
+	if stream.Kind == certificate.Controls && stream.Destination == s.peer.region {
+		s.controlSentAt = time.Now()
+	}
 	s.sent.Add(parcel.Span)
 	err = s.sendParcel(parcel, s.sent[parcel.Stream], func(result cargo.Delivery) { s.receipted(parcel.Span, result) })
 	s.rota.noteOwn(parcel)
@@ -256,6 +261,7 @@ func (s *session) receipted(span cargo.Span, result cargo.Delivery) {
 	if result.Skipped() == 0 {
 		s.cleared.Add(span)
 		s.sent.Add(span)
+		s.noteCleared()
 		return
 	}
 	stream := span.Stream

@@ -63,6 +63,7 @@ func (c *Courier) reasonFor(p *peer) reason {
 		p.last.cleared = nil // A statement should have borne it out by now.
 	}
 	records := c.recordsFor(p.region, p.last.cleared)
+	putOff := c.putsOffCall(p, records)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p.waiting.Swap(records) == 0 && records > 0 && !c.routes.uncalled[p.region] {
@@ -73,7 +74,7 @@ func (c *Courier) reasonFor(p *peer) reason {
 		return business
 	case c.routes.handsOver(p.region):
 		return noReason
-	case p.waiting.Load() > 0 || c.alwaysStands(p):
+	case records > 0 && !putOff || c.alwaysStands(p):
 		return business
 	case len(c.routes.connected) < c.config.standing:
 		return anyWayOut

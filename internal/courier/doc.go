@@ -60,7 +60,8 @@
 //     called keeps that beginning on disk, and a relay that has restarted finds the parcel again.
 //  4. Ending. Every amendment ends all calls, so that keys are checked again. So does the start or
 //     end of a fence, a hold or the backup follower's absence, so that no stream stays in backoff.
-//     Once a pause has been answered, no frame is begun, and none that arrives is taken.
+//     Once a pause has been answered, no frame is begun, and none that arrives is taken. A change of
+//     leader ends them too, and the old one names the new to each caller.
 //
 // Control and exports. No parcel is begun while a request to cancel one of its exports is unsent.
 // A quorum confirms for each parcel that the node knows of every such request that has been acknowledged.
@@ -92,9 +93,13 @@
 // It returns a call only if it has something to send, or the caller may lack an amendment.
 //
 // Only a few calls open at once: nine at 128 kbit/s, and 64 at 2 Mbit/s. Peers with cargo go first:
-// one that has just called, then the one reached last, then the one with most records. An uplink
+// one that has just called, then the one reached last, then the one with most records. In a network of over
+// nine regions, a call that brings only outcomes goes after those. An uplink
 // that is capped at 256 kbit/s or less uses X25519 alone for its handshakes. Its callers do the
 // same, and wait a minute for it.
+//
+// In a network of over nine regions, a call is seldom at the wrong node. Every ten seconds a leader tells
+// its siblings who leads each peer, and what has arrived there. From level 5 it tells each caller who leads, too.
 //
 // A satellite window opens and closes without notice. So an unreachable peer is probed with a TCP
 // connection every two seconds, within 0.7% of the uplink, however long it has been away. Another
@@ -116,6 +121,8 @@
 //   - Checkpoints for one peer are at least 200 ms apart, so under load exports share parcels. A
 //     region makes eight rounds of them a second, or up to eighty if a peer would otherwise wait
 //     over two seconds.
+//   - While over eight links are up, a peer's outcomes share a parcel every ten seconds, and wait as long for a
+//     call. Any other control goes at once, and so do more than 64.
 //   - After an outage, the first parcel has at most 64 records, and the size doubles from there.
 //     It is the same if a node's first call finds exports that have waited a minute.
 //   - If the node that accepted the last call answers again, a parcel of each kind follows the
@@ -215,12 +222,15 @@
 //   - Kind 1, hello, from the caller: `list(offer) list(destination:u16)`.
 //   - Kind 2, answer, from the called:
 //     `standing:u8 leader:n charter:n branch:n list(interest:u8) list(have) list(held) list(reach) begun:n checksum:u32`.
+//     A call's first may go on with `list(swap:u32)`, and then with `leaders:bytes`, which has for each region of
+//     the charter its leader's place among its nodes, from 1, or 0.
 //   - Kind 3, frame, from the caller: one frame.
 //   - Kind 4, receipt, from the called: eighteen `n`: bytes (always 0), parcels, notices, credited,
 //     refused, controls, duplicates, waiting, damaged, forged, misaddressed, unopened, halted, too
 //     new, too old, relayed, over quota, early.
 //   - Kind 5, rest, from the caller: a frame without its first `begun` bytes, which the called has
 //     from a call that was cut. `checksum` is their CRC-32. Once a call at most.
+//   - Kind 6, farewell, from the called, unasked: `leader:n`. It ends the call.
 //   - Kind 128, reseal, from a sibling: `destination:u16`. It is the whole call, and is answered by
 //     frames and an empty receipt.
 //   - Kind 129, bulletin, from the caller: `ready:u8 list(code:bytes) list(report:bytes)`. Between regions it has at

@@ -45,7 +45,7 @@ var forgeries = map[byte]func(f *forger, victim charter.RegionID, to hello) []by
 		}).encode()
 	},
 	kindAnswer: func(f *forger, victim charter.RegionID, to hello) []byte {
-		reply := answer{interests: slices.Repeat([]interest{sendIt}, len(to.offers)), reach: []reach{{region: f.region()}}}
+		reply := answer{interests: slices.Repeat([]interest{sendIt}, len(to.offers)), reach: []reach{{region: f.region()}}, leaders: []byte{1, 5, 6}}
 		for _, destination := range append(to.asks, f.self, f.self) {
 			stream := certificate.Stream{Source: victim, Destination: destination}
 			reply.have = append(reply.have, cargo.Span{Stream: stream, Records: certificate.Interval{End: 1}})
@@ -56,6 +56,7 @@ var forgeries = map[byte]func(f *forger, victim charter.RegionID, to hello) []by
 	kindReceipt: func(f *forger, _ charter.RegionID, _ hello) []byte {
 		return encodeReceipt(distorted(f, cargo.Delivery{Parcels: 1}))
 	},
+	kindFarewell: func(f *forger, _ charter.RegionID, _ hello) []byte { return binary.AppendUvarint(nil, f.edge()) },
 	kindRest: func(f *forger, victim charter.RegionID, _ hello) []byte {
 		frame := f.frame(victim)
 		return frame[f.IntN(len(frame)):]

@@ -236,6 +236,7 @@ func (s *session) heed(reply answer, offered []ledger.Notice, asks []charter.Reg
 	s.mu.Lock()
 	s.routes.heard(time.Now(), s.peer.region, slices.DeleteFunc(reply.reach, func(r reach) bool { return network.Region(r.region) == nil }))
 	s.mu.Unlock()
+	s.hearOfLeaders(network, reply.leaders)
 	s.noteOverdue(asks, reply.held)
 	return s.open(asks, append(reply.have, s.noteHeld(asks, reply.held)...))
 }

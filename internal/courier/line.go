@@ -31,8 +31,10 @@ type line struct {
 	// Amendments verify alone, so those may pass, and nothing else.
 	region *charter.Region
 	node   *charter.Node
-	// hangUp closes the line at once.
+	// hangUp closes the line, at once unless a farewell is being said.
 	hangUp context.CancelFunc
+	// replying is full while a reply is being written.
+	replying chan struct{}
 }
 
 // dial calls a node for a few words, which do not queue at the terminal.
@@ -46,7 +48,7 @@ func (c *Courier) dial(ctx context.Context, node charter.Node) (*line, error) {
 
 // shakeHands returns a line that lasts no longer than ctx.
 func (c *Courier) shakeHands(ctx context.Context, meter *meteredConn, side func(net.Conn, *tls.Config) *tls.Conn) (*line, error) {
-	l := &line{meter: meter}
+	l := &line{meter: meter, replying: make(chan struct{}, 1)}
 	meter.ctx, l.hangUp = context.WithCancel(ctx)
 	context.AfterFunc(meter.ctx, func() { meter.Close() })
 	config := charter.MutualTLS(c.tlsSecret, func(key charter.Key) error {
@@ -92,6 +94,13 @@ func (l *line) Read(into []byte) (int, error) {
 	n := copy(into, l.first)
 	l.first = l.first[n:]
 	return n, nil
+}
+
+// reply writes one message, and may be called beside another.
+func (l *line) reply(kind byte, body []byte) error {
+	l.replying <- struct{}{}
+	defer func() { <-l.replying }()
+	return writeMessage(l, kind, body)
 }
 
 func (c *Courier) tlsSecret() *charter.Secret {

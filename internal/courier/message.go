@@ -24,7 +24,8 @@ const (
 	kindAnswer
 	kindFrame
 	kindReceipt
-	kindRest // of the frame whose beginning the answer named
+	kindRest     // of the frame whose beginning the answer named
+	kindFarewell // from a node that no longer leads, which names the one that does
 )
 
 // limits gives the most bytes that each kind of message may have. A kind that is
@@ -37,7 +38,7 @@ const maxListBytes = 64 * maxListed
 // What each end of a call may send.
 var (
 	fromCaller   = limits{kindHello: maxListBytes, kindFrame: cargo.MaxFrameBytes, kindRest: cargo.MaxFrameBytes, kindBulletin: maxBulletinBytes}
-	fromCalled   = limits{kindAnswer: maxListBytes, kindReceipt: 128}
+	fromCalled   = limits{kindAnswer: maxListBytes, kindReceipt: 128, kindFarewell: binary.MaxVarintLen64}
 	fromStranger = limits{kindHello: maxListBytes, kindFrame: maxAmendmentBytes}
 )
 
@@ -94,6 +95,8 @@ type answer struct {
 	begun     beginning
 	// swaps are those that the answerer holds. Only a call's first answer lists them, and older programs know of none.
 	swaps []swapMark
+	// leaders has a byte for each region of the charter: see [Courier.knownLeaders]. Only a first answer has any.
+	leaders []byte
 }
 
 // A reach says how long ago a region could last pass cargo to another.
@@ -167,10 +170,13 @@ func (a answer) encode() []byte {
 		return binary.AppendUvarint(appendRegion(to, r.region), uint64(r.age.Milliseconds()))
 	})
 	body = binary.BigEndian.AppendUint32(binary.AppendUvarint(body, a.begun.length), a.begun.checksum)
-	if len(a.swaps) == 0 {
-		return body
+	if len(a.swaps)+len(a.leaders) > 0 {
+		body = appendList(body, a.swaps, func(to []byte, mark swapMark) []byte { return binary.BigEndian.AppendUint32(to, uint32(mark)) })
 	}
-	return appendList(body, a.swaps, func(to []byte, mark swapMark) []byte { return binary.BigEndian.AppendUint32(to, uint32(mark)) })
+	if len(a.leaders) > 0 {
+		body = wire.AppendBytes(body, a.leaders)
+	}
+	return body
 }
 
 func parseAnswer(body []byte) (a answer, err error) {
@@ -190,6 +196,9 @@ func parseAnswer(body []byte) (a answer, err error) {
 	a.begun = beginning{r.Uvarint(), r.Uint32()}
 	if r.Len() > 0 {
 		a.swaps = readList(r, func() swapMark { return swapMark(r.Uint32()) })
+	}
+	if r.Len() > 0 {
+		a.leaders = r.Bytes(maxListed)
 	}
 	return a, r.Close()
 }

@@ -19,7 +19,7 @@ var (
 		welcome, 4, 7, 9, []interest{sendIt},
 		[]cargo.Span{{Stream: certificate.Stream{Source: 1, Destination: 2}, Records: certificate.Interval{End: 4096}}},
 		[]spool.HeldSpan{{Span: cargo.Span{Stream: certificate.Stream{Source: 1, Destination: 3}, Records: certificate.Interval{End: 5}}, Sealer: spool.Sealer{Epoch: 2, Node: 4}}},
-		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304}, nil,
+		[]reach{{3, time.Minute}}, beginning{9000, 0x01020304}, nil, nil,
 	}
 	sampleReceipt = cargo.Delivery{Parcels: 1, Credited: 200, Refused: 2}
 )

@@ -35,22 +35,25 @@ type peer struct {
 	calledAt, linkedAt       atomic.Int64  // when a call to it last began, and one that it welcomed ended
 	waiting                  atomic.Uint64 // records for it, when its keeper last looked
 	inReach                  atomic.Bool   // it has called or answered since the last call to it ended
+	awaited                  atomic.Bool   // see worth
 	stated, told             atomic.Uint64 // its progress in this region's statement, and in the last that it was sent
 	errand                   atomic.Bool   // it is to be called, though no cargo waits
 	review                   atomic.Bool   // what it relays for has changed
 	thin                     atomic.Bool   // see thin.go
 	sentBytes, receivedBytes atomic.Uint64
+	clearance                atomic.Pointer[clearance]
 
 	// One goroutine at a time keeps the link, and owns what it has learned.
-	keeper      sync.Mutex
-	patience    patience
-	unreceipted []sealed
-	rota        rota
-	openTurns   []turn     // of the last call
-	restarted   cargo.Span // the last parcel to get its turn back though the peer had none of it
-	last        lastCall
-	toldEpoch   uint32 // of the last whole statement that it was sent
-	hungUp      bool   // the last call ended for want of anything to send
+	keeper        sync.Mutex
+	patience      patience
+	unreceipted   []sealed
+	rota          rota
+	openTurns     []turn     // of the last call
+	restarted     cargo.Span // the last parcel to get its turn back though the peer had none of it
+	last          lastCall
+	outcomesSince time.Time // have been all that waits for it
+	toldEpoch     uint32    // of the last whole statement that it was sent
+	hungUp        bool      // the last call ended for want of anything to send
 	// parcelRecords bounds the next parcel, and doubles whenever it binds.
 	parcelRecords uint64
 	// signAt is when each destination's next checkpoint has been booked for. A
@@ -112,7 +115,7 @@ func taken(from chan struct{}) bool {
 }
 
 func (p *peer) worth() worth {
-	return worth{p.inReach.Load(), p.waiting.Load(), time.Unix(0, p.linkedAt.Load())}
+	return worth{p.inReach.Load(), p.waiting.Load(), time.Unix(0, p.linkedAt.Load()), p.awaited.Load()}
 }
 
 func (p *peer) heard(now charter.Time) { p.lastHeard.Store(int64(now)) }
@@ -131,6 +134,7 @@ func (c *Courier) superviseLinks() {
 func (c *Courier) arrangeLinks() {
 	network, pauses, leads := c.node.Charter(), c.node.Pauses(), c.leads() && c.ctx.Err() == nil
 	skips := skipping{c.node.Fenced(), c.node.CreditsWait()}
+	c.isCrowded.Store(len(c.routes.connected) > c.config.standing)
 	c.routes.hub = 0
 	if hub := network.RegionNamed(c.config.RelayThrough); hub != nil {
 		c.routes.hub = hub.ID

@@ -21,6 +21,7 @@ func (c *Courier) receive(arrival *arrival, line *line, from *peer) {
 	case from.listener <- struct{}{}:
 		defer func() { <-from.listener }()
 	case <-line.meter.ctx.Done():
+		line.hangUp()
 		_ = arrival.finish() // Nothing was started.
 		return
 	}
@@ -97,7 +98,7 @@ func sendReplies(arrival *arrival, line *line, replies <-chan chan reply, answer
 			if r.kind == kindAnswer {
 				answering.Store(false)
 			}
-			if r.err != nil || writeMessage(line, r.kind, r.body) != nil {
+			if r.err != nil || line.reply(r.kind, r.body) != nil {
 				line.hangUp()
 			}
 		case <-arrival.ctx.Done():
@@ -115,7 +116,7 @@ func (c *Courier) answerHello(arrival *arrival, caller *peer, body []byte) ([]by
 	now, network, home, from := time.Now(), c.node.Charter(), c.node.Region(), caller.region
 	reply := answer{standing: welcome, leader: c.node.ID(), charter: network.Number, branch: branchOf(network), begun: beginningOf(caller.inbox.begun)}
 	if !arrival.greeted {
-		arrival.greeted, reply.swaps = true, marksOf(network)
+		arrival.greeted, reply.swaps, reply.leaders = true, marksOf(network), c.knownLeaders(network)
 	}
 	relaying := slices.ContainsFunc(greeting.asks, func(region charter.RegionID) bool { return region != home })
 	for _, o := range greeting.offers {

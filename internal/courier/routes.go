@@ -123,10 +123,11 @@ func (r *routes) peers() []charter.RegionID { return slices.Sorted(maps.Keys(r.c
 // reach says how long ago each region was within reach, by any way.
 func (r *routes) reach(now time.Time, network *charter.Charter) (reaches []reach) {
 	for _, region := range network.Regions {
-		latest := r.direct(region.ID)
 		if r.connected[region.ID] {
-			latest = now
+			reaches = append(reaches, reach{region.ID, 0})
+			continue
 		}
+		latest := r.direct(region.ID)
 		for _, ways := range r.through {
 			if ways[region.ID].After(latest) {
 				latest = ways[region.ID]

@@ -179,6 +179,9 @@ func (s *session) dealWith(r reply) error {
 func (s *session) readReplies() {
 	for r := (reply{}); r.err == nil; {
 		r.kind, r.body, r.err = readMessage(s.line, fromCalled)
+		if r.kind == kindFarewell && r.err == nil {
+			r.err = s.heedFarewell(r.body)
+		}
 		if r.kind == kindAnswer && r.err == nil {
 			// Answers may be large, so none that is unasked for may queue.
 			if due := s.answerDue.Swap(false); !due {

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"kestrelsound.coop/islandline/cargo"
@@ -91,6 +92,25 @@ func (c *Courier) dropHandedControl(control spool.HeldSpan) {
 	if !c.spool.Has(exports, func(spool.HeldSpan) bool { return true }) {
 		c.spool.Drop(control)
 	}
+}
+
+// callSiblings talks to each of the other nodes that answers in time, side by side.
+func (c *Courier) callSiblings(ctx context.Context, patience time.Duration, talk func(*line)) {
+	ctx, hangUp := context.WithTimeout(ctx, patience)
+	defer hangUp()
+	var calls sync.WaitGroup
+	for _, node := range c.home().Nodes {
+		if node.ID == c.node.ID() {
+			continue
+		}
+		calls.Go(func() {
+			if line, err := c.dialSibling(ctx, node); err == nil {
+				defer line.hangUp()
+				talk(line)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func (c *Courier) dialSibling(ctx context.Context, node charter.Node) (*line, error) {

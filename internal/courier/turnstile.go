@@ -29,12 +29,17 @@ type worth struct {
 	inReach  bool // the peer has just called or answered
 	records  uint64
 	lastLink time.Time
+	// awaited is set if a member waits for it, and no call to the peer has gone unanswered.
+	awaited bool
 }
 
-// compare puts calls with cargo first, and among those the likeliest to get through.
+// compare puts first the calls that a member waits for, then others with cargo, and among those the likeliest to get through.
 // Windows repeat, so that is whoever was reached last.
 func (w worth) compare(other worth) int {
 	weigh := func(w worth) (weight int) {
+		if w.awaited {
+			weight += 4
+		}
 		if w.records > 0 {
 			weight += 2
 		}

@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"context"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -63,35 +62,19 @@ func (c *Courier) watchForStrayCalls() {
 
 // askHowOftenCalled leaves out the siblings that do not answer, as those of release 0.4 do not.
 func (c *Courier) askHowOftenCalled() map[charter.NodeID]uint64 {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTime)
-	defer cancel()
-	var (
-		mu     sync.Mutex
-		asking sync.WaitGroup
-	)
+	var mu sync.Mutex
 	counts := map[charter.NodeID]uint64{}
-	for _, node := range c.home().Nodes {
-		if node.ID == c.node.ID() {
-			continue
+	c.callSiblings(c.ctx, probeTime, func(line *line) {
+		if count, err := timesCalled(line); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			counts[line.node.ID] = count
 		}
-		asking.Go(func() {
-			if count, err := c.timesCalled(ctx, node); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				counts[node.ID] = count
-			}
-		})
-	}
-	asking.Wait()
+	})
 	return counts
 }
 
-func (c *Courier) timesCalled(ctx context.Context, sibling charter.Node) (uint64, error) {
-	line, err := c.dialSibling(ctx, sibling)
-	if err != nil {
-		return 0, err
-	}
-	defer line.hangUp()
+func timesCalled(line *line) (uint64, error) {
 	if err := writeMessage(line, kindCalled, nil); err != nil {
 		return 0, err
 	}

@@ -149,6 +149,17 @@ func (v View) AsksToCancel(destination charter.RegionID, controls, exports certi
 	return false
 }
 
+// AreOutcomes reports whether some control records for a region are nothing else.
+func (v View) AreOutcomes(destination charter.RegionID, controls certificate.Interval) bool {
+	are := true
+	err := v.stream(destination, certificate.Controls).Leaves(controls.First, controls.End, func(leaf []byte) bool {
+		record, _ := certificate.ParseControl(leaf)
+		_, are = record.(certificate.Outcome)
+		return are
+	})
+	return are && err == nil
+}
+
 // Cancels yields the index of each export that some control records for a region ask to cancel.
 func (v View) Cancels(destination charter.RegionID, controls certificate.Interval) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
