@@ -150,7 +150,8 @@ func (r *errandRound) next(now time.Time, idle []*peer) *peer {
 	if now.Sub(r.visited) >= visitEvery {
 		r.visited = now
 	} else {
-		idle = slices.DeleteFunc(slices.Clone(idle), func(p *peer) bool { return !p.unstated() })
+		// Nothing is stated until a new leader has read the region's statement.
+		idle = slices.DeleteFunc(slices.Clone(idle), func(p *peer) bool { return !p.unstated() || p.stated.Load() == 0 })
 	}
 	if len(idle) == 0 {
 		return nil
