@@ -3,6 +3,7 @@
 package door
 
 import (
+	"slices"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/limit/fair"
@@ -15,8 +16,10 @@ const (
 	scanCost, orderCost   = 150 * time.Microsecond, 230 * time.Microsecond
 	applyCost             = 40 * time.Microsecond
 	cores                 = 2
+	// Heartbeats, the trickle of imports and consensus's rounds take this much of a node, whatever its members do.
+	upkeepPercent = 10
 	// peak is the payments a second that fill five nodes.
-	peak = int(5 * cores * time.Second / (acceptCost + closeCost + handshakeCost + scanCost + orderCost + 5*applyCost))
+	peak = int(5 * cores * time.Second * (100 - upkeepPercent) / 100 / (acceptCost + closeCost + handshakeCost + scanCost + orderCost + 5*applyCost))
 )
 
 const (
@@ -63,7 +66,7 @@ type node struct {
 	thinking []*connection
 	kept     int
 
-	handshakes int
+	dials, handshakes int
 }
 
 func (n *node) dial(c *connection) {
@@ -93,7 +96,7 @@ func (n *node) finish(work time.Duration) time.Duration {
 	for len(n.pauses) > 0 && n.pauses[0].until <= n.now {
 		n.pauses = n.pauses[1:]
 	}
-	at, left := n.now, work*time.Duration(*shrink)/cores
+	at, left := n.now, work*time.Duration(*shrink)/cores*100/(100-upkeepPercent)
 	for _, pause := range n.pauses {
 		if pause.from > at+left {
 			break
@@ -148,6 +151,7 @@ func (n *node) accept() {
 		c := n.kernel[0]
 		n.kernel = n.kernel[1:]
 		n.owed += acceptCost
+		n.dials++
 		if n.door.TurnsAway(c.tried, n.now-c.came, n.now) {
 			n.owed += n.quickResetCost
 			n.after(oneWay, c.refused)
@@ -185,6 +189,20 @@ func (n *node) release(c *connection) {
 		c.kept = false
 		n.kept--
 	}
+}
+
+// replicate calls done once an order has been to a leader and a majority and back. Each hop waits for nodes that are stalled.
+func (r *region) replicate(hops int, done func()) {
+	if hops == 0 {
+		done()
+		return
+	}
+	var running []time.Duration
+	for _, n := range r.nodes {
+		running = append(running, n.finish(0))
+	}
+	slices.Sort(running)
+	r.at(max(running[len(running)/2], r.ledAt)+commitTakes/roundHops, func() { r.replicate(hops-1, done) })
 }
 
 // commit charges every node that serves for applying an order.

@@ -187,7 +187,7 @@ func (h *hedge) ask(c *connection) {
 				h.committed = true
 				h.commit()
 			}
-			h.after(commitTakes, finish)
+			h.replicate(roundHops, finish)
 		}
 	}
 	h.after(oneWay, func() { c.node.ask(request{h.isOrder, answer}) })

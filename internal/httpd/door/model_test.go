@@ -22,7 +22,10 @@ const (
 	ms    = time.Millisecond
 	never = time.Hour
 	// oneWay is the time from a phone to a node, and commitTakes from a node's taking an order to its receipt.
-	oneWay, commitTakes = 1 * ms, 20 * ms
+	oneWay, commitTakes = 1 * ms, 30 * ms
+	roundHops           = 3
+	// An election takes so long, and the roll as long to miss a node.
+	electionTakes = 150 * ms
 )
 
 type region struct {
@@ -35,6 +38,8 @@ type region struct {
 	phones []*phone
 	// absent is what the roll says.
 	absent Nodes
+	// ledAt is when the latest election ends.
+	ledAt time.Duration
 	// resetCost is of a dial that has waited at the door, and quickResetCost of one that is turned away as it comes.
 	resetCost, quickResetCost time.Duration
 }
@@ -44,6 +49,7 @@ func newRegion() *region {
 	r.resetCost, r.quickResetCost = 35*time.Microsecond, 20*time.Microsecond // With the accept, what a stall's dials took in a drill.
 	for i := range r.nodes {
 		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection](cores)}
+		r.nodes[i].collect()
 	}
 	return r
 }
@@ -107,10 +113,25 @@ func (r *region) members(perSecond int, from, until time.Duration, prepare ...fu
 	})
 }
 
-// silence stops nodes, as a pause or a cut does. The roll misses them as late as it may.
+// collect stalls a node for its garbage collections, each of which takes a tenth of a second of one core.
+func (n *node) collect() {
+	for at := time.Duration(n.rand.Int64N(int64(6 * second))); at < 2*time.Minute; at += 6 * second {
+		for i := range time.Duration(20) {
+			n.pause(at+i*5*ms, at+i*5*ms+2500*time.Microsecond)
+		}
+	}
+}
+
+func (n *node) pause(from, until time.Duration) {
+	i, _ := slices.BinarySearchFunc(n.pauses, from, func(s span, at time.Duration) int { return int(s.from - at) })
+	n.pauses = slices.Insert(n.pauses, i, span{from, until})
+}
+
+// silence stops nodes, as a pause or a cut does, and the first of them led. The roll misses them as late as it may.
 func (r *region) silence(from, until time.Duration, nodes ...*node) {
+	r.at(from, func() { r.ledAt = from + electionTakes })
 	for _, n := range nodes {
-		n.pauses = append(n.pauses, span{from, until})
+		n.pause(from, until)
 		if len(nodes) < len(r.nodes) {
 			r.at(from+150*ms, func() { r.absent |= n.bit })
 			r.at(until+150*ms, func() { r.absent &^= n.bit })
@@ -124,10 +145,9 @@ func (r *region) steal(until time.Duration) {
 		for at := time.Duration(0); at < until; {
 			stall := 10*ms + time.Duration(r.rand.Int64N(int64(40*ms)))
 			at += time.Duration(r.rand.ExpFloat64() * float64(120*ms))
-			n.pauses = append(n.pauses, span{at, at + stall})
+			n.pause(at, at+stall)
 			at += stall
 		}
-		slices.SortFunc(n.pauses, func(a, b span) int { return int(a.from - b.from) })
 	}
 }
 
