@@ -66,7 +66,8 @@ type node struct {
 	thinking []*connection
 	kept     int
 
-	dials, handshakes int
+	dials, handshakes, asked int
+	worked time.Duration
 }
 
 func (n *node) dial(c *connection) {
@@ -81,6 +82,7 @@ func (n *node) dial(c *connection) {
 
 func (n *node) ask(r request) {
 	n.requests = append(n.requests, r)
+	n.asked++
 	n.wake()
 }
 
@@ -109,6 +111,7 @@ func (n *node) finish(work time.Duration) time.Duration {
 
 func (n *node) beat() {
 	n.door.SetAbsent(n.absent &^ n.bit)
+	n.door.Look(func() time.Duration { return n.worked + n.now*cores*upkeepPercent/100 }, n.now)
 	var done []func()
 	n.accept()
 	for _, r := range n.requests {
@@ -136,7 +139,9 @@ func (n *node) beat() {
 		n.after(5*ms, n.wake)
 	}
 	if n.running = n.owed > 0; n.running {
+		owed := n.owed
 		n.at(n.finish(n.owed), func() {
+			n.worked += owed * time.Duration(*shrink)
 			for _, tell := range done {
 				n.after(oneWay, tell)
 			}

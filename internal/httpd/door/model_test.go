@@ -84,7 +84,10 @@ func (r *region) after(wait time.Duration, do func()) { r.at(r.now+wait, do) }
 // run ends when nothing is left to happen.
 func (r *region) run() {
 	for len(r.events) > 0 && r.events[0].at < never {
-		next := heap.Pop(&r.events).(event)
+		next := r.events[0]
+		last := len(r.events) - 1
+		r.events[0], r.events = r.events[last], r.events[:last]
+		if last > 0 { heap.Fix(&r.events, 0) }
 		r.now = next.at
 		next.do()
 	}
@@ -137,6 +140,19 @@ func (r *region) silence(from, until time.Duration, nodes ...*node) {
 			r.at(until+150*ms, func() { r.absent &^= n.bit })
 		}
 	}
+}
+
+// cutPower is a silence from which nodes come back with nothing, so the dials that lay in their kernels are reset.
+func (r *region) cutPower(from, until time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		r.at(until-ms, func() {
+			for _, c := range n.kernel {
+				r.after(oneWay, c.refused)
+			}
+			n.kernel, n.requests, n.door = nil, nil, New[*connection](cores)
+		})
+	}
+	r.silence(from, until, nodes...)
 }
 
 // steal takes a fifth of each node's time, in stalls of 10 to 50 ms.

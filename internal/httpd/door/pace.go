@@ -3,25 +3,33 @@ package door
 import "time"
 
 const (
-	// A handshake is under half of a payment, and the rest falls due when its member taps, some seconds later. So a
-	// node that gave handshakes more than sharePercent of its cores would meet a wave of orders that it could not bear.
-	sharePercent = 45
-	// slack is as much as a pace saves up, or owes. It lets a server that looks only ten times a second use its whole share.
-	slack = 250 * time.Millisecond
-	// longestCharge keeps a stall from counting as a handshake.
+	sampleEvery = 10 * time.Millisecond
 	longestCharge = 2 * time.Millisecond
 )
 
-// A pace says whether there is time for the dials that are not fresh. Fresh ones count against it, but never wait for it.
+var X = struct{ Idle, Least, Slack, Spare, Promptly, Standing, Overdue, Retry, Tell, Busy, Unk, Guess int }{300, 2, 100, 3, 50, 100, 15, 1, 0, 0, 1, 1}
+
 type pace struct {
-	cores int
-	// dueAt is when all handshakes so far will have been earned.
-	dueAt time.Duration
+	cores  time.Duration
+	credit time.Duration
+	used, sampledAt time.Duration
+	isOnSpare bool
 }
 
-func (p *pace) allows(now time.Duration) bool { return p.dueAt <= now }
+func (p *pace) allows() bool { return p.credit > 0 }
+func (p *pace) slack() time.Duration { return time.Duration(X.Slack)*time.Millisecond*p.cores }
+func (p *pace) allowsSpare() bool { return p.credit > p.slack()/2 }
 
-func (p *pace) spend(took, now time.Duration) {
-	earnedIn := min(took, longestCharge) * 100 / time.Duration(sharePercent*p.cores)
-	p.dueAt = min(max(p.dueAt, now-slack)+earnedIn, now+slack)
+func (p *pace) earn(used func() time.Duration, now time.Duration) {
+	if now-p.sampledAt < sampleEvery {
+		return
+	}
+	all, before := (now-p.sampledAt)*p.cores, p.used
+	p.used, p.sampledAt = used(), now
+	idle := all - (p.used - before)
+	p.credit = min(p.credit+max(idle/100*time.Duration(X.Idle), all/100*time.Duration(X.Least)), p.slack())
+}
+
+func (p *pace) spend(took time.Duration) {
+	p.credit = max(p.credit-min(took, longestCharge), -p.slack())
 }
