@@ -87,24 +87,31 @@ type Dial[C any] struct {
 	place[C]
 }
 
+// A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
 type Door[C any] struct {
-	prompt, fresh, late, overdue, spare, held line[C]
+	fresh, late, spare, held line[C]
+	// refused are yet to be closed.
 	refused line[C]
 	absent  Nodes
+	// crushedUntil is put off whenever a fresh dial has to be made late.
 	crushedUntil time.Duration
-	fullUntil time.Duration
 	pace         pace
+	weight int
+	lately Nodes
+	changed time.Duration
+	fullUntil time.Duration
 	turns        uint
 	now          time.Duration
-	weight int
 }
 
+// New returns an empty Door for a node with so many cores. No node is absent.
 func New[C any](cores int) *Door[C] { return &Door[C]{pace: pace{cores: time.Duration(cores)}} }
 
+// Greeted notes how much of a core's time a handshake took.
+func (d *Door[C]) Greeted(took, now time.Duration) { d.pace.spend(took*time.Duration(d.weight)) }
 func (d *Door[C]) Look(used func() time.Duration, now time.Duration) { d.pace.earn(used, now) }
 
-func (d *Door[C]) Greeted(took, now time.Duration) { d.pace.spend(took*time.Duration(d.weight)) }
-
+// Add queues a connection. came is when its hello reached the kernel.
 func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Duration) *Dial[C] {
 	d.age(now)
 	dial := &Dial[C]{conn: conn, host: host, tried: tried, came: came, added: now}
@@ -112,24 +119,21 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 	return dial
 }
 
-func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.absent|None|Again) == 0 }
+func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None|Again) == 0 }
 
-func (d *Door[C]) isCrowd() bool { return d.now < d.crushedUntil && len(d.late.hosts) > fewHosts }
-
+// TurnsAway reports whether a dial of some age is best reset as it comes, which costs least. It is spare, and either
+// no longer new, or at a node that a crowd has crushed. A hedge that does not say is kept, since more would follow it.
 func (d *Door[C]) TurnsAway(tried Nodes, age, now time.Duration) bool {
-	d.now = now
-	if X.Busy > 0 && d.isCrowd() && now < d.fullUntil && tried&Again != 0 { return true }
-	return !d.isNeeded(tried) && (age > freshFor || d.isCrowd() && tried != Unknown)
+	isCrowd := now < d.crushedUntil && len(d.late.hosts) > fewHosts
+	if X.Busy > 0 && isCrowd && now < d.fullUntil && tried&Again != 0 { return true }
+	return !d.isNeeded(tried) && (age > freshFor || isCrowd && tried != Unknown)
 }
 
+// CrushedUntil is in the future while the node has far more dials than it can greet.
 func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
-
-func prompt() time.Duration { return time.Duration(X.Promptly)*time.Millisecond }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
-	case needed && age <= prompt() && dial.tried&Again == 0:
-		return &d.prompt
 	case needed && age <= freshFor && dial.tried&Again == 0:
 		return &d.fresh
 	case needed && age <= lateFor:
@@ -142,45 +146,28 @@ func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	return &d.refused
 }
 
+// age moves on the dials that have grown too old for their lines.
 func (d *Door[C]) age(now time.Duration) {
 	d.now = now
-	for dial := d.prompt.oldest(); dial != nil && now-dial.came > prompt(); dial = d.prompt.oldest() {
-		d.prompt.remove(dial)
-		switch {
-		case dial.tried == 0 && d.absent != 0:
-			dial.tried = overtaken
-			d.held.add(dial)
-		case now < d.crushedUntil && dial.tried&^None == 0:
-			d.crushedUntil = now + crushLasts
-			if X.Busy > 0 && now < d.fullUntil && d.isCrowd() { d.refused.add(dial) } else {
-			d.late.add(dial) }
-		case dial.tried == Unknown && X.Unk > 0:
-			d.late.add(dial)
-		default:
-			d.fresh.add(dial)
-		}
-	}
 	waiting := d.fresh.len()
 	d.fresh.passOlder(now-freshFor, &d.late)
 	if d.fresh.len() < waiting {
 		d.crushedUntil = now + crushLasts
 	}
-	for dial := d.late.oldest(); dial != nil && now-dial.added > time.Duration(X.Overdue)*time.Second; dial = d.late.oldest() {
-		d.late.remove(dial)
-		d.overdue.add(dial)
-	}
 	d.late.passOlder(now-lateFor, &d.refused)
-	d.overdue.passOlder(now-lateFor, &d.refused)
 	d.spare.passOlder(now-freshFor, &d.held)
 	d.held.passOlder(now-heldFor, &d.refused)
 }
 
+// SetAbsent says which nodes do not serve. Dials that have tried only those become needed.
 func (d *Door[C]) SetAbsent(absent Nodes) {
 	if absent != 0 {
 		absent |= Front | Unknown
 	}
-	gone := absent &^ d.absent
+	gone := absent &^ d.lately
+	if d.absent&^absent != 0 { d.changed = d.now }
 	d.absent = absent
+	if d.lately |= absent; d.now - d.changed > freshFor { d.lately = absent }
 	if gone == 0 {
 		return
 	}
@@ -194,47 +181,81 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 	}
 }
 
+// Next removes the connection whose handshake is next, if there is time for any that waits.
 func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
 	d.age(now)
 	d.turns++
-	first, second := &d.fresh, &d.prompt
-	if oldest := d.fresh.oldest(); oldest != nil && now-oldest.came > time.Duration(X.Standing)*time.Millisecond {
-		first, second = second, first
+	lines := []*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held}
+	if !d.pace.allows() {
+		lines = lines[:2]
+	} else if !d.pace.allowsSpare() {
+		lines = lines[:3]
 	}
-	lines := []*line[C]{first, second}
-	if len(d.overdue.hosts) > 0 && d.overdue.mostOfOneHost() <= fewDials {
-		lines = append([]*line[C]{&d.overdue}, lines...)
+	if dial := d.late.oldest(); dial != nil && d.absent != 0 && now-dial.added > time.Duration(X.Overdue)*time.Second && d.late.hosts[dial.host].dials.Len() <= fewDials {
+		d.weight = 1
+		return d.release(dial)
 	}
-	switch {
-	case d.turns%spareTurnEvery == 0:
-		lines = append([]*line[C]{&d.spare}, lines...)
-	case d.turns%lateTurnEvery == 0 && first.mostOfOneHost() > fewDials:
-		lines = append([]*line[C]{second, &d.overdue, &d.late}, lines...)
-	}
-	if d.pace.allows() {
-		lines = append(lines, &d.overdue, &d.late)
-	}
-	if d.pace.allowsSpare() {
-		lines = append(lines, &d.spare, &d.held)
+	if dial := d.late.newest(); X.Unk > 0 && d.fresh.len() == 0 && dial != nil && now-dial.came <= freshFor && dial.tried&(Unknown|Again) == 0 && d.late.hosts[dial.host].dials.Len() <= fewDials {
+		d.weight = 0
+		return d.release(dial)
 	}
 	for _, from := range lines {
-		if from.len() > 0 {
-			switch from {
-			case &d.prompt, &d.fresh: d.weight = 0
-			case &d.late, &d.overdue: d.weight = 1
-			default: d.weight = X.Spare
+		for from.len() > 0 {
+			dial := d.nextOf(from)
+			if from != &d.fresh || !d.passOver(dial) {
+				switch from {
+				case &d.fresh: d.weight = 0
+				case &d.late: d.weight = 1
+				default: d.weight = X.Spare
+				}
+				return d.release(dial)
 			}
-			return d.release(d.nextOf(from))
 		}
 	}
 	return conn, false
 }
 
+// nextOf gives every other late turn to the newest, while that is recent. Whoever came just
+// as a crush ended would otherwise wait behind all that it left, and perhaps for too long.
 func (d *Door[C]) nextOf(from *line[C]) *Dial[C] {
 	if from == &d.late && d.turns%2 == 1 && d.now-from.newest().came <= recentFor {
 		return from.newest()
 	}
 	return from.next()
+}
+
+// passOver moves a fresh dial to a later line if it is to give way. A labelled hedge never is, since its phone has no other that is needed.
+func (d *Door[C]) passOver(dial *Dial[C]) bool {
+	to := &d.late
+	switch waited := d.now - dial.came; {
+	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 50 ms after it.
+	case X.Standing == 2 && waited > promptly/2 && d.now < d.crushedUntil && dial.tried != 0: d.crushedUntil = d.now + crushLasts
+	case X.Standing == 3 && waited > promptly/2 && d.now < d.crushedUntil && d.absent != 0 : d.crushedUntil = d.now + crushLasts; if dial.tried == 0 { dial.tried, to = overtaken, &d.held }
+	case waited <= promptly:
+		return false
+	case dial.tried == 0 && d.absent != 0:
+		dial.tried, to = overtaken, &d.held
+		if X.Standing > 0 && d.now < d.crushedUntil { d.crushedUntil = d.now + crushLasts }
+	case (dial.tried&^None == 0 || X.Standing > 0) && d.now < d.crushedUntil:
+		d.crushedUntil = d.now + crushLasts
+		if X.Busy > 0 && dial.tried == 0 && d.now < d.fullUntil && len(d.late.hosts) > fewHosts { to = &d.refused }
+	default:
+		return false
+	}
+	d.fresh.remove(dial)
+	to.add(dial)
+	return true
+}
+
+// keptFor returns the line that has first call on a turn.
+func (d *Door[C]) keptFor(turn uint) *line[C] {
+	switch {
+	case turn%spareTurnEvery == 0:
+		return &d.spare
+	case turn%lateTurnEvery == 0 && d.fresh.mostOfOneHost() > fewDials:
+		return &d.late
+	}
+	return &d.fresh
 }
 
 // Expired removes a connection that is to be closed, if there is one.
@@ -252,7 +273,7 @@ func (d *Door[C]) Evict() (conn C, ok bool) {
 		}
 	}
 	from := &d.spare
-	for _, other := range [...]*line[C]{&d.overdue, &d.late, &d.fresh, &d.prompt} {
+	for _, other := range [...]*line[C]{&d.late, &d.fresh} {
 		if other.mostOfOneHost() > from.mostOfOneHost() {
 			from = other
 		}
@@ -279,7 +300,7 @@ func (d *Door[C]) Len() int { return d.Needed() + d.spare.len() + d.Held() }
 func (d *Door[C]) Held() int { return d.held.len() + d.refused.len() }
 
 // Needed counts the dials for which members are waiting.
-func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() + d.overdue.len() }
+func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
 
 // Fresh counts those of them that can still be answered in time.
-func (d *Door[C]) Fresh() int { return d.fresh.len() + d.prompt.len() }
+func (d *Door[C]) Fresh() int { return d.fresh.len() }

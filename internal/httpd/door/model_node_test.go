@@ -157,6 +157,7 @@ func (n *node) accept() {
 		n.kernel = n.kernel[1:]
 		n.owed += acceptCost
 		n.dials++
+		if dbg && n.bit == 1 { k := 2; switch { case c.tried == 0: k = 0; case c.tried&Again != 0: k = 1; case c.tried&Front == 0: k = 3 }; kinds[n.now/second/2][k]++; kinds[n.now/second/2][4] = n.door.late.len(); kinds[n.now/second/2][5] = int((n.now-c.came)/ms) } //DBG
 		if n.door.TurnsAway(c.tried, n.now-c.came, n.now) {
 			n.owed += n.quickResetCost
 			n.after(oneWay, c.refused)

@@ -121,7 +121,10 @@ func (h *hedge) step() {
 		h.sendNext(nil)
 	}
 	if h.pause <= firstPause*5/2 && h.nextIsUntried() && h.hasRoom() {
-		h.stepAfter(h.quick(stepsApart))
+		step := X.S1
+		if len(h.inFlight) > 1 { step = X.S2 }
+		if h.isOld { step = 50 }
+		h.stepAfter(h.quick(time.Duration(step)*ms))
 	} else {
 		h.backOff()
 	}
