@@ -17,8 +17,6 @@ const (
 	yieldEvery = time.Millisecond
 	// A client seldom hangs up sooner than impatience, so until then it is not worth asking the kernel.
 	impatience = time.Second
-	// attendEvery is how late the door may learn of the time and of absences, while dials wait and none comes.
-	attendEvery = 100 * time.Millisecond
 )
 
 // dials are the connections that wait for their handshakes. Greeters take them from the door, one for each
@@ -60,7 +58,7 @@ func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
-	d.door.SetAbsent(absent)
+	d.door.SetAbsent(absent, now)
 	return d.door.Add(dial{c, now - waited, now}, c.host, tried, now-waited, now)
 }
 
@@ -111,8 +109,9 @@ func (d *dials) attend() {
 	absent := d.server.config.Absent()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.door.SetAbsent(absent)
 	now := d.now()
+	d.door.SetAbsent(absent, now)
+	d.door.Look(d.server.config.Used, now)
 	for dial, ok := d.door.Expired(now); ok; dial, ok = d.door.Expired(now) {
 		d.refuse(dial.conn)
 	}
@@ -125,7 +124,7 @@ func (d *dials) attend() {
 		d.server.workers.run(d.greetAll)
 	}
 	if d.door.Len() > 0 {
-		d.timer.Reset(attendEvery)
+		d.timer.Reset(door.LookEvery)
 	}
 }
 
@@ -152,7 +151,10 @@ func (d *dials) next(isFirst bool) (next dial, isUrgent, ok bool) {
 	defer d.mu.Unlock()
 	isUrgent = d.door.Fresh() > 0
 	if isFirst || !d.isGivingWay() {
-		next, ok = d.door.Next(d.now())
+		var isNeeded bool
+		if next, isNeeded, ok = d.door.Next(d.now()); !isNeeded {
+			next.added = d.now() // Imports give way to members' waits, and this was most likely nobody's.
+		}
 	}
 	if !ok {
 		d.greeters--
@@ -179,8 +181,7 @@ func (d *dials) shakeHands(c *conn) {
 	c.shakeHands()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now := d.now()
-	d.door.Greeted(now-began, now)
+	d.door.Greeted(d.now() - began)
 }
 
 func (c *conn) hasGivenUp() bool {

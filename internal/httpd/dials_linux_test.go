@@ -101,7 +101,7 @@ func TestALoopThatIsBehindRefusesAtOnceOnlyOldSpareDials(t *testing.T) {
 		}
 	}
 	p.dials.mu.Lock()
-	p.dials.door.SetAbsent(p.config.Tried([]byte("\x00\x10" + hedgeName)))
+	p.dials.door.SetAbsent(p.config.Tried([]byte("\x00\x10"+hedgeName)), 0)
 	p.dials.mu.Unlock()
 	if l.refusesAtOnce(lainSocket{name: hedgeName, age: 2 * time.Second}) || p.Usage().DialsRefused != 1 {
 		t.Errorf("once the node that it tried is absent: %+v", p.Usage())

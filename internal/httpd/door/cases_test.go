@@ -107,6 +107,20 @@ func twoFallSilentOnABusyHost(t *testing.T, rate int) *region {
 	return r
 }
 
+// That leaves three nodes a twentieth of their time.
+func TestTwoSilentNodesOnABusyHostInAFloodLeaveNobodyUnanswered(t *testing.T) {
+	t.Parallel()
+	r := newFloodedRegion()
+	r.members(usual, 0, 75*second)
+	r.cutPower(5*second, 65*second, r.nodes[1], r.nodes[3])
+	r.steal(110 * second)
+	r.run()
+	t.Logf("the worst window: %v", r.worstWindow())
+	if r.lastAnswer(0, never) == never {
+		t.Error("a member went unanswered")
+	}
+}
+
 func TestAfterAStallNewMembersAreServedAtOnceAndTheStalledSoonAfter(t *testing.T) {
 	forEachCrowd(t, func(t *testing.T, r *region, crowd func(*phone)) {
 		const thaw = 15 * second

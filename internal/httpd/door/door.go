@@ -12,10 +12,11 @@
 // is then overtaken, and only the hedge is needed. So a slow node passes its phones to the others.
 //
 // Dials wait in four lines, and each line has the time that those before it leave. All but the
-// first stop while handshakes have nearly half of the cores, since the orders that they bring will need the rest.
+// first are paced by how long the cores stand idle, since the orders that they bring will need time too.
 //
 //   - Fresh: needed, and new.
-//   - Late: needed, but left by a stall or a crush. They delay nobody who came after that.
+//   - Late: needed, but left by a stall or a crush. They delay nobody who came after that, unless
+//     nodes are absent and they would otherwise go unanswered.
 //   - Spare: new, and most likely for a request that another node is answering.
 //   - Held: overtaken, or spare and no longer new. A reset would only bring another dial, and
 //     the roll may yet make this one needed.
@@ -46,6 +47,8 @@ const (
 	crushLasts = 200 * time.Millisecond
 	// recentFor covers the wait in the kernel at the end of a crush, and the turns that those dials need.
 	recentFor = 4 * time.Second
+	// overdueAfter is longer than a stall's backlog takes. Were it shorter, a deficit would keep all phones hedging.
+	overdueAfter = 15 * time.Second
 	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
@@ -54,6 +57,7 @@ const (
 	// node wastes most of the second, which costs it a hundredth of its payments.
 	lateTurnEvery, spareTurnEvery = 8, 64
 	// The first is kept only while some host has more than a till's fewDials. First dials that wait bring hedges.
+	// So is the second while nodes are absent, when there is no time to waste, and programs' dials count as needed.
 	fewDials = 3
 	// A liar with fewHosts addresses can crush a node, but cannot have others' hedges turned away.
 	fewHosts = 256
@@ -76,14 +80,13 @@ const (
 	Unknown Nodes = 1 << 31
 )
 
-const Again Nodes = 1 << 27
-
 // A Dial is a connection that waits for its handshake.
 type Dial[C any] struct {
 	conn  C
 	host  fair.Host
 	tried Nodes
-	came, added  time.Duration
+	// came is when it reached the kernel, and added when it reached the door.
+	came, added time.Duration
 	place[C]
 }
 
@@ -92,23 +95,23 @@ type Door[C any] struct {
 	fresh, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
-	absent  Nodes
+	// lately has those that are absent, and for a moment after returnedAt those that were. Their phones' dials are still lost.
+	absent, lately Nodes
+	returnedAt     time.Duration
 	// crushedUntil is put off whenever a fresh dial has to be made late.
 	crushedUntil time.Duration
 	pace         pace
-	weight int
-	lately Nodes
-	changed time.Duration
-	fullUntil time.Duration
 	turns        uint
 	now          time.Duration
 }
 
 // New returns an empty Door for a node with so many cores. No node is absent.
-func New[C any](cores int) *Door[C] { return &Door[C]{pace: pace{cores: time.Duration(cores)}} }
+func New[C any](cores int) *Door[C] { return &Door[C]{pace: newPace(cores)} }
 
 // Greeted notes how much of a core's time a handshake took.
-func (d *Door[C]) Greeted(took, now time.Duration) { d.pace.spend(took*time.Duration(d.weight)) }
+func (d *Door[C]) Greeted(took time.Duration) { d.pace.timeHandshake(took) }
+
+// Look learns how idle the cores have been. used returns the processor time that the node has had, and is seldom called.
 func (d *Door[C]) Look(used func() time.Duration, now time.Duration) { d.pace.earn(used, now) }
 
 // Add queues a connection. came is when its hello reached the kernel.
@@ -119,13 +122,12 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 	return dial
 }
 
-func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None|Again) == 0 }
+func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None) == 0 }
 
 // TurnsAway reports whether a dial of some age is best reset as it comes, which costs least. It is spare, and either
 // no longer new, or at a node that a crowd has crushed. A hedge that does not say is kept, since more would follow it.
 func (d *Door[C]) TurnsAway(tried Nodes, age, now time.Duration) bool {
 	isCrowd := now < d.crushedUntil && len(d.late.hosts) > fewHosts
-	if X.Busy > 0 && isCrowd && now < d.fullUntil && tried&Again != 0 { return true }
 	return !d.isNeeded(tried) && (age > freshFor || isCrowd && tried != Unknown)
 }
 
@@ -134,7 +136,7 @@ func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
-	case needed && age <= freshFor && dial.tried&Again == 0:
+	case needed && age <= freshFor:
 		return &d.fresh
 	case needed && age <= lateFor:
 		return &d.late
@@ -160,14 +162,17 @@ func (d *Door[C]) age(now time.Duration) {
 }
 
 // SetAbsent says which nodes do not serve. Dials that have tried only those become needed.
-func (d *Door[C]) SetAbsent(absent Nodes) {
+func (d *Door[C]) SetAbsent(absent Nodes, now time.Duration) {
 	if absent != 0 {
 		absent |= Front | Unknown
 	}
 	gone := absent &^ d.lately
-	if d.absent&^absent != 0 { d.changed = d.now }
-	d.absent = absent
-	if d.lately |= absent; d.now - d.changed > freshFor { d.lately = absent }
+	if d.absent&^absent != 0 {
+		d.returnedAt = now
+	}
+	if d.absent, d.lately = absent, d.lately|absent; now-d.returnedAt > freshFor {
+		d.lately = absent
+	}
 	if gone == 0 {
 		return
 	}
@@ -182,37 +187,54 @@ func (d *Door[C]) SetAbsent(absent Nodes) {
 }
 
 // Next removes the connection whose handshake is next, if there is time for any that waits.
-func (d *Door[C]) Next(now time.Duration) (conn C, ok bool) {
+func (d *Door[C]) Next(now time.Duration) (conn C, isNeeded, ok bool) {
 	d.age(now)
 	d.turns++
-	lines := []*line[C]{d.keptFor(d.turns), &d.fresh, &d.late, &d.spare, &d.held}
-	if !d.pace.allows() {
-		lines = lines[:2]
-	} else if !d.pace.allowsSpare() {
-		lines = lines[:3]
+	dial := d.choose()
+	if dial == nil {
+		return conn, false, false
 	}
-	if dial := d.late.oldest(); dial != nil && d.absent != 0 && now-dial.added > time.Duration(X.Overdue)*time.Second && d.late.hosts[dial.host].dials.Len() <= fewDials {
-		d.weight = 1
-		return d.release(dial)
+	isNeeded = dial.line == &d.fresh || dial.line == &d.late
+	if !isNeeded {
+		d.pace.charge(spareCharge)
+	} else if dial.line == &d.late {
+		d.pace.charge(1)
 	}
-	if dial := d.late.newest(); X.Unk > 0 && d.fresh.len() == 0 && dial != nil && now-dial.came <= freshFor && dial.tried&(Unknown|Again) == 0 && d.late.hosts[dial.host].dials.Len() <= fewDials {
-		d.weight = 0
-		return d.release(dial)
+	conn, ok = d.release(dial)
+	return conn, isNeeded, ok
+}
+
+func (d *Door[C]) choose() *Dial[C] {
+	if kept := d.keptFor(d.turns); kept != nil && kept.len() > 0 {
+		return d.nextOf(kept)
 	}
-	for _, from := range lines {
-		for from.len() > 0 {
-			dial := d.nextOf(from)
-			if from != &d.fresh || !d.passOver(dial) {
-				switch from {
-				case &d.fresh: d.weight = 0
-				case &d.late: d.weight = 1
-				default: d.weight = X.Spare
-				}
-				return d.release(dial)
-			}
+	// A region that lacks nodes shares its deficit among all. One that has all five is overloaded, and must shed.
+	if dial := d.late.oldest(); d.absent != 0 && d.isOfFew(dial) && d.now-dial.added > overdueAfter {
+		return dial
+	}
+	for d.fresh.len() > 0 {
+		if dial := d.fresh.next(); !d.passOver(dial) {
+			return dial
 		}
 	}
-	return conn, false
+	// One that was passed over needlessly is no part of the backlog.
+	if dial := d.late.newest(); d.isOfFew(dial) && dial.tried != Unknown && d.now-dial.came <= freshFor {
+		return dial
+	}
+	switch {
+	case d.late.len() > 0 && d.pace.allowsLate():
+		return d.nextOf(&d.late)
+	case d.spare.len() > 0 && d.pace.allowsSpare():
+		return d.spare.next()
+	case d.held.len() > 0 && d.pace.allowsSpare():
+		return d.held.next()
+	}
+	return nil
+}
+
+// isOfFew reports whether there is a dial, and its host has so few in that line that it need not wait for a turn.
+func (d *Door[C]) isOfFew(dial *Dial[C]) bool {
+	return dial != nil && dial.line.hosts[dial.host].dials.Len() <= fewDials
 }
 
 // nextOf gives every other late turn to the newest, while that is recent. Whoever came just
@@ -229,16 +251,12 @@ func (d *Door[C]) passOver(dial *Dial[C]) bool {
 	to := &d.late
 	switch waited := d.now - dial.came; {
 	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 50 ms after it.
-	case X.Standing == 2 && waited > promptly/2 && d.now < d.crushedUntil && dial.tried != 0: d.crushedUntil = d.now + crushLasts
-	case X.Standing == 3 && waited > promptly/2 && d.now < d.crushedUntil && d.absent != 0 : d.crushedUntil = d.now + crushLasts; if dial.tried == 0 { dial.tried, to = overtaken, &d.held }
 	case waited <= promptly:
 		return false
 	case dial.tried == 0 && d.absent != 0:
 		dial.tried, to = overtaken, &d.held
-		if X.Standing > 0 && d.now < d.crushedUntil { d.crushedUntil = d.now + crushLasts }
-	case (dial.tried&^None == 0 || X.Standing > 0) && d.now < d.crushedUntil:
+	case dial.tried&^None == 0 && d.now < d.crushedUntil:
 		d.crushedUntil = d.now + crushLasts
-		if X.Busy > 0 && dial.tried == 0 && d.now < d.fullUntil && len(d.late.hosts) > fewHosts { to = &d.refused }
 	default:
 		return false
 	}
@@ -247,15 +265,15 @@ func (d *Door[C]) passOver(dial *Dial[C]) bool {
 	return true
 }
 
-// keptFor returns the line that has first call on a turn.
+// keptFor returns the line that has first call on a turn, if any has.
 func (d *Door[C]) keptFor(turn uint) *line[C] {
-	switch {
-	case turn%spareTurnEvery == 0:
+	switch isHogged := d.fresh.mostOfOneHost() > fewDials; {
+	case turn%spareTurnEvery == 0 && (isHogged || d.absent == 0):
 		return &d.spare
-	case turn%lateTurnEvery == 0 && d.fresh.mostOfOneHost() > fewDials:
+	case turn%lateTurnEvery == 0 && isHogged:
 		return &d.late
 	}
-	return &d.fresh
+	return nil
 }
 
 // Expired removes a connection that is to be closed, if there is one.
@@ -278,7 +296,6 @@ func (d *Door[C]) Evict() (conn C, ok bool) {
 			from = other
 		}
 	}
-	if from != &d.spare { d.fullUntil = d.now + 2*time.Second }
 	return d.release(from.surplus())
 }
 

@@ -38,7 +38,11 @@ func (b *bench) addFromOneHost(names ...string) {
 	}
 }
 
-func (b *bench) next() (string, bool)    { return b.Next(b.now) }
+func (b *bench) next() (string, bool) {
+	name, _, ok := b.Next(b.now)
+	return name, ok
+}
+
 func (b *bench) expired() (string, bool) { return b.Expired(b.now) }
 
 func wantOrder(t *testing.T, take func() (string, bool), want string) {
@@ -53,7 +57,7 @@ func wantOrder(t *testing.T, take func() (string, bool), want string) {
 }
 
 func (b *bench) addOneOfEach() {
-	b.SetAbsent(0b001)
+	b.SetAbsent(0b001, b.now)
 	b.add("held", 0b010, 2*second)
 	b.add("late", 0, 10*second)
 	b.add("spare", 0b011, 0)
@@ -87,7 +91,7 @@ func TestAHeldDialBecomesNeededOnceAllThatItHasTriedAreAbsent(t *testing.T) {
 	if b.Needed() != 0 {
 		t.Errorf("%d are needed while all serve", b.Needed())
 	}
-	b.SetAbsent(0b001)
+	b.SetAbsent(0b001, b.now)
 	wantOrder(t, b.next, "front unknown one held both")
 }
 
@@ -105,7 +109,7 @@ func TestAHostThatDialsWithoutEndStarvesNoLine(t *testing.T) {
 	b := newBench()
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
-	b.SetAbsent(0b10)
+	b.SetAbsent(0b10, b.now)
 	b.add("hedge", Front, 0)
 	for range spareTurnEvery {
 		b.addFromOneHost("liar", "liar")
@@ -126,7 +130,7 @@ func TestFirstDialsOfManyHostsAllGoBeforeTheLate(t *testing.T) {
 func TestWhileANodeIsAbsentADialAtTheFrontGivesWayOnceItsPhoneHasHedged(t *testing.T) {
 	for absent, want := range map[Nodes]string{0: "waited named prompt late hedge", 1: "named hedge prompt late waited"} {
 		b := newBench()
-		b.SetAbsent(absent)
+		b.SetAbsent(absent, b.now)
 		b.add("late", 0, 10*second)
 		b.add("waited", 0, 2*promptly)
 		b.add("named", None, 2*promptly)
@@ -142,7 +146,7 @@ func TestACrushedNodeGreetsFirstThoseWhoHaveYetToHedgeUntilItHasCaughtUp(t *test
 	b.add("older", None, freshFor/2)
 	b.now += promptly
 	b.add("new", 0, 0)
-	wantOrder(t, b.next, "new oldest older")
+	wantOrder(t, b.next, "new older oldest")
 	b.now += crushLasts
 	b.add("older", 0, freshFor/2)
 	b.add("new", 0, 0)
@@ -169,17 +173,95 @@ func TestOnlyACrowdHasNewHedgesTurnedAway(t *testing.T) {
 	}
 }
 
-func TestOnlyFreshDialsAreGreetedWhileHandshakesHaveHadTheirShare(t *testing.T) {
+// greetFor has a backlog greeted for ten seconds, on one core of which other work takes a share, and returns the
+// backlog's. The host withholds so much of each tenth of a second.
+func (b *bench) greetFor(tried Nodes, otherPercent, withheld time.Duration) (percent time.Duration) {
+	const lasting, handshake = 10 * second, longestHandshake / 4
+	var used, greeting time.Duration
+	for until := b.now + lasting; b.now < until; {
+		took := handshake
+		if b.Look(func() time.Duration { return used }, b.now); b.Len() == 0 {
+			b.add("waiting", tried, 2*second)
+		}
+		if _, ok := b.next(); ok {
+			used, greeting = used+handshake, greeting+handshake
+		}
+		other := took * otherPercent / (100 - otherPercent)
+		used, took = used+other, took+other
+		if tenth := second / 10; (b.now+took)/tenth > b.now/tenth {
+			took += withheld
+		}
+		b.now += took
+	}
+	return (100*greeting + lasting/2) / lasting
+}
+
+func TestDialsThatCanWaitLeaveTimeIdleForTheirOrders(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		tried           Nodes
+		other, withheld time.Duration
+		want            time.Duration
+	}{
+		{"late, at an idle node", 0, 0, 0, 76},
+		{"late, at a busy one", 0, 60, 0, 31},
+		{"late, on a busy host", 0, 60, 20 * time.Millisecond, 25},
+		{"spare, at an idle node", 1, 0, 0, 51},
+		{"spare, at a busy one", 1, 60, 0, 21},
+	} {
+		if got := newBench().greetFor(c.tried, c.other, c.withheld); got < c.want-2 || got > c.want+2 {
+			t.Errorf("%s: they had %d%% of the core, and not %d%%", c.name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyFreshDialsAreGreetedWhileTheCoresAreFull(t *testing.T) {
 	b := newBench()
+	b.pace.credit = -slack
 	b.add("late", 0, 10*second)
 	b.add("spare", 1, 0)
 	b.add("first", 0, 0)
-	for range 1000 {
-		b.Greeted(time.Millisecond, b.now)
-	}
 	wantOrder(t, b.next, "first")
-	b.now += slack
+	b.pace.credit = slack
 	wantOrder(t, b.next, "late spare")
+}
+
+func TestADialThatWouldGoUnansweredGoesFirstWhileNodesAreAbsent(t *testing.T) {
+	for absent, want := range map[Nodes]string{0: "new", 1: "overdue new"} {
+		b := newBench()
+		b.pace.credit = -slack
+		b.SetAbsent(absent, b.now)
+		b.add("overdue", None, 0)
+		b.addFromOneHost("liar", "liar", "liar", "liar")
+		b.now += overdueAfter + 1
+		b.add("new", None, 0)
+		wantOrder(t, b.next, want)
+	}
+}
+
+func TestAHedgeIsStillNeededJustAfterItsNodesReturn(t *testing.T) {
+	b := newBench()
+	b.SetAbsent(1, b.now)
+	for _, want := range []int{2, 2, 0} {
+		b.SetAbsent(0, b.now)
+		named, front := b.add("named", 1, 0), b.add("front", Front, 0)
+		if b.Needed() != want {
+			t.Errorf("%v after the return, %d are needed", b.now-b.returnedAt, b.Needed())
+		}
+		b.Remove(named)
+		b.Remove(front)
+		b.now += freshFor * 3 / 4
+	}
+}
+
+func TestADialThatWasPassedOverNeedlesslyDoesNotWaitForThePace(t *testing.T) {
+	b := newBench()
+	b.pace.credit = -slack
+	b.add("backlog", 0, freshFor)
+	b.add("passed", 0, promptly)
+	b.now += promptly
+	b.add("new", 0, 0)
+	wantOrder(t, b.next, "new passed")
 }
 
 func TestADialThatHasOnlyJustGrownLateDoesNotWaitForTheWholeBacklog(t *testing.T) {

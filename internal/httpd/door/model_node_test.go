@@ -16,10 +16,8 @@ const (
 	scanCost, orderCost   = 150 * time.Microsecond, 230 * time.Microsecond
 	applyCost             = 40 * time.Microsecond
 	cores                 = 2
-	// Heartbeats, the trickle of imports and consensus's rounds take this much of a node, whatever its members do.
-	upkeepPercent = 10
 	// peak is the payments a second that fill five nodes.
-	peak = int(5 * cores * time.Second * (100 - upkeepPercent) / 100 / (acceptCost + closeCost + handshakeCost + scanCost + orderCost + 5*applyCost))
+	peak = int(5 * cores * time.Second / (acceptCost + closeCost + handshakeCost + scanCost + orderCost + 5*applyCost))
 )
 
 const (
@@ -67,6 +65,7 @@ type node struct {
 	kept     int
 
 	dials, handshakes, asked int
+	// worked is the processor time of the beats that have ended.
 	worked time.Duration
 }
 
@@ -98,7 +97,7 @@ func (n *node) finish(work time.Duration) time.Duration {
 	for len(n.pauses) > 0 && n.pauses[0].until <= n.now {
 		n.pauses = n.pauses[1:]
 	}
-	at, left := n.now, work*time.Duration(*shrink)/cores*100/(100-upkeepPercent)
+	at, left := n.now, work*time.Duration(*shrink)/cores*100/(100-n.upkeepPercent)
 	for _, pause := range n.pauses {
 		if pause.from > at+left {
 			break
@@ -110,8 +109,8 @@ func (n *node) finish(work time.Duration) time.Duration {
 }
 
 func (n *node) beat() {
-	n.door.SetAbsent(n.absent &^ n.bit)
-	n.door.Look(func() time.Duration { return n.worked + n.now*cores*upkeepPercent/100 }, n.now)
+	n.door.SetAbsent(n.absent&^n.bit, n.now)
+	n.door.Look(func() time.Duration { return n.worked + n.now*cores*n.upkeepPercent/100 }, n.now)
 	var done []func()
 	n.accept()
 	for _, r := range n.requests {
@@ -126,17 +125,15 @@ func (n *node) beat() {
 		most /= cores
 	}
 	for i := 0; i < max(1, idleHandshakesInABeat / *shrink) || i < most && n.door.Fresh() > 0; i++ {
-		if c, ok := n.door.Next(n.now); ok {
+		if c, _, ok := n.door.Next(n.now); ok {
 			done = append(done, c.greeted)
 			n.owed += handshakeCost + closeCost
 			n.handshakes++
-			for range *shrink { // Each stands for so many.
-				n.door.Greeted(handshakeCost, n.now)
-			}
+			n.door.pace.handshake = handshakeCost * time.Duration(*shrink) // Each stands for so many.
 		}
 	}
 	if n.owed == 0 && n.door.Len() > 0 { // They wait for the door's pace.
-		n.after(5*ms, n.wake)
+		n.after(LookEvery, n.wake)
 	}
 	if n.running = n.owed > 0; n.running {
 		owed := n.owed
@@ -157,7 +154,6 @@ func (n *node) accept() {
 		n.kernel = n.kernel[1:]
 		n.owed += acceptCost
 		n.dials++
-		if dbg && n.bit == 1 { k := 2; switch { case c.tried == 0: k = 0; case c.tried&Again != 0: k = 1; case c.tried&Front == 0: k = 3 }; kinds[n.now/second/2][k]++; kinds[n.now/second/2][4] = n.door.late.len(); kinds[n.now/second/2][5] = int((n.now-c.came)/ms) } //DBG
 		if n.door.TurnsAway(c.tried, n.now-c.came, n.now) {
 			n.owed += n.quickResetCost
 			n.after(oneWay, c.refused)
@@ -197,10 +193,10 @@ func (n *node) release(c *connection) {
 	}
 }
 
-// replicate calls done once an order has been to a leader and a majority and back. Each hop waits for nodes that are stalled.
+// replicate calls done once an order has been to a leader and a majority and back. In a flood, each hop waits for nodes that are stalled.
 func (r *region) replicate(hops int, done func()) {
-	if hops == 0 {
-		done()
+	if hops == 0 || r.upkeepPercent == 0 {
+		r.after(commitTakes*time.Duration(min(hops, 1)), done)
 		return
 	}
 	var running []time.Duration
@@ -208,7 +204,7 @@ func (r *region) replicate(hops int, done func()) {
 		running = append(running, n.finish(0))
 	}
 	slices.Sort(running)
-	r.at(max(running[len(running)/2], r.ledAt)+commitTakes/roundHops, func() { r.replicate(hops-1, done) })
+	r.at(max(running[len(running)/2], r.ledAt)+hopTakes, func() { r.replicate(hops-1, done) })
 }
 
 // commit charges every node that serves for applying an order.

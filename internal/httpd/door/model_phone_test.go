@@ -12,7 +12,9 @@ import (
 
 // The wallet's constants.
 const (
-	firstStep, stepsApart = 80 * ms, 50 * ms
+	firstStep, stepsApart, bareStepsApart = 80 * ms, 30 * ms, 50 * ms
+	// doubtingStep is for a hedge that can help only if the region was wrong about which nodes are absent.
+	doubtingStep = time.Second
 	// nodesAsked are by name, and so beside the front door.
 	nodesAsked               = 3
 	firstPause, longestPause = 50 * ms, 3 * time.Second
@@ -34,7 +36,9 @@ type phone struct {
 	host fair.Host
 	// onlyReads makes one request. An old page never says what it has tried.
 	onlyReads, isOld bool
-	unreachable, told      Nodes
+	unreachable      Nodes
+	// toldAbsent came with the answer to its scan.
+	toldAbsent Nodes
 
 	due, done, heardBusy time.Duration
 }
@@ -53,7 +57,9 @@ func (p *phone) scan() {
 	}
 	p.hedge(false, scanLasts, nil, func(c *connection) {
 		c.node.keep(c)
-		if X.Tell > 0 && !p.isOld { p.told = p.absent }
+		if !p.isOld {
+			p.toldAbsent = p.absent
+		}
 		p.after(thinking, func() { p.hedge(true, orderLasts, c, func(*connection) { p.done = p.now }) })
 	})
 }
@@ -66,8 +72,7 @@ type hedge struct {
 	answered                 func(*connection)
 
 	untried []*node
-	tried, waiting   Nodes
-	frontFailed bool
+	tried   Nodes
 	// inFlight are the moments at which copies were sent by name, oldest first.
 	inFlight []time.Duration
 	// atFront is when the copy at the front door was sent, or never once that has failed.
@@ -84,7 +89,7 @@ func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answe
 	for _, i := range p.rand.Perm(len(p.nodes)) {
 		h.untried = append(h.untried, p.nodes[i])
 	}
-	slices.SortStableFunc(h.untried, func(a, b *node) int { return min(int(a.bit&p.told), 1) - min(int(b.bit&p.told), 1) })
+	slices.SortStableFunc(h.untried, func(a, b *node) int { return min(int(a.bit&p.toldAbsent), 1) - min(int(b.bit&p.toldAbsent), 1) })
 	if open != nil {
 		i := slices.Index(h.untried, open.node)
 		h.untried[0], h.untried[i] = h.untried[i], h.untried[0]
@@ -95,12 +100,19 @@ func (p *phone) hedge(isOrder bool, lasts time.Duration, open *connection, answe
 		h.atFront = p.now
 		h.send(p.nodes[p.rand.IntN(len(p.nodes))], Front, nil)
 	}
-	h.stepAfter(h.quick(firstStep))
+	h.stepAfter(h.quickStep())
 }
 
-func (h *hedge) quick(step time.Duration) time.Duration {
-	if h.told != 0 && len(h.inFlight) >= nodesAsked-bits.OnesCount(uint(h.told)) { return time.Second }
-	return step
+func (h *hedge) quickStep() time.Duration {
+	switch {
+	case len(h.inFlight)+bits.OnesCount(uint(h.toldAbsent)) >= nodesAsked:
+		return doubtingStep
+	case bits.OnesCount(uint(h.tried)) == 1:
+		return firstStep
+	case h.isOld:
+		return bareStepsApart
+	}
+	return stepsApart
 }
 
 func (h *hedge) nextIsUntried() bool { return len(h.untried) > 0 && h.tried&h.untried[0].bit == 0 }
@@ -121,10 +133,7 @@ func (h *hedge) step() {
 		h.sendNext(nil)
 	}
 	if h.pause <= firstPause*5/2 && h.nextIsUntried() && h.hasRoom() {
-		step := X.S1
-		if len(h.inFlight) > 1 { step = X.S2 }
-		if h.isOld { step = 50 }
-		h.stepAfter(h.quick(time.Duration(step)*ms))
+		h.stepAfter(h.quickStep())
 	} else {
 		h.backOff()
 	}
@@ -169,11 +178,7 @@ func (h *hedge) send(to *node, name Nodes, open *connection) {
 	} else if h.tried == 0 && name != Front {
 		c.tried = None
 	}
-	if X.Retry > 0 && !h.isOld && h.pause > firstPause*5/2 || h.frontFailed {
-		c.tried = h.waiting | Again
-	}
 	h.tried |= name
-	h.waiting |= name
 	c.greeted = func() { h.ask(c) }
 	c.refused = func() { h.refused(to, name, sent) }
 	switch {
@@ -217,15 +222,11 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 	if h.over {
 		return
 	}
-	h.waiting &^= name
 	h.heardBusy = min(h.heardBusy, h.now)
 	hasQueued := h.now-h.oldestInFlight() >= queuedAfter && bits.OnesCount(uint(h.tried)) >= nodesAsked
 	if name == Front {
 		h.atFront = never
-		if X.Busy > 0 && !h.isOld && h.tried == Front { h.frontFailed = true
-			if X.Busy == 2 { hasQueued = true } }
 	} else {
-		if h.frontFailed { hasQueued = true }
 		i := slices.Index(h.inFlight, sent)
 		h.inFlight = slices.Delete(h.inFlight, i, i+1)
 		h.untried = append(h.untried, by)
@@ -234,7 +235,7 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 			h.slowRefusals++
 		}
 	}
-	areLive := h.refusals >= mostRefusals || X.Guess > 0 && h.slowRefusals >= mostRefusals-1
+	areLive := h.refusals >= mostRefusals || h.slowRefusals >= mostRefusals-1
 	isTurnedAway := !h.isOld && (areLive && h.oldestInFlight() != never || h.pause > longestPause)
 	switch {
 	case hasQueued || isTurnedAway:

@@ -22,8 +22,9 @@ const (
 	ms    = time.Millisecond
 	never = time.Hour
 	// oneWay is the time from a phone to a node, and commitTakes from a node's taking an order to its receipt.
-	oneWay, commitTakes = 1 * ms, 30 * ms
-	roundHops           = 3
+	oneWay, commitTakes = 1 * ms, 20 * ms
+	// In a flood that is three hops.
+	roundHops, hopTakes = 3, 10 * ms
 	// An election takes so long, and the roll as long to miss a node.
 	electionTakes = 150 * ms
 )
@@ -38,6 +39,8 @@ type region struct {
 	phones []*phone
 	// absent is what the roll says.
 	absent Nodes
+	// upkeepPercent of a node goes on heartbeats, the trickle of imports and consensus, whatever its members do.
+	upkeepPercent time.Duration
 	// ledAt is when the latest election ends.
 	ledAt time.Duration
 	// resetCost is of a dial that has waited at the door, and quickResetCost of one that is turned away as it comes.
@@ -49,7 +52,16 @@ func newRegion() *region {
 	r.resetCost, r.quickResetCost = 35*time.Microsecond, 20*time.Microsecond // With the accept, what a stall's dials took in a drill.
 	for i := range r.nodes {
 		r.nodes[i] = &node{region: r, bit: 1 << i, door: New[*connection](cores)}
-		r.nodes[i].collect()
+	}
+	return r
+}
+
+// newFloodedRegion has the costs that a drill's flood adds, with which the model shows the drills' misses at their real size.
+func newFloodedRegion() *region {
+	r := newRegion()
+	r.upkeepPercent = 10
+	for _, n := range r.nodes {
+		n.collect()
 	}
 	return r
 }
@@ -87,7 +99,9 @@ func (r *region) run() {
 		next := r.events[0]
 		last := len(r.events) - 1
 		r.events[0], r.events = r.events[last], r.events[:last]
-		if last > 0 { heap.Fix(&r.events, 0) }
+		if last > 0 {
+			heap.Fix(&r.events, 0)
+		}
 		r.now = next.at
 		next.do()
 	}

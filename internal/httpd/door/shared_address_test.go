@@ -15,7 +15,7 @@ func TestPhonesBehindOneAddressGetInThoughOtherHostsNeverPause(t *testing.T) {
 	}
 	let := 0
 	for range turns {
-		if host, _ := d.Next(0); host == 0 {
+		if host, _, _ := d.Next(0); host == 0 {
 			let++
 		} else {
 			dial(host)
