@@ -28,6 +28,9 @@ const BriefHeader = "Region-Brief"
 // MaxLevelHeader gives the highest level that the programs of all the region's nodes know. A program of level 1 sends none.
 const MaxLevelHeader = "Region-Max-Level"
 
+// AbsentHeader lists the ids of the other nodes that serve nobody, with spaces between. It is left out if there are none, or if the node cannot tell.
+const AbsentHeader = "Region-Absent"
+
 // GenerationHeader is on every answer too, and gives the generation that the node's books
 // are in. The old machines of a region that has been restored never reach the restore's. On
 // a request it is the least that will do: a node in an earlier one does nothing, and says so.

@@ -25,13 +25,16 @@ func (s *Server) commonFields(set fieldSetter) {
 	published := s.publication()
 	set(client.NodeHeader, published.nodeHeader)
 	set(client.BriefHeader, published.briefHeader)
+	if absent := s.node.AbsentIDs(); absent != "" {
+		set(client.AbsentHeader, absent)
+	}
 }
 
 // crossOriginFields let any page call any node: a request's only authority is what it signs or bears, never a cookie.
 func crossOriginFields(set fieldSetter) {
 	set("Access-Control-Allow-Origin", "*")
 	set("Access-Control-Expose-Headers", client.TimeHeader+", "+client.EraHeader+", "+client.NodeHeader+", "+
-		client.GenerationHeader+", "+client.BriefHeader+", "+client.MaxLevelHeader)
+		client.GenerationHeader+", "+client.BriefHeader+", "+client.MaxLevelHeader+", "+client.AbsentHeader)
 }
 
 // answerHeaders declares, for the OpenAPI document, the headers that every answer has.
@@ -43,6 +46,10 @@ func answerHeaders() map[string]*huma.Param {
 		client.MaxLevelHeader:   integerHeader("The highest level that the programs of all the region's nodes know"),
 		client.BriefHeader: {
 			Description: "The version of /v1/charter?brief, once the network has switched to level 2",
+			Schema:      &huma.Schema{Type: huma.TypeString},
+		},
+		client.AbsentHeader: {
+			Description: "The ids of the other nodes that serve nobody, if there are any, with spaces between",
 			Schema:      &huma.Schema{Type: huma.TypeString},
 		},
 		client.NodeHeader: {

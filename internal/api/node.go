@@ -114,6 +114,7 @@ type monitor interface {
 	Disputed() bool
 	Lagging() bool
 	Absent() door.Nodes
+	AbsentIDs() string
 	IsLearner() bool
 }
 

@@ -39,7 +39,7 @@ func TestEveryAnswerTellsTheRegionsTime(t *testing.T) {
 			t.Errorf("%s was answered with the time %q", name, header.Get(client.TimeHeader))
 		}
 	}
-	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != "Region-Time, Region-Era, Region-Node, Region-Generation, Region-Brief, Region-Max-Level" {
+	if exposed := answers["a page's call"].Get("Access-Control-Expose-Headers"); exposed != "Region-Time, Region-Era, Region-Node, Region-Generation, Region-Brief, Region-Max-Level, Region-Absent" {
 		t.Errorf("a page of another origin may read only %q", exposed)
 	}
 }

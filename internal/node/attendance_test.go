@@ -29,3 +29,20 @@ func TestTheRollIsCalledOnlyWhileANodeIsBusyAndForAWhileAfter(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsAreToldWhoIsAbsentOnlyByANodeThatServesWithAMajority(t *testing.T) {
+	nodes := []charter.Node{{ID: 1}, {ID: 3}, {ID: 4}, {ID: 33}, {ID: 4_000_000_000}}
+	for _, c := range []struct {
+		serving []consensus.NodeID
+		want    string
+	}{
+		{[]consensus.NodeID{1, 3, 4, 33, 4_000_000_000}, ""},
+		{[]consensus.NodeID{33, 1, 4}, "3 4000000000"},
+		{[]consensus.NodeID{1, 4}, ""},
+		{[]consensus.NodeID{3, 4, 33}, ""},
+	} {
+		if got := absentIDs(nodes, c.serving, 1); got != c.want {
+			t.Errorf("while %v serve, node 1 says %q and not %q", c.serving, got, c.want)
+		}
+	}
+}

@@ -18,12 +18,14 @@ window.playFailovers = async (cases) => {
     return ending;
   }
 
-  function meet(fate, takes, level, signal) {
-    const reply = (status, body) => ({ status, ok: status === 200, headers: new Headers({ "Region-Node": "1", "Region-Max-Level": level }), json: async () => body });
+  function meet(fate, takes, level, absent, signal) {
+    const reply = (status, body) => ({ status, ok: status === 200, headers: new Headers({ "Region-Node": "1", "Region-Max-Level": level, ...(absent && { "Region-Absent": absent }) }), json: async () => body });
     return new Promise((resolve, reject) => {
       signal.addEventListener("abort", reject);
       if (fate === "r") setTimeout(() => reject(new TypeError()), takes);
-      if (fate === "b") resolve(reply(429, { answer: "busy", code: "busy", detail: "busy" }));
+      const busy = reply(429, { answer: "busy", code: "busy", detail: "busy" });
+      if (fate === "b") resolve(busy);
+      if (fate === "B") setTimeout(() => resolve(busy), takes);
       if (fate === "u") resolve(reply(503, { answer: "busy", code: "unavailable", detail: "behind" }));
       if (fate === "a") setTimeout(() => resolve(reply(200, {})), takes);
     });
@@ -41,14 +43,14 @@ window.playFailovers = async (cases) => {
       feed: () => region.open("/v1/accounts/skerry-1-aaaa/live", {}),
     };
     const faults = [];
-    for (const { kind, after = 0, takes = 0, fates, copies, fails = false } of requests) {
+    for (const { kind, after = 0, takes = 0, fates, absent, copies, fails = false } of requests) {
       timers = [];
       const began = (now += after);
       const sent = [];
       window.fetch = (url, { signal }) => {
         const fate = fates[Math.min(sent.length, fates.length - 1)];
         sent.push(`${Math.floor(now - began)} ${new URL(url).hostname.replace(".skerry", "")}`);
-        return meet(fate, takes, level, signal);
+        return meet(fate, takes, level, absent, signal);
       };
       const ending = await run(make[kind]());
       if (sent.join(", ") !== copies || ending.fails !== fails) faults.push(`${name}: a ${kind} (fails: ${ending.fails}) sent ${sent.join(", ")}`);

@@ -195,14 +195,14 @@ func (d *Device) openAt(ctx context.Context, at name, r *Request, path string, b
 	}
 	if response.StatusCode/100 == 2 {
 		d.amended.Store(charterVersion(response) != d.site.version)
-		return reply{name: at, node: node, response: response}
+		return reply{name: at, node: node, response: response, absent: d.site.absentIn(response)}
 	}
 	defer response.Body.Close()
 	problem := new(client.Problem)
 	if err := json.UnmarshalRead(response.Body, problem); err != nil {
 		return reply{name: at, node: node, err: err}
 	}
-	return reply{name: at, node: node, response: response, err: problem}
+	return reply{name: at, node: node, response: response, absent: d.site.absentIn(response), err: problem}
 }
 
 var sameSite = []string{"same-site"}

@@ -41,8 +41,10 @@ type failoverRequest struct {
 	// After is the pause before it, and Takes how long an answer or a reset does, in milliseconds.
 	After, Takes int
 	// Each copy meets the next of the Fates, or else the last: its node is (s)ilent, (r)esets it,
-	// is (b)usy, is (u)navailable or (a)nswers.
+	// is (b)usy at once or (B)usy in time, is (u)navailable or (a)nswers.
 	Fates string
+	// Absent is what its answers say of the other nodes.
+	Absent string
 	// Copies says when each must leave, and for what name.
 	Copies string
 	Fails  bool
@@ -79,6 +81,9 @@ func (c failoverCase) play(t *testing.T) {
 			copies = append(copies, fmt.Sprint(time.Since(began).Milliseconds(), " ", strings.TrimSuffix(site.hostname(at), ".skerry")))
 			mu.Unlock()
 			response, err := meet(ctx, fate, milliseconds(r.Takes), cmp.Or(c.Level, levelOfLabels))
+			if err == nil && r.Absent != "" {
+				response.Header.Set(client.AbsentHeader, r.Absent)
+			}
 			return response, 0, err
 		}
 		err := r.make(t.Context(), device)
@@ -111,6 +116,9 @@ func meet(ctx context.Context, fate byte, takes time.Duration, level int) (*http
 	case 'r':
 		sleep(ctx, takes)
 		return nil, errors.New("reset")
+	case 'B':
+		sleep(ctx, takes)
+		say(w, client.CodeBusy)
 	case 'b':
 		say(w, client.CodeBusy)
 	case 'u':

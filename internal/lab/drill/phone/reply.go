@@ -16,8 +16,10 @@ type reply struct {
 	node int
 	// response is nil unless a node was heard. Its body is closed if there is an error.
 	response *http.Response
-	err      error
-	wait     time.Duration
+	// absent are the nodes that it called so.
+	absent doorSet
+	err    error
+	wait   time.Duration
 }
 
 // fromRegion reports whether any other node would say the same.

@@ -76,7 +76,9 @@ const (
 	passLife              = 10 * time.Minute
 	nodesAsked            = 3 // hedge.js
 	firstUrgentStep       = 80 * time.Millisecond
-	laterUrgentStep       = 50 * time.Millisecond
+	laterUrgentStep       = 30 * time.Millisecond
+	laterBareStep         = 50 * time.Millisecond
+	doubtingStep          = time.Second
 	otherStep             = 250 * time.Millisecond
 	longestStall          = 12 * time.Second
 	queuedAfter           = 500 * time.Millisecond

@@ -50,6 +50,8 @@ export class Doors {
   #isTrialDue;
   /** @type {Door | undefined} the node whose next dial is that trial */
   #onTrial;
+  /** @type {{ nodes: Door[], until: number }} those that the latest answer called absent */
+  #absent = { nodes: [], until: 0 };
   #latestWait = 0;
   #busyAnswers = 0;
 
@@ -75,6 +77,11 @@ export class Doors {
     return this.#usesLabels;
   }
 
+  /** The nodes that serve nobody, by the region's recent word. */
+  get absent() {
+    return performance.now() < this.#absent.until ? this.#absent.nodes : [];
+  }
+
   get #nodes() {
     return [...this.#origins.keys()].filter((door) => door !== front);
   }
@@ -93,6 +100,11 @@ export class Doors {
   /** A request dials the front door only once, since there it would pass for a new one. @param {Door} door @param {Set<Door>} tried */
   isOpenTo(door, tried) {
     return door !== front || !tried.has(front) || this.#idle.has(front) || !this.#usesLabels;
+  }
+
+  /** @param {Door} door */
+  isFirst(door) {
+    return this.#queue[0] === door;
   }
 
   /** Whether a connection to a door is probably open and idle. @param {Door} door */
@@ -147,13 +159,15 @@ export class Doors {
    *
    * @param {Door} door
    * @param {string} origin
-   * @param {{ node: number, level: number }} speaker its id, and the highest level that all its region's programs know
+   * @param {{ node: number, level: number, absent: Door[] }} speaker its id, the highest level that all its region's programs know, and whom it misses
    */
-  heard(door, origin, { node, level }) {
+  heard(door, origin, { node, level, absent }) {
     if (door === front && node !== this.#frontNode && this.#nodes.includes(node)) {
       this.#frontNode = node;
       this.demote(node); // Its own name is no way round it.
     }
+    this.#absent = { nodes: this.#nodes.filter((other) => absent.includes(other)), until: performance.now() + staysOpen.afterRead };
+    for (const other of this.#absent.nodes) this.demote(other);
     const { labels, lastTrial } = this.#memory;
     if (!(level >= levelOfLabels && origin.startsWith("https:"))) {
       if (labels || lastTrial !== undefined) this.#remember({ labels: undefined, lastTrial: undefined });

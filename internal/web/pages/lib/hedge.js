@@ -8,9 +8,12 @@ import { declined, inconclusive } from "/lib/problem.js";
 // Two of a region's five nodes may hang, so one of any three will answer. The front door does not count while it is
 // anonymous, since any of them may be the same node.
 const nodesAsked = 3;
-// A scan or a tap has asked all three by 180 ms, which leaves 120 of 300 for the answers. Others are in less of a hurry.
-const urgentSteps = { first: 80, later: 50 };
+// A scan or a tap has asked all three by 140 ms, which leaves over half of 300 for the answers. Others are in less of a hurry.
+// Hedges with no label all seem needed, so they leave each other more time.
+const urgentSteps = { first: 80, later: 30, laterBare: 50 };
 const otherStep = 250;
+// Nodes that the region has called absent count among the three. A further copy can help only if it was wrong, or this device's path has broken.
+const doubtingStep = 1000;
 const margin = 1.5; // over the usual wait
 // When all are silent the region has stalled. A browser goes on with a dial that its page has given up, so each further
 // copy would be one more for nodes that have a backlog. Only after a stall's length are the other nodes worth a try.
@@ -86,9 +89,18 @@ export class Hedge {
     return this.#free.length > 0 && !this.#tried.has(this.#free[0]);
   }
 
+  get #atNodes() {
+    return [...this.#inFlight].filter(([door]) => !this.#doors.isAnonymous(door));
+  }
+
+  /** Whether one of the copies in flight must be at a node that serves, if the region is working at all. */
+  get #hasAskedEnough() {
+    return new Set([...this.#atNodes.map(([door]) => door), ...this.#doors.absent]).size >= nodesAsked;
+  }
+
   /** No copy is given up to make room, since any of them may be near the head of a crowded node's queue. */
   get #hasRoom() {
-    const atNodes = [...this.#inFlight].filter(([door]) => !this.#doors.isAnonymous(door));
+    const atNodes = this.#atNodes;
     return atNodes.length < nodesAsked || performance.now() - atNodes[0][1].sent >= longestStall;
   }
 
@@ -111,9 +123,10 @@ export class Hedge {
     const isQuick = backoff.isShort && this.#nextIsUntried && this.#hasRoom;
     // An order has its connection already, so it will not wait as its scan did for a handshake in a crowd.
     const usual = isQuick && isOrder && isUrgent ? this.#doors.medianWait : this.#doors.usualWait;
-    const urgentStep = this.#inFlight.size > 1 ? urgentSteps.later : urgentSteps.first;
+    const laterStep = this.#doors.usesLabels ? urgentSteps.later : urgentSteps.laterBare;
+    const urgentStep = this.#inFlight.size > 1 ? laterStep : urgentSteps.first;
     const step = Math.max(isQuick && isUrgent ? urgentStep : otherStep, margin * usual);
-    if (isQuick) this.#after(step, () => this.#hedge());
+    if (isQuick) this.#after(this.#hasAskedEnough ? Math.max(step, doubtingStep) : step, () => this.#hedge());
     else this.#backOff(step);
   }
 
@@ -180,7 +193,8 @@ export class Hedge {
     const { response, problem } = reply;
     if (response) {
       const [node, level] = ["Region-Node", "Region-Max-Level"].map((name) => parseInt(response.headers.get(name) ?? ""));
-      this.#doors.heard(door, origin, { node, level });
+      const absent = response.headers.get("Region-Absent")?.split(" ").map(Number) ?? [];
+      this.#doors.heard(door, origin, { node, level, absent });
       if (problem || !this.#manner.isFeed) this.#doors.release(door, origin, this.#manner.isOrder && !problem);
     } else if (door !== front && wait < queuedAfter) {
       if (wait >= Math.max(finestTime, this.#doors.medianWait)) this.#turnedAway.add(door);
@@ -207,7 +221,9 @@ export class Hedge {
       if (!this.#inFlight.size || !this.#manner.isOrder || speaksForAll(this.#best)) this.#end();
       return;
     }
-    if (this.#doors.isOpenTo(door, this.#tried)) this.#free.push(door); // Those still in flight may never reply.
+    // Those still in flight may never reply. A node that was only busy needs no new dial.
+    if (reply.response && this.#doors.isFirst(door)) this.#free.unshift(door);
+    else if (this.#doors.isOpenTo(door, this.#tried)) this.#free.push(door);
     if (!isCrush && this.#leavesAtOnce(reply)) this.#hedge();
     else if (this.#inFlight.size) this.#backOff(0);
     else this.#end();
