@@ -203,11 +203,11 @@ func TestDialsThatCanWaitLeaveTimeIdleForTheirOrders(t *testing.T) {
 		other, withheld time.Duration
 		want            time.Duration
 	}{
-		{"late, at an idle node", 0, 0, 0, 76},
-		{"late, at a busy one", 0, 60, 0, 31},
-		{"late, on a busy host", 0, 60, 20 * time.Millisecond, 25},
-		{"spare, at an idle node", 1, 0, 0, 51},
-		{"spare, at a busy one", 1, 60, 0, 21},
+		{"late, at an idle node", 0, 0, 0, 67},
+		{"late, at a busy one", 0, 60, 0, 27},
+		{"late, on a busy host", 0, 60, 20 * time.Millisecond, 22},
+		{"spare, at an idle node", 1, 0, 0, 50},
+		{"spare, at a busy one", 1, 60, 0, 20},
 	} {
 		if got := newBench().greetFor(c.tried, c.other, c.withheld); got < c.want-2 || got > c.want+2 {
 			t.Errorf("%s: they had %d%% of the core, and not %d%%", c.name, got, c.want)

@@ -5,9 +5,10 @@ import "time"
 const (
 	// A handshake is under half of a payment, and the rest falls due when its member taps, some seconds later. So dials
 	// that can wait take idleTimes as long as the cores stand idle, which leaves room for their taps whatever those cost.
-	idleTimes = 3
+	// With less, a stall of ten seconds takes over fifteen to clear.
+	idleTimes = 2
 	// They may have leastPercent of the cores besides, or work that never ends would shut programs out.
-	leastPercent = 5
+	leastPercent = 2
 	// A spare dial is seldom wanted. It is charged so many times over, and so takes half of the spare time at most.
 	spareCharge = idleTimes
 	// slack is as much of each core's time as a pace saves up, or owes.

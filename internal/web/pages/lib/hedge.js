@@ -126,7 +126,9 @@ export class Hedge {
     const laterStep = this.#doors.usesLabels ? urgentSteps.later : urgentSteps.laterBare;
     const urgentStep = this.#inFlight.size > 1 ? laterStep : urgentSteps.first;
     const step = Math.max(isQuick && isUrgent ? urgentStep : otherStep, margin * usual);
-    if (isQuick) this.#after(this.#hasAskedEnough ? Math.max(step, doubtingStep) : step, () => this.#hedge());
+    // After a scan that stood in a backlog, a slow order is most likely at a crowded node and not at a dead one.
+    const isInDoubt = this.#hasAskedEnough || this.#doors.usualWait >= doubtingStep;
+    if (isQuick) this.#after(isInDoubt ? Math.max(step, doubtingStep) : step, () => this.#hedge());
     else this.#backOff(step);
   }
 
