@@ -88,6 +88,7 @@ const (
 	openAfterRead         = 50 * time.Second
 	openAfterOrder        = 4 * time.Second
 	busyAnswersBorne      = 2
+	longestSurprise       = time.Second
 	waitsKept             = 5
 	firstPause            = 50 * time.Millisecond // backoff.js
 	longestPause          = 3 * time.Second

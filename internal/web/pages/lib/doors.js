@@ -21,6 +21,8 @@ const staysOpen = { afterRead: 50000, afterOrder: 4000 };
 // A busy node has answered, and trying it again takes no handshake. Only one that stays busy is worth leaving.
 const busyAnswersBorne = 2;
 const waitsKept = 5;
+// One slow answer may have stood in a backlog, and must not have the next request wait as long at a dead node.
+const longestSurprise = 1000;
 
 /**
  * @typedef {object} Memory what is kept between pages
@@ -191,7 +193,7 @@ export class Doors {
 
   /** It rises at once when the link or the region slows down, and one quick answer does not bring it down. */
   get usualWait() {
-    return Math.max(this.medianWait, this.#memory.waits.at(-1) ?? 0, this.#latestWait);
+    return Math.max(this.medianWait, Math.min(longestSurprise, Math.max(this.#memory.waits.at(-1) ?? 0, this.#latestWait)));
   }
 
   /** Notes that a door has brought the region's word. @param {Door} door @param {number} wait */
