@@ -3,9 +3,13 @@ package web_test
 import (
 	_ "embed"
 	"encoding/json"
+	"errors"
 	"os"
 	"strings"
 	"testing"
+
+	"kestrelsound.coop/islandline/charter"
+	"kestrelsound.coop/islandline/internal/localnet"
 )
 
 //go:embed testdata/failover.js
@@ -56,6 +60,70 @@ func TestWalletsAndATillPayThroughTwoSilentNodes(t *testing.T) {
 	till.see("Paid 7.00", "Live")
 	ada.has(95_00)
 	bram.has(112_00)
+}
+
+// A stall has a till, and a wallet that pays it through whatever befalls the nodes between its scan and its tap.
+type stall struct {
+	buyer, seller member
+	till          tab
+	sales         int
+}
+
+func (w *world) openStall(t *testing.T) *stall {
+	m := &stall{buyer: w.enrol(t, w.skerry, "Ada"), seller: w.enrol(t, w.skerry, "Bram")}
+	m.buyer.knowsLabels()
+	m.till = m.seller.till()
+	m.till.knowsLabels()
+	m.till.reload()
+	m.till.see("Live", "Takings")
+	return m
+}
+
+func (m *stall) sell(meanwhile func()) {
+	m.buyer.open(m.till.charge("5", "Oars"))
+	m.buyer.see("Check and pay", "Bram")
+	meanwhile()
+	m.buyer.press("Pay 5.00")
+	m.buyer.see("Paid 5.00")
+	m.till.see("Paid 5.00", "Live")
+	m.till.press("Next sale")
+	m.sales++
+}
+
+func (m *stall) wantEachPaidOnce() {
+	m.buyer.has(charter.Amount(100_00 - m.sales*5_00))
+	m.seller.has(charter.Amount(100_00 + m.sales*5_00))
+}
+
+func restart(t *testing.T, nodes ...*localnet.Node) {
+	for _, node := range nodes {
+		check(t, node.Start())
+	}
+	for _, node := range nodes {
+		check(t, node.WaitReady(t.Context()))
+	}
+}
+
+func TestAWalletAndATillPayThroughARollingRestart(t *testing.T) {
+	w := rough(t)
+	m := w.openStall(t)
+	for _, node := range w.skerry.Nodes {
+		m.sell(func() { check(t, node.Stop()) })
+		m.sell(func() { restart(t, node) })
+	}
+	m.wantEachPaidOnce()
+}
+
+func TestAWalletAndATillPayThroughTwoNodesLossAndReturn(t *testing.T) {
+	w := rough(t)
+	m, lost := w.openStall(t), w.skerry.Nodes[:2]
+	m.sell(func() { check(t, errors.Join(lost[0].Pause(), lost[1].Pause())) })
+	m.buyer.await(`const { headers } = await fetch(%s); return headers.get("Region-Absent") === "1 2"`, w.origin(w.skerry, w.skerry.Nodes[2])+"/readyz")
+	m.sell(func() {})
+	m.sell(func() { check(t, errors.Join(lost[0].Kill(), lost[1].Kill())) })
+	m.sell(func() { restart(t, lost...) })
+	m.sell(func() {})
+	m.wantEachPaidOnce()
 }
 
 func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *testing.T) {
