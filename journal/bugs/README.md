@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 49 | 1 | 0 |
+| Under load | 50 | 1 | 0 |
 | Checks that excused too much | 32 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -1043,6 +1043,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [One late check ended every feed on a node](one-late-check-ended-every-feed.md)
 - [One lost parcel of cancels held all of a pair's exports](one-lost-parcel-of-cancels-held-a-whole-pair.md)
 - [One member's refunds held up everybody's payments and reads](one-members-refunds-held-up-everybody.md)
+- [One slow answer delayed the next scan's hedge by as much](one-slow-answer-delayed-the-next-hedge.md)
 - [One stall slowed the next failover](one-stall-slowed-the-next-failover.md)
 - [Phones that waited kept a crush going](phones-that-waited-kept-a-crush-going.md)
 - [A treasurer's previews held up every payment](previews-of-a-payroll-held-up-payments.md)
