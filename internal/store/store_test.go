@@ -139,3 +139,20 @@ func TestARestartFindsEveryChainWithNoClosedVolumeOnTheDisk(t *testing.T) {
 		t.Errorf("only %d volumes were closed", len(s.Volumes()))
 	}
 }
+
+func TestOnlyAReaderThatFindsApplyAtWorkWaitsThroughTheWaiter(t *testing.T) {
+	m, waiting, read := newMarket(t), make(chan bool, 100), make(chan error)
+	m.WaitBy(func(wait func()) {
+		waiting <- true
+		wait()
+	})
+	if check(0, m.Read(func(*ledger.Ledger) {})); len(waiting) > 0 {
+		t.Error("a reader of an idle store waited")
+	}
+	m.run(func(*ledger.Ledger) string {
+		go func() { read <- m.Read(func(*ledger.Ledger) {}) }()
+		<-waiting
+		return ""
+	})
+	check(0, <-read)
+}

@@ -18,6 +18,8 @@ type Turns struct {
 	mu        sync.Mutex
 	scheduler *Scheduler
 	atDisk    *Turns // made when first needed
+	// loans are those of Lend.
+	loans, mostLoans int
 }
 
 // A Turn lasts until Release.
@@ -41,7 +43,10 @@ func NewTurns(room int) *Turns { return &Turns{began: time.Now(), scheduler: New
 
 // NewCores returns a turn for each of the process's cores. More would only wait in Go's
 // scheduler, which is fair to nobody, and hold up consensus there.
-func NewCores() *Turns { return &Turns{began: time.Now(), scheduler: ForCores(Cores())} }
+func NewCores() *Turns {
+	scheduler := ForCores(Cores())
+	return &Turns{began: time.Now(), scheduler: scheduler, mostLoans: scheduler.free}
+}
 
 // Cores returns how many the process may use, which can be fewer than its machine has.
 func Cores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
