@@ -121,3 +121,15 @@ func TestADemandTravelsAsTheRateThatLevel3Names(t *testing.T) {
 		t.Errorf("a full node of level 3 is read as %+v", got)
 	}
 }
+
+func TestTheBulkWindowWidensForQuickEntriesAndNarrowsAtTheFirstSlowOne(t *testing.T) {
+	pacer := NewBulkPacer(five(), 2)
+	for i, step := range []struct{ entries, tookMs, want int64 }{{0, 0, 2}, {50, 10, 2}, {50, 6, 3}, {50, 0, 4}, {1, 30, 2}, {50, 4, 4}} {
+		for range step.entries {
+			pacer.Applied(step.tookMs)
+		}
+		if admitted, _ := pacer.Admit(100, 0); int64(admitted) != step.want {
+			t.Errorf("after step %d it admits %d", i, admitted)
+		}
+	}
+}

@@ -13,11 +13,12 @@ func (s *Stopwatch) Start(now int64) {
 	s.running = true
 }
 
-// Stop notes that it has ended.
-func (s *Stopwatch) Stop(now int64) {
+// Stop notes that it has ended, and returns how long it took.
+func (s *Stopwatch) Stop(now int64) (tookMs int64) {
 	s.running = false
 	s.spentMs += now - s.began
 	s.tasks++
+	return now - s.began
 }
 
 // readMicros returns the mean time of the tasks since the last reading, or the age of
