@@ -1,0 +1,76 @@
+# A backlog paced by idle time, and fewer hedges
+
+With two nodes down on a busy host, 6,344 members went unanswered. After a crush, new members were slow for up to twenty seconds.
+Traces of single phones, which a model made, gave three rules:
+
+1. A node never idles while a needed dial waits, unless admitted members' taps will need that time.
+2. A request dials each node once, and again only when all have failed or grown old.
+3. A node that goes says so first, and one that comes binds first.
+
+[The third, and the second's patience,](coming-and-going.md) came first. This entry is of the first rule, and of a second design in which fewer hedges are sent. **Both were kept, since they mend different things.**
+
+## The model, at the misses' real size
+
+The door's model had shown a second's wait where real nodes left thousands unanswered. It lacked three costs, which `newFloodedRegion` adds:
+a tenth of each node for heartbeats, imports and consensus; collections; and orders that wait at each hop for nodes that are stalled.
+It then left 4,634 unanswered at 4,000 a second, and 22,540 at 4,400. Three such nodes can serve about 4,190 on a busy host, with no hedge at all.
+
+The figures below are of one seed, at a sixth of full size. Two nodes are down for a minute on a busy host, or for twenty seconds on a quiet one. *Dials* are for each phone, in the middle of the outage.
+
+| | Quiet, 4,000/s: worst window, ms | Quiet, 4,800/s, s | Busy, 3,000/s: ms; dials | Busy, 4,000/s: unanswered; dials | Busy, 4,400/s: unanswered |
+|---|---|---|---|---|---|
+| Before | 239 | 15.4 | 340; 1.26 | 3,228; 2.57 | 21,156 |
+| Answers name the absent, alone | 239 | 11.7 | 331; 1.10 | 2,802; 2.36 | 19,284 |
+| The pace, and overdue dials first, alone | 244 | 1.0 | 368; 1.25 | 0; 2.71 | 10,236 |
+| Both | 244 | 1.0 | 334; 1.11 | 0; 2.46 | 7,356 |
+| **As kept,** with hedges 30 ms apart | 214 | 1.4 | 307; 1.15 | 18; 2.55 | 19,518 |
+
+The third and fourth rows had a door with a line more, whose dials gave way as soon as they were 50 ms old, and retries that said so. Near the limit the model is chaotic, and seeds differ by as much as rows do.
+With the last change below, four seeds left nobody unanswered at 4,000. **They still wait fifteen seconds.** No order of service makes time that the nodes lack.
+
+## What was kept
+
+**Dials that can wait take twice the time that the cores stand idle.** That follows what a payment really costs, where a fixed 45% was too low for three nodes and too high after a crush.
+A gap in the door's own clock counts as withheld, and not as idle. Spare dials take as long as the cores idle, and no longer make imports yield.
+
+[Such a pace had lost once](idle-time.md), in an upgrade and a market, where dials that were labelled spare were wanted. We found one way in which that happens.
+An order that heard "busy" while its hedges waited dialled a further node, and then had no room left to use the connection that it had. It now asks on that connection.
+
+| Times the idle time | A stall's last answer in the model, s | Real nodes of one core, after a crush |
+|---|---|---|
+| 3, and 5% of the cores besides | 13.7 to 14.0 | 87 to 97% busy, with seconds of 500 to 900 ms |
+| **2, and 2%** | 14.1 to 14.6 | See below |
+| 1.5, and 2% | 14.5 to 15.2, which misses | |
+
+**While nodes are absent, a dial that has waited 15 s goes first.** At 8 s, 54 went unanswered, and at 4 s 3,930, since all phones then hedge. With all five nodes the same rule made a mild crush last 12 s longer, so it does not apply there.
+
+**A node counts as absent for a second after its return.** Otherwise a first dial that had given way was held, while the hedge that it had given way to had become spare.
+
+**No turn is kept for spare dials while nodes are absent,** unless a host hogs the line. Ten seeds of two silent nodes on a busy host had worst windows of 0.47 to 1.3 s before all this, 0.54 to 2.4 with the rest of it, and 0.45 to 1.1 with this too.
+
+**Answers name the absent nodes.** On a busy host most orders take over 80 ms, so most taps hedged. But with two nodes absent no other can fail without ending the quorum, and a hedge can hardly help.
+A wallet now hurries only for as many nodes as may still fail, and otherwise hedges after a second. So does one whose scan stood in a backlog. A device whose own path to its node breaks just then waits that second.
+
+**Labelled hedges go 30 ms apart.** One phone in 25 meets three silent doors, so the last hedge's time is the floor of the p99. Other switches differed a little between these rows.
+
+| Second and third hedge, ms after the one before | Quiet, 4,000/s, ms | Handshakes for each phone | Busy, 3,000/s, ms |
+|---|---|---|---|
+| 50, 50 | 241 | 1.00 | 334 |
+| 50, 0 | 226 | 1.10 | 322 |
+| **30, 30** | 206 | 1.02 | 312 |
+| 0, 0 | 184 | 1.24 | 1,110 |
+
+## What lost
+
+These are in "door: try a line of their own for dials that have yet to hedge", and in the commit after it. They ran only in the model.
+
+| Design | Gain | Why it lost |
+|---|---|---|
+| Once the queue has stood for 100 ms, greet first those who have yet to hedge | It ends the feedback: 1.66 dials a phone for 2.71, and 5,670 unanswered at 4,400/s | A short deficit falls on a few. Quiet at 4,800/s gave 5.6 s for 1.0, and liars got 8 s for 0.23 |
+| A retry names only the dials that still wait, and is needed | 0 unanswered for 42, on one seed of two | A crush's retries then fill the late line, and its goodput fell from 0.72 to 0.69 |
+| A full node resets first dials, and a wallet takes that and one more reset for "busy" | Goodput at three times the peak of 0.83 for 0.72, with one door. With the other, 0.75 | Up to 174 members who came after the crush went unanswered. And by our reasoning a few hundred addresses could shut out the rest, where today each host has its turn |
+| The wallet no longer tells a reset from a closed port by its time | One guess fewer | Each refused phone makes a fourth dial, which [took goodput to 0.63](coming-and-going.md). **So that guess stays** |
+
+A till's code could name the absent nodes too. We did not build that: half of all payments have no till, so the p99 would stay, and a dial to a dead node costs the living nothing.
+
+REAL
