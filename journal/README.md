@@ -254,6 +254,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [One handshake](one-handshake.md) | A first dial that gives way to its hedge, and phones that stand back from a crush; two nodes down, a stall and an upgrade, second by second |
 | [A door paced by idle time](idle-time.md) | Quicker hedges and a pace that follows the cores, which both lost on real nodes; why a starved drill breaks the promise about reads |
 | [Nodes that come and go](coming-and-going.md) | Leaving and binding first, two closed ports that are no crush, a patient wallet, and hellos in two segments |
+| [Door and wallet](door-and-wallet.md) | A backlog paced by idle time, overdue dials, answers that name the absent nodes, and four designs that lost |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |
 | [Testers](testers.md) | Who tried to break the real programs and each fix, what held, and the leads that are left |

@@ -44,7 +44,9 @@ An order that heard "busy" while its hedges waited dialled a further node, and t
 
 **While nodes are absent, a dial that has waited 15 s goes first.** At 8 s, 54 went unanswered, and at 4 s 3,930, since all phones then hedge. With all five nodes the same rule made a mild crush last 12 s longer, so it does not apply there.
 
-**A node counts as absent for a second after its return.** Otherwise a first dial that had given way was held, while the hedge that it had given way to had become spare.
+**A node counts as absent for some seconds after its return.** Otherwise a first dial that had given way was held, while the hedge that it had given way to had become spare.
+With no such time, or a quarter of a second, over one member in a hundred of the next second or two went unanswered, in five runs of six. With one second that was so in one run of three, and otherwise they waited 15 to 17 s, since the crowded nodes stopped passing phones to the idle ones.
+With eight it never was, and the waits from the third second on were 1 to 5 s. **But they last for seven seconds and not five, and the target is three.**
 
 **No turn is kept for spare dials while nodes are absent,** unless a host hogs the line. Ten seeds of two silent nodes on a busy host had worst windows of 0.47 to 1.3 s before all this, 0.54 to 2.4 with the rest of it, and 0.45 to 1.1 with this too.
 
@@ -73,4 +75,3 @@ These are in "door: try a line of their own for dials that have yet to hedge", a
 
 A till's code could name the absent nodes too. We did not build that: half of all payments have no till, so the p99 would stay, and a dial to a dead node costs the living nothing.
 
-REAL

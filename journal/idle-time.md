@@ -1,5 +1,7 @@
 # A door paced by idle time
 
+> **Since this was written:** [both came back](door-and-wallet.md), with a wallet that dials less.
+
 **Both designs here lost, and the door is as [it was](one-handshake.md).** Two nodes down, a crush's end, an upgrade and a market all still miss their targets.
 The quicker hedges are in c89245fb, and the pace in 89f43966. e88fc419 took both back.
 

@@ -49,6 +49,8 @@ const (
 	recentFor = 4 * time.Second
 	// overdueAfter is longer than a stall's backlog takes. Were it shorter, a deficit would keep all phones hedging.
 	overdueAfter = 15 * time.Second
+	// For settlesIn after a node's return, the others still have its members' taps and their own backlogs, and go on passing phones on.
+	settlesIn = 8 * time.Second
 	// lateFor leaves a wallet, which gives a dial 25 s, the time to use it.
 	lateFor = 23 * time.Second
 	// heldFor is about as long as a wallet pauses once it has tried three nodes.
@@ -95,7 +97,7 @@ type Door[C any] struct {
 	fresh, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
-	// lately has those that are absent, and for a moment after returnedAt those that were. Their phones' dials are still lost.
+	// lately has those that are absent, and for a while after returnedAt those that were.
 	absent, lately Nodes
 	returnedAt     time.Duration
 	// crushedUntil is put off whenever a fresh dial has to be made late.
@@ -123,6 +125,10 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 }
 
 func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None) == 0 }
+
+func (d *Door[C]) isUnsettled() bool {
+	return d.absent != 0 || d.lately != 0 && d.now-d.returnedAt < settlesIn
+}
 
 // TurnsAway reports whether a dial of some age is best reset as it comes, which costs least. It is spare, and either
 // no longer new, or at a node that a crowd has crushed. A hedge that does not say is kept, since more would follow it.
@@ -170,7 +176,8 @@ func (d *Door[C]) SetAbsent(absent Nodes, now time.Duration) {
 	if d.absent&^absent != 0 {
 		d.returnedAt = now
 	}
-	if d.absent, d.lately = absent, d.lately|absent; now-d.returnedAt > freshFor {
+	// It outlasts isUnsettled, so that whichever node has a hedge finds it needed if the first dial has given way.
+	if d.absent, d.lately = absent, d.lately|absent; now-d.returnedAt > settlesIn+freshFor {
 		d.lately = absent
 	}
 	if gone == 0 {
@@ -253,7 +260,7 @@ func (d *Door[C]) passOver(dial *Dial[C]) bool {
 	case dial.tried == Unknown && waited > promptly/2: // Its phone dials again 50 ms after it.
 	case waited <= promptly:
 		return false
-	case dial.tried == 0 && d.absent != 0:
+	case dial.tried == 0 && d.isUnsettled():
 		dial.tried, to = overtaken, &d.held
 	case dial.tried&^None == 0 && d.now < d.crushedUntil:
 		d.crushedUntil = d.now + crushLasts

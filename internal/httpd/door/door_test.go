@@ -239,18 +239,19 @@ func TestADialThatWouldGoUnansweredGoesFirstWhileNodesAreAbsent(t *testing.T) {
 	}
 }
 
-func TestAHedgeIsStillNeededJustAfterItsNodesReturn(t *testing.T) {
-	b := newBench()
-	b.SetAbsent(1, b.now)
-	for _, want := range []int{2, 2, 0} {
+func TestAfterANodesReturnHedgesAreNeededForLongerThanFirstDialsGiveWay(t *testing.T) {
+	for since, want := range map[time.Duration]string{
+		0: "hedge late first", settlesIn - 1: "hedge late first", settlesIn + 1: "first hedge late", settlesIn + freshFor + 1: "first late hedge",
+	} {
+		b := newBench()
+		b.SetAbsent(1, b.now)
 		b.SetAbsent(0, b.now)
-		named, front := b.add("named", 1, 0), b.add("front", Front, 0)
-		if b.Needed() != want {
-			t.Errorf("%v after the return, %d are needed", b.now-b.returnedAt, b.Needed())
-		}
-		b.Remove(named)
-		b.Remove(front)
-		b.now += freshFor * 3 / 4
+		b.now += since
+		b.SetAbsent(0, b.now)
+		b.add("late", None, 10*second)
+		b.add("first", 0, 2*promptly)
+		b.add("hedge", Front|1, 0)
+		wantOrder(t, b.next, want)
 	}
 }
 
