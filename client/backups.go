@@ -89,23 +89,23 @@ func (c *Client) AcceptContradiction(ctx context.Context) error {
 // FollowLog, FollowBase, Contradict and ExchangeGrant need a follower's key, and a Client that is pinned.
 // What they send and return is for "islandline backup follow" alone, and may change with any release.
 func (c *Client) FollowLog(ctx context.Context, request json.RawMessage) ([]byte, error) {
-	return c.fetch(ctx, followersRequest("log", request))
+	return c.asFollower().fetch(ctx, followersRequest("log", request))
 }
 
 // FollowBase is described at FollowLog.
 func (c *Client) FollowBase(ctx context.Context, request json.RawMessage) (io.ReadCloser, error) {
-	return c.download(ctx, followersRequest("base", request))
+	return c.asFollower().download(ctx, followersRequest("base", request))
 }
 
 // Contradict is described at FollowLog.
 func (c *Client) Contradict(ctx context.Context, request json.RawMessage) error {
-	_, err := c.fetch(ctx, followersRequest("contradiction", request))
+	_, err := c.asFollower().fetch(ctx, followersRequest("contradiction", request))
 	return err
 }
 
 // ExchangeGrant is described at FollowLog.
 func (c *Client) ExchangeGrant(ctx context.Context, sealed []byte) ([]byte, error) {
-	return c.fetch(ctx, followersRequest("grant", sealed))
+	return c.asFollower().fetch(ctx, followersRequest("grant", sealed))
 }
 
 func followersRequest(name string, body json.RawMessage) *request {

@@ -120,6 +120,7 @@ func (c *Client) Nodes() (addresses []string) {
 func (c *Client) As(secret *charter.Secret) *Client {
 	view := *c
 	view.signer = &signer{secret: secret}
+	c.knockIfStaff(secret)
 	return &view
 }
 

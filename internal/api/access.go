@@ -130,6 +130,8 @@ type caller struct {
 	pass client.Pass // zero until a good one is found
 	// office is what the region must confirm that the pass's key holds, or anyone.
 	office access
+	// isStaff is set once its pass is an officer's, and until then if its connection knocked.
+	isStaff bool
 
 	// class is that of its turns at a core, and core the one that it holds now.
 	class     schedule.Class

@@ -38,6 +38,7 @@ type identity interface {
 	ID() charter.NodeID
 	Region() charter.RegionID
 	Charter() *charter.Charter
+	Keys() *charter.NodeKeys
 	Suspended() []charter.Key
 	Generation() uint32
 	Level() charter.Level
@@ -90,6 +91,7 @@ type backupSource interface {
 	ExchangeGrant(ctx context.Context, key charter.Key, sealed []byte) ([]byte, error)
 	HeedStranger(ctx context.Context, asked backup.Request) error
 	FollowerIsMissed() bool
+	FollowerKey() charter.Key
 	IsFollower(key charter.Key) bool
 	FeedBase(ctx context.Context, to io.Writer, asked backup.Request) error
 	FeedLog(ctx context.Context, to io.Writer, asked backup.Request) error

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -63,7 +64,7 @@ func (r route) operation() huma.Operation {
 
 // admit checks a request's pass, and returns the context to answer it in.
 func (s *Server) admit(ctx context.Context, route route, r *http.Request) (context.Context, error) {
-	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read, since: s.node.Standing()}
+	who := &caller{host: httpd.HostOf(ctx), class: schedule.Read, since: s.node.Standing(), isStaff: httpd.HasKnocked(ctx)}
 	if route.access >= overseer && !route.local {
 		who.office = route.access
 	}
@@ -71,6 +72,7 @@ func (s *Server) admit(ctx context.Context, route route, r *http.Request) (conte
 	pass, err := s.identify(ctx, authorization(r, route.access), route.access)
 	who.pass = pass
 	who.keepsCore = route.reads
+	who.isStaff = err == nil && (route.access >= overseer || who.isStaff && slices.Contains(s.staff(), pass.Key))
 	if err == nil && route.access >= overseer {
 		httpd.Exempt(ctx)
 	}

@@ -36,7 +36,11 @@ func jobOf(ctx context.Context, class schedule.Class) schedule.Job {
 	return callerOf(ctx).job(class)
 }
 
+// job does not have an officer wait for a round of a crowd's hosts. Those who have only knocked so far count as one.
 func (who *caller) job(class schedule.Class) schedule.Job {
+	if who.isStaff {
+		return schedule.Job{Class: class, Sender: schedule.Sender{Group: who.pass.Key, Member: who.host}, Ahead: true}
+	}
 	return schedule.Job{Class: class, Sender: schedule.Sender{Group: who.host, Member: who.pass.Key}}
 }
 

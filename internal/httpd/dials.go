@@ -55,6 +55,9 @@ func newDials(s *Server) *dials {
 func (d *dials) add(c *conn, hello []byte, waited time.Duration) *door.Dial[dial] {
 	config := &d.server.config
 	tried, absent := config.Tried(hello), config.Absent()
+	if tried == door.Staff {
+		c.hasKnocked.Store(true)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.now()
@@ -93,8 +96,9 @@ func (d *dials) makeRoom() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.door.Held() > 0 || int64(d.door.Len()) > d.server.mostConnections/8 {
-		dial, _ := d.door.Evict()
-		d.refuse(dial.conn)
+		if dial, found := d.door.Evict(); found {
+			d.refuse(dial.conn)
+		}
 	}
 }
 

@@ -61,9 +61,25 @@ func Refund(ctx context.Context) {
 
 func (c *conn) refund() { c.owed.Add(-2 * requestCost) } // That covers its bytes too.
 
-// Exempt frees a connection from yielding.
+// exemptShare of the connections may be pinned by Exempt.
+const exemptShare = 64
+
+// Exempt frees a connection from yielding, and from making room for a newcomer. A full
+// server evicts from the host that has most, and an officer with two has more than any phone.
 func Exempt(ctx context.Context) {
-	if c, ok := connOf(ctx); ok {
-		c.exempt.Store(true)
+	c, ok := connOf(ctx)
+	if !ok || c.exempt.Load() {
+		return
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.loop.server; !c.isShut() && !c.exempt.Swap(true) && s.exempted.Add(1) <= s.mostConnections/exemptShare {
+		s.connections.Pin(c.permit, s.mostPinned)
+	}
+}
+
+// HasKnocked reports whether a request's connection was taken for one of the staff's. That proves nothing.
+func HasKnocked(ctx context.Context) bool {
+	c, ok := connOf(ctx)
+	return ok && c.hasKnocked.Load()
 }

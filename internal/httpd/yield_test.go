@@ -64,3 +64,25 @@ func TestPhonesAndThoseWhoPayOtherwisePayNoToll(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullServerKeepsAnOfficersConnectionsThoughHerHostHasMost(t *testing.T) {
+	t.Parallel()
+	const room = 2 * exemptShare
+	p := serve(t, room, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/status" {
+			Exempt(r.Context())
+		}
+	})
+	officers := []phone{p.dial(p.ours), p.dial(p.ours)}
+	for _, c := range officers {
+		c.ask("/status")
+	}
+	for range 2 * room {
+		p.dial(p.ours).ask("/scan")
+	}
+	for _, c := range officers {
+		if answer := c.ask("/status"); !strings.HasPrefix(answer, "200") {
+			t.Errorf("she heard %q", answer)
+		}
+	}
+}

@@ -78,7 +78,8 @@ export class Region {
     private generation: number,
   ) {
     if (!nodes.length || !nodes.every((node) => new URL(node).protocol === "https:")) throw new TypeError("give the https URL of each node");
-    this.#agent = new Agent({ ca: authority, keepAlive: true });
+    // The second protocol tells a crowded node that no labelled hedge will follow this dial, as a wallet's would.
+    this.#agent = new Agent({ ca: authority, keepAlive: true, ALPNProtocols: ["http/1.1", "islandline-program"] });
     for (const node of nodes) this.#ring.splice(randomInt(this.#ring.length + 1), 0, node);
   }
 

@@ -71,6 +71,9 @@ type Nodes uint32
 // None is what a first dial has tried if it asks for this node by name. One at the region's hostname has tried 0.
 const None Nodes = 1 << 29
 
+// Staff is what a dial has tried if its server vouches for it, which that does only now and then. It goes before all others, and is never reset.
+const Staff Nodes = 1 << 27
+
 // overtaken is never absent, so a dial that has tried it is spare.
 const overtaken Nodes = 1 << 28
 
@@ -94,7 +97,7 @@ type Dial[C any] struct {
 
 // A Door orders the dials of one node. C is the server's connection. Times are by any monotonic clock.
 type Door[C any] struct {
-	fresh, late, spare, held line[C]
+	staff, fresh, late, spare, held line[C]
 	// refused are yet to be closed.
 	refused line[C]
 	// lately has those that are absent, and for a while after returnedAt those that were.
@@ -124,7 +127,7 @@ func (d *Door[C]) Add(conn C, host fair.Host, tried Nodes, came, now time.Durati
 	return dial
 }
 
-func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None) == 0 }
+func (d *Door[C]) isNeeded(tried Nodes) bool { return tried&^(d.lately|None|Staff) == 0 }
 
 func (d *Door[C]) isUnsettled() bool {
 	return d.absent != 0 || d.lately != 0 && d.now-d.returnedAt < settlesIn
@@ -142,6 +145,8 @@ func (d *Door[C]) CrushedUntil() time.Duration { return d.crushedUntil }
 
 func (d *Door[C]) lineFor(dial *Dial[C]) *line[C] {
 	switch age, needed := d.now-dial.came, d.isNeeded(dial.tried); {
+	case dial.tried == Staff:
+		return &d.staff
 	case needed && age <= freshFor:
 		return &d.fresh
 	case needed && age <= lateFor:
@@ -196,6 +201,10 @@ func (d *Door[C]) SetAbsent(absent Nodes, now time.Duration) {
 // Next removes the connection whose handshake is next, if there is time for any that waits.
 func (d *Door[C]) Next(now time.Duration) (conn C, isNeeded, ok bool) {
 	d.age(now)
+	if d.staff.len() > 0 {
+		conn, ok = d.release(d.staff.oldest())
+		return conn, true, ok
+	}
 	d.turns++
 	dial := d.choose()
 	if dial == nil {
@@ -327,4 +336,4 @@ func (d *Door[C]) Held() int { return d.held.len() + d.refused.len() }
 func (d *Door[C]) Needed() int { return d.Fresh() + d.late.len() }
 
 // Fresh counts those of them that can still be answered in time.
-func (d *Door[C]) Fresh() int { return d.fresh.len() }
+func (d *Door[C]) Fresh() int { return d.staff.len() + d.fresh.len() }

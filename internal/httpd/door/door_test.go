@@ -318,3 +318,23 @@ func TestAHelloSaysWhichNodesItsClientHasTried(t *testing.T) {
 		}
 	}
 }
+
+func TestTheStaffGoFirstHoweverLongTheyHaveWaitedAndAreNeverReset(t *testing.T) {
+	b := newBench()
+	b.addOneOfEach()
+	b.add("follower", Staff, 30*second)
+	b.add("operator", Staff, 0)
+	b.now += time.Minute
+	if b.TurnsAway(Staff, time.Minute, b.now) {
+		t.Error("one is turned away")
+	}
+	for _, take := range []func() (string, bool){b.expired, b.Evict} {
+		for name, ok := take(); ok; name, ok = take() {
+			if name == "follower" || name == "operator" {
+				t.Errorf("the %s was reset", name)
+			}
+		}
+	}
+	b.add("member", None, 0)
+	wantOrder(t, b.next, "follower operator member")
+}

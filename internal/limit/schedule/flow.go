@@ -49,6 +49,12 @@ func (f *flow) child(name any) *flow {
 // first returns the job that goes next in a class.
 func (f *flow) first() *Job { return f.line[0].line[0].jobs[0] }
 
+// overtake puts a flow that waits at the head of its line.
+func (f *flow) overtake() {
+	f.used = f.parent.line[0].used - 1
+	heap.Fix(&f.parent.line, f.place)
+}
+
 // The rest are for a sender's flow, and keep those above it in step.
 
 func (f *flow) add(job *Job, arrival uint64) {

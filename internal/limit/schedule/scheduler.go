@@ -37,6 +37,8 @@ const (
 	overloadFraction = 20
 	// meanTurns is about how many turns a class's usual length is the mean of.
 	meanTurns = 8
+	// mostOvertakes is about how many officers may ask at one moment.
+	mostOvertakes = 8
 )
 
 // A Sender is whoever a job is charged to. Time is shared among groups, and then among
@@ -55,6 +57,8 @@ type Job struct {
 	// MayBorrow lets a lengthy job have an idle core beyond its half. It holds no room there:
 	// a short job that comes meanwhile begins at once, and the kernel divides the core.
 	MayBorrow bool
+	// Ahead puts it at the head of its class, unless its group has another job. Such jobs get every other turn at most, beyond the first few.
+	Ahead bool
 	// Waited is how long it has waited elsewhere already. That counts only in the Totals.
 	Waited time.Duration
 	// Owner is the caller's, to find its way back from a job.
@@ -88,8 +92,10 @@ type class struct {
 	waitingSince time.Duration
 	// usual is a running mean of a turn's length. It is charged when a turn begins and
 	// corrected when it ends, or one sender would get every turn until its first ended.
-	usual  time.Duration
-	totals Totals
+	usual time.Duration
+	// overtakes counts the jobs that have gone ahead, less one for each that has had its turn in order.
+	overtakes int
+	totals    Totals
 }
 
 // Totals count what has become of a class's jobs.
@@ -120,8 +126,13 @@ func (s *Scheduler) Add(job *Job, now time.Duration) {
 	job.Size = max(job.Size, 1)
 	job.arrived = now
 	job.waiting = true
-	job.flow = c.child(job.Sender.Group).child(job.Sender.Member)
+	group := c.child(job.Sender.Group)
+	job.flow = group.child(job.Sender.Member)
 	job.flow.add(job, s.arrivals)
+	if job.Ahead && group.waiting+group.holding == 1 && c.overtakes < mostOvertakes {
+		c.overtakes++
+		group.overtake()
+	}
 }
 
 // Next takes a job off the queue, or returns nil if none may go yet. Unless the job is
@@ -146,6 +157,9 @@ func (s *Scheduler) Next(now time.Duration) (job *Job, shed bool) {
 	job.began = now
 	job.charged = job.cost(c.usual)
 	job.flow.begin(job)
+	if !job.Ahead || c.waiting == 0 {
+		c.overtakes = max(c.overtakes-1, 0)
+	}
 	c.used += job.charged << job.Class
 	return job, false
 }

@@ -284,3 +284,28 @@ func TestAFreshNodeIsAsFairToAPayerAsOneThatHasTimedManyTurns(t *testing.T) {
 		t.Errorf("strangers had %d turns while a payment waited", worst)
 	}
 }
+
+func TestJobsThatGoAheadWaitForNoCrowdAndStarveNobody(t *testing.T) {
+	c := core{Scheduler: New(1)}
+	for i := range 1000 {
+		c.Add(&Job{Class: Read, Sender: Sender{Group: i}}, 0)
+	}
+	for range 20 {
+		officers := &Job{Class: Read, Sender: Sender{Group: "officer"}, Ahead: true}
+		c.Add(officers, c.now)
+		if job, _ := c.run(time.Millisecond); job != officers {
+			t.Fatalf("the job of %v went first", job.Sender.Group)
+		}
+		c.run(time.Millisecond)
+	}
+	crowds := 0
+	for key := range 200 { // Stolen keys, each with one job at a time.
+		c.Add(&Job{Class: Read, Sender: Sender{Group: -1 - key}, Ahead: true}, c.now)
+		if job, _ := c.run(time.Millisecond); !job.Ahead {
+			crowds++
+		}
+	}
+	if crowds < 100-mostOvertakes {
+		t.Errorf("the crowd had %d turns of 200", crowds)
+	}
+}

@@ -94,6 +94,14 @@ func (t *Tracker) IsFollower(key charter.Key) bool {
 	return feed != nil && key == named.Key
 }
 
+// FollowerKey is that of the follower in force a moment ago, or zero. It never waits for the store.
+func (t *Tracker) FollowerKey() charter.Key {
+	f := &t.following
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.named.Key
+}
+
 // AllowFollower takes an operator's word on who follows, and under which backup keys. A grant that names nobody
 // gives the follower up, and leaves the charter's free to return. After ErrBusy or ErrUnknown, the same may be given again.
 func (t *Tracker) AllowFollower(ctx context.Context, grant client.FollowerGrant) error {
