@@ -128,3 +128,36 @@ func TestABusyHostCausesNoElectionAndAFrozenLeaderIsStillSoonReplaced(t *testing
 		}
 	}
 }
+
+func TestThreeNodesThatStallKeepTheirLeaderWhileTheOtherTwoAreDown(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		r := newRegion(t, seed)
+		leader, a, b, c, d := r.settle()
+		c.cutPower()
+		d.cutPower()
+		r.run(warmUpMs)
+		crowd, term := r.payEvery(20), leader.core.term
+		for _, n := range []*member{leader, a, b} {
+			n.stall(600, 3000)
+		}
+		if r.run(40_000); leader.core.term != term || crowd.gapMs > 2500 {
+			t.Errorf("seed %d: %d terms began, and the longest gap was %d ms", seed, leader.core.term-term, crowd.gapMs)
+		}
+	}
+}
+
+func TestADeafLeaderOfThreeIsSoonReplacedOnceTheOtherTwoAreBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		r := newRegion(t, seed)
+		leader, a, _, c, d := r.settle()
+		c.pausedUntil, d.pausedUntil = r.now+warmUpMs, r.now+warmUpMs
+		r.payEvery(5)
+		r.run(warmUpMs - 10)
+		cutOneWay(false)(leader)
+		if !r.within(1000, a.offer("paid", Urgent).ok) {
+			t.Errorf("seed %d: no answer:\n%s", seed, r)
+		}
+	}
+}
