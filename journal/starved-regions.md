@@ -35,3 +35,21 @@ We had guessed that the lease was the whole cause. With stretched limits alone t
 So handovers are rationed. That alone made things worse, since a handover had also shed the leader's clients. It now sheds them without leaving.
 
 At 600 a second, the run with the ration alone did not end in its 170 s, and we did not repeat it.
+
+## With two down
+
+The runs above had all five nodes. A model repeated them with two down, for a minute and on four seeds, and then with [a leader that bears a stall](bugs/three-nodes-gave-up-their-leader-at-each-stall.md) while it has a bare majority.
+The trouble began a second after the two fell silent in the first column, and five seconds after in the second. The bug's test has one story for both. A dash is a run that ended with no leader.
+
+| Each of the three | Terms; longest gaps, s: before | After |
+|---|---|---|
+| Loses a fifth of its time, 10 to 50 ms at once | 0 0 0 0; 0.15 | Not run |
+| Is stopped for 300 ms in 1,300 | 3 3 1 2; 0.7 to 1.6 | 0 0 0 0; 0.8 to 1.0 |
+| Is stopped for 600 ms in 3,600 | 15 14 – 14; 2.7 to 4.0 | 0 0 0 0; 1.3 to 1.9 |
+| Is stopped for every other second | – – – 4; 2.7 to 15.9 | 0 0 0 0; 2.5 |
+| Has its messages wait 400 ms | 1 2 2 5; 3.2 to 20.3 | 0 0 0 0; 0.8 to 1.2 |
+
+So a busy host alone never cost three nodes their leader. Real nodes agree: two floods with `--down 2 --steal 0.2` that jammed for a minute or more held 3 elections and 1, of which one each was for the leader that we had stopped.
+
+One fixed limit is left. Nodes have two seconds for a handshake with each other. In a test process whose clocks ticked eight times too slowly, three regions never finished founding, most likely for that reason.
+A longer limit would keep a node waiting on a connection that a proxy had swallowed, so we left it.
