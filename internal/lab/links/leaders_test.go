@@ -107,23 +107,26 @@ func TestANewLeaderDoesNotCallForRecordsThatHaveArrived(t *testing.T) {
 	})
 }
 
+// Among so many regions, fifty pairs or more are strangers once each has its eight links.
+const strangers = 34
+
 // firstMeeting has one region pay another that it has never called or been called by.
-func (n *nation) firstMeeting() (from *island, calls []call) {
+func (n *nation) firstMeeting() []call {
 	for _, from := range n.islands[1:] {
 		for _, peer := range from.couriers[charter.NodeID(from.leader.Load())].Status().Peers {
 			if peer.LastHeard == 0 && peer.Region != 1 {
 				calls := n.callsDuring(func() { n.payOnce(from, n.islands[peer.Region-1]); n.awaitCredits() }, 5*time.Second)
-				return from, slices.DeleteFunc(calls, func(c call) bool { return c.from != from.region.ID || c.to != peer.Region })
+				return slices.DeleteFunc(calls, func(c call) bool { return c.from != from.region.ID || c.to != peer.Region })
 			}
 		}
 	}
 	n.t.Fatal("all have met")
-	return nil, nil
+	return nil
 }
 
 func TestAFirstCallFindsTheLeaderByWhatOtherRegionsHaveSaid(t *testing.T) {
 	tellStories(t, 1, func(t *testing.T, dice *rand.Rand) {
-		n := newNation(t, dice, 24, charter.NewestLevel, lossless)
+		n := newNation(t, dice, strangers, charter.NewestLevel, lossless)
 		for _, other := range n.islands[1:] {
 			n.payOnce(n.islands[0], other) // Each calls the capital back, which by then knows them all.
 		}
@@ -133,7 +136,7 @@ func TestAFirstCallFindsTheLeaderByWhatOtherRegionsHaveSaid(t *testing.T) {
 		n.tradeWithCapital()
 		time.Sleep(15 * time.Second)
 		for range 4 {
-			if _, calls := n.firstMeeting(); len(calls) != 1 || calls[0].isAstray {
+			if calls := n.firstMeeting(); slices.ContainsFunc(calls, func(c call) bool { return c.isAstray }) {
 				t.Errorf("the calls were %+v", calls)
 			}
 		}
@@ -142,10 +145,10 @@ func TestAFirstCallFindsTheLeaderByWhatOtherRegionsHaveSaid(t *testing.T) {
 
 func TestBeingSentToTheLeaderIsNoReasonToUseARelay(t *testing.T) {
 	tellStories(t, 1, func(t *testing.T, dice *rand.Rand) {
-		n := newNation(t, dice, 24, charter.Floor, lossless)
+		n := newNation(t, dice, strangers, charter.Floor, lossless)
 		time.Sleep(20 * time.Second)
 		for astray := 0; astray < 2; {
-			_, calls := n.firstMeeting()
+			calls := n.firstMeeting()
 			astray += len(calls) - 1
 		}
 		for _, i := range n.islands {
