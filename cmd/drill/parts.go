@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"kestrelsound.coop/islandline/internal/lab/drill"
@@ -59,6 +61,9 @@ func (c *offerCommand) Run(ctx context.Context) error {
 	options.At = c.At
 	options.Phones = c.Phones
 	options.Lopsided = c.Lopsided
+	enough, stop := signal.NotifyContext(ctx, syscall.SIGUSR1)
+	defer stop()
+	c.Enough = enough
 	return drill.OfferShare(ctx, options, c.Share)
 }
 
@@ -67,6 +72,7 @@ type unloadCommand struct {
 	drill.Flood
 	At     int64   `help:"Begin at this Unix time." placeholder:"SECONDS"`
 	Scale  float64 `help:"Multiplies the 30 million certificates." default:"1"`
+	Days   int     `help:"How long the split lasted, in place of 21 days." placeholder:"N"`
 	Phones bool    `help:"Give half of the certificates a memo, as flood --phones does."`
 }
 
@@ -74,6 +80,7 @@ func (c *unloadCommand) Run(ctx context.Context) error {
 	options := c.Part.options()
 	options.At = c.At
 	options.Scale = c.Scale
+	options.Days = c.Days
 	options.Phones = c.Phones
 	return drill.UnloadFlood(ctx, options, c.Flood)
 }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,11 +70,14 @@ type Share struct {
 	Opened   string        `help:"The record that populate saved." required:"" placeholder:"FILE"`
 	Region   string        `help:"The region whose members pay." required:""`
 	Rate     float64       `help:"Payments a second." default:"4000"`
-	For      time.Duration `help:"How long." default:"1m"`
+	For      time.Duration `help:"How long, unless SIGUSR1 ends it sooner." default:"1m"`
 	Batch    int           `help:"Orders in each request."`
 	Crossing float64       `help:"The share of payments that go to other regions."`
 	Mischief float64       `help:"The share that come with a cancel, a forgery or a deadline."`
 	NoTills  bool          `help:"With --phones, leave the region's tills to another share."`
+
+	// Enough, if set, ends the load early, as when the flood beside it has drained.
+	Enough context.Context `kong:"-"`
 }
 
 // OfferShare offers a share of the load, and gets an answer to every order.
@@ -108,7 +112,9 @@ func OfferShare(ctx context.Context, options Options, share Share) error {
 		if err := d.awaitCue(ctx, 0); err != nil {
 			return err
 		}
-		run.Begin(ctx).Wait()
+		run.Begin(ctx)
+		defer context.AfterFunc(cmp.Or(share.Enough, ctx), run.Stop)()
+		run.Wait()
 		latency := d.Latency(0, 0)
 		d.Sayf("%s: %.0f payments a second, p99 %v, worst window %v", region.Name, latency.PerSecond(), latency.P99, latency.WorstWindowP99)
 		d.Crowd.Resolve(ctx, d.Rand("replays"))
