@@ -193,21 +193,28 @@ func cargo(b *testing.B) *os.File {
 	return check(os.Open(path))
 }
 
+// eachSlice verifies those in a file of cargo.
+func (r *bench) eachSlice(file *os.File, use func(*certificate.Slice)) {
+	var slice certificate.Slice
+	var verifier certificate.Verifier
+	var length uint32
+	for raw := make([]byte, certificate.MaxSliceBytes); binary.Read(file, binary.BigEndian, &length) == nil; {
+		r.now += 3
+		r.prepare(func() {
+			check(io.ReadFull(file, raw[:length]))
+			check(0, verifier.Slice(network.Charter, raw[:length], &slice))
+		})
+		use(&slice)
+	}
+}
+
 func BenchmarkFlood(b *testing.B) {
 	file, r := cargo(b), newBench(b)
 	defer file.Close()
 	r.measure("imports", *imports, func() {
-		var slice certificate.Slice
-		var verifier certificate.Verifier
-		var length uint32
-		for raw := make([]byte, certificate.MaxSliceBytes); binary.Read(file, binary.BigEndian, &length) == nil; {
-			r.now += 3
-			r.prepare(func() {
-				check(io.ReadFull(file, raw[:length]))
-				check(0, verifier.Slice(network.Charter, raw[:length], &slice))
-			})
-			r.apply(func(l *ledger.Ledger) { check(l.ApplyVerified(r.now, &slice)) })
-		}
+		r.eachSlice(file, func(slice *certificate.Slice) {
+			r.apply(func(l *ledger.Ledger) { check(l.ApplyVerified(r.now, slice)) })
+		})
 	})
 	r.restart()
 	r.reads()
@@ -221,8 +228,8 @@ func (r *bench) perhapsSale(signed *order.Signed) *order.Signed {
 	return signed
 }
 
-// pay applies payments in runs, of which one in a hundred repeats an early one.
-func (r *bench) pay(payments, run int) {
+// pay applies payments in runs, of which one in a hundred repeats an early one. It returns the time spent in Expect.
+func (r *bench) pay(payments, run int) (expecting time.Duration) {
 	batch := make([]*order.Signed, run)
 	for range payments / run {
 		r.now++
@@ -235,7 +242,9 @@ func (r *bench) pay(payments, run int) {
 				}
 			}
 		})
+		start := time.Now()
 		check(0, r.store.Expect(batch))
+		expecting += time.Since(start)
 		r.apply(func(l *ledger.Ledger) {
 			l.Expect(batch)
 			for _, signed := range batch {
@@ -246,6 +255,7 @@ func (r *bench) pay(payments, run int) {
 			}
 		})
 	}
+	return expecting
 }
 
 func BenchmarkAged(b *testing.B) {
