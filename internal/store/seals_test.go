@@ -101,21 +101,28 @@ func TestAStoreThatDiffersFromASealSaysSoAndTakesNoVolume(t *testing.T) {
 	}
 }
 
-func TestOnlyAFullVolumeThatFilledQuicklyWaitsForTheNextToBeSealed(t *testing.T) {
-	const full = VolumeBytes / pageBytes
-	previous := &closing{at: time.Unix(1, 0)}
-	for _, c := range []struct {
-		number, pages uint64
-		open, want    time.Duration
+func TestTheStateIsHashedOnlyWhileTheNextVolumeLeavesTimeForThat(t *testing.T) {
+	const young, old = 64 << 20, 1 << 30
+	for name, c := range map[string]struct {
+		number, rowBytes uint64
+		filled           float64 // of the next volume
+		open             time.Duration
+		waits            bool
 	}{
-		{2, full, 3 * time.Second, 6 * time.Second},
-		{2, full / 2, 3 * time.Second, 0},
-		{2, full, time.Minute, 0},
-		{sealedEvery, full, 3 * time.Second, 0},
+		"nothing has followed":             {2, old, 0, 0, false},
+		"ordinary trade":                   {2, young, 0.005, time.Second, false},
+		"ordinary trade in old age":        {2, old, 0.005, time.Second, false},
+		"a flood":                          {2, young, 0.1, time.Second, true},
+		"a flood that has ended":           {2, young, 0.9, 14 * time.Second, false},
+		"a slow flood":                     {2, young, 0.03, time.Second, false},
+		"a slow flood in old age":          {2, old, 0.03, time.Second, true},
+		"one that has ended":               {2, old, 0.9, 2 * time.Minute, false},
+		"a flood's 32nd volume":            {sealedEvery, young, 0.1, time.Second, false},
+		"a flood's 32nd volume in old age": {sealedEvery, old, 0.1, time.Second, true},
 	} {
-		next := &closing{label: volume.Label{Number: c.number, End: c.pages}, at: previous.at.Add(c.open)}
-		if got := next.patienceAfter(previous); got != c.want || next.patienceAfter(nil) != 0 {
-			t.Errorf("%+v waits %v", c, got)
+		lull := (&closing{label: volume.Label{Number: c.number}}).lullFor(c.rowBytes, Full.sizes().hashingRest)
+		if waits := fillsWithin(lull, int64(c.filled*VolumeBytes), c.open); waits != c.waits {
+			t.Errorf("%s: the hashing waits: %v", name, waits)
 		}
 	}
 }
