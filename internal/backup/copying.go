@@ -20,6 +20,8 @@ type copying struct {
 	asOf     charter.Time
 	segment  segment
 	logBytes int64 // since the newest base
+	// stateBytes is the length of that base's rows.
+	stateBytes int64
 	// trimmed counts the answers in a row from nodes whose logs do not reach back to the head.
 	trimmed int
 	// refilled means that the region now has a volume that the base lacks.
@@ -189,7 +191,7 @@ func (c *copying) watchBase(volumeBytes int64, suspect string) {
 	if c.Base.Checksum != nil {
 		sums.Files[state] = *c.Base.Checksum
 	}
-	add(&c.recent, state, volume.Hash{}, volumeBytes > 0)
+	c.stateBytes = add(&c.recent, state, volume.Hash{}, volumeBytes > 0)
 	for _, file := range c.Base.IDFiles {
 		add(&c.recent, idFileName(file), file.Hash, volumeBytes > 0)
 	}

@@ -17,11 +17,12 @@ type logGrowth struct {
 	at    charter.Time
 }
 
-// callsForBase is given the length of the log since the last base, at every poll.
-func (g *logGrowth) callsForBase(bytes, limit int64, now charter.Time) bool {
+// callsForBase is given the length of the log since the last base, at every poll. A base brings the whole state,
+// which grows with the region's sales, so one of many times defaultLogBytes waits for so many times the limit.
+func (g *logGrowth) callsForBase(bytes, limit, stateBytes int64, now charter.Time) bool {
 	if g.bytes = min(g.bytes, bytes); bytes-g.bytes >= floodBytes {
 		g.bytes, g.at = bytes, now
 	}
 	amidFlood := g.at != 0 && g.at <= now && now-g.at < floodMs
-	return bytes >= limit && (!amidFlood || bytes >= mostDeferred*limit)
+	return bytes >= limit*max(1, stateBytes/defaultLogBytes) && (!amidFlood || bytes >= mostDeferred*limit)
 }

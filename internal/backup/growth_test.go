@@ -20,12 +20,26 @@ func TestAFloodPutsABaseOffUntilItEndsOrTheLogIsVeryLong(t *testing.T) {
 		var growth logGrowth
 		for base := range int64(2) { // The second begins with a short log again.
 			second := int64(0)
-			for !growth.callsForBase(min(second, story.seconds)*story.bytesPerSecond, limit, charter.Time(1000*(base*5000+second))) {
+			for !growth.callsForBase(min(second, story.seconds)*story.bytesPerSecond, limit, limit, charter.Time(1000*(base*5000+second))) {
 				second++
 			}
 			if second < story.soonest || second > story.latest {
 				t.Errorf("%s: base %d is due after %d s", name, base, second)
 			}
+		}
+	}
+}
+
+func TestBasesCopyAboutAsMuchAsTheLogHoweverLargeTheState(t *testing.T) {
+	const perSecond = 1 << 20
+	for _, stateBytes := range []int64{defaultLogBytes, 3 << 29, 100 << 30} {
+		var growth logGrowth
+		second := int64(0)
+		for !growth.callsForBase(second*perSecond, defaultLogBytes, stateBytes, charter.Time(1000*second)) {
+			second++
+		}
+		if log := second * perSecond; log < stateBytes || log > stateBytes+floodBytes {
+			t.Errorf("a base of %d MiB is due after %d MiB of log", stateBytes>>20, log>>20)
 		}
 	}
 }
