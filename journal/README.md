@@ -104,6 +104,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [One count of copies](archive-count.md) | A copy counts once a node has read it back on that drive, and only while it is in reach |
 | [Remembering every id](ids.md) | Looking, nearly always in vain, for one id among billions: a packed index, or ids dated by volume |
 | [A cold start in old age](cold-start.md) | What a node reads after a power cut, and bounding it: summaries of old ids, and outlines of the log |
+| [Old regions and long splits, on separate machines](age-on-machines.md) | Ninety days, 70 and 100 million payments, and 200 regions; three costs that grew with age |
 | [Old age at full size](age-at-full-size.md) | A trace of 81 million payments on five machines; reads that stand aside, and a home screen in one read |
 | [An old region's flood](old-regions.md) | Waits for the disk that held a core: home screens, and the scrub |
 

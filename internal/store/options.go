@@ -82,7 +82,10 @@ func (m Memory) options() *pebble.Options {
 		L0CompactionThreshold:       8,
 		// Files that each overlap only the next are never deep enough to be compacted. But each is a sublevel, which every cursor pays for.
 		L0CompactionFileThreshold: 40,
-		DisableTableStats:         m == Tiny, // They are gathered in the background.
+		// Sales and cancels are scattered, so every eighth flush rewrites all of the level below, though it brings little.
+		// Pebble would let that level reach 64 MiB as the rows grow. See journal/age-on-machines.md.
+		LBaseMaxBytes:     4 << 20,
+		DisableTableStats: m == Tiny, // They are gathered in the background.
 	}
 	options.Experimental.SpanPolicyFunc = splitBySpace
 	options.Experimental.ReadSamplingMultiplier = -1
