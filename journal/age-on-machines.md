@@ -8,3 +8,8 @@ These were written before any run. One machine's disk holds neither five old led
 2. After 50 million payments or more, on cold caches, what is slower than in a new region on the same machines?
 3. Does that old region answer everybody with two nodes down? With two cores a node, and with four?
 4. How long does a blackout cost after 100 million payments, on disks of 100 MiB/s and 4,000 operations?
+
+These were written after the first runs, and before the rest. One machine is full with a thousand idle nodes.
+
+5. Do 200 regions credit within 10 s at p99, now that a new leader reopens its links at once?
+6. Does one region's share of the network, 4,000 phones a second, run on time? Only if so: do 40 regions take 60,000, with none over 4,000?
