@@ -70,9 +70,9 @@ func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 			return err
 		},
 		"compaction": func(s *Store) error {
-			// Two deletions of nothing make a table that overlaps all the index entries.
+			// Two rows make a table that overlaps all the index entries. Deletions of nothing would be dropped by the flush.
 			for _, key := range [][]byte{{historyIndexSpace}, {historyIndexSpace, 0xff}} {
-				s.disk.db.Delete(key, nil)
+				must(s.disk.db.Set(key, key, pebble.NoSync))
 			}
 			s.AllowCompactions(true)
 			if err := s.disk.db.Compact(t.Context(), []byte{historyIndexSpace}, []byte{historyIndexSpace + 1}, false); err != nil {
