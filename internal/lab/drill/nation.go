@@ -66,6 +66,7 @@ func (d *Drill) playNation(ctx context.Context) error {
 	live := record.Now()
 	Sleep(ctx, d.Lasting(time.Minute))
 	split := record.Now()
+	d.inspect = func(context.Context) { d.reportCredits(live, split) }
 	Sleep(ctx, creditPatience)
 	o.turnAll(false)
 	Sleep(ctx, 2*betweenWindows)
@@ -78,7 +79,6 @@ func (d *Drill) playNation(ctx context.Context) error {
 	d.Sayf("every export has settled")
 	d.Figure("settle_s", time.Since(opened))
 	d.Figure("elections", o.countTerms(ctx))
-	d.inspect = func(context.Context) { d.reportCredits(live, split) }
 	if o.sky != nil {
 		d.Figure("sky_late_share", o.sky.LateShare())
 		o.measureRest(ctx)
