@@ -38,6 +38,8 @@ func checkRegions(scenario string, o Options) error {
 	switch {
 	case o.Thin && scenario != "windows":
 		return errors.New("--thin is for windows")
+	case o.Capped && (scenario != "network" || o.Regions != 0):
+		return errors.New("--capped is for network, without --regions")
 	case o.Regions != 0 && (scenario != "network" && !o.Thin || o.onMobile()):
 		return errors.New("--regions is for network and windows --thin, without --rtt or --loss")
 	case o.Regions != 0 && o.Network != "" && (o.At == 0 || o.Running != 0):

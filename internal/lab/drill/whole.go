@@ -20,8 +20,9 @@ import (
 const (
 	wholeRegions  = 40
 	wholeAccounts = 1_800_000
-	// wholeRate is a twentieth of the network's peak: one machine runs every node.
-	wholeRate     = 3000
+	wholePeak     = 60_000.0
+	// wholeRate is what one machine can take while it runs every node.
+	wholeRate     = wholePeak / 20
 	satelliteBits = 2_000_000
 	// shortestSplit gives the nodes time to notice, however short the drill is.
 	shortestSplit = 6 * time.Second
@@ -48,7 +49,11 @@ func (d *Drill) playNetwork(ctx context.Context, regions int) error {
 	if err != nil {
 		return err
 	}
-	runs, err := d.trade(ctx, unequalShares(regions))
+	shares := unequalShares(regions)
+	if d.Capped {
+		shares = capShares(shares, usualRate/wholePeak)
+	}
+	runs, err := d.trade(ctx, shares)
 	if err != nil {
 		return err
 	}
@@ -81,6 +86,16 @@ func unequalShares(regions int) []float64 {
 		shares[i] /= sum
 	}
 	return shares
+}
+
+// capShares takes what passes the most from falling shares, and gives it to the rest in proportion.
+func capShares(shares []float64, most float64) []float64 {
+	capped, left, rest := make([]float64, len(shares)), 1.0, 1.0
+	for i, share := range shares {
+		capped[i] = min(most, share*left/rest)
+		left, rest = left-capped[i], rest-share
+	}
+	return capped
 }
 
 // trade opens each region's share of the accounts, and starts its share of the load.

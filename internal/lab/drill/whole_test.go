@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,5 +94,19 @@ func TestUnderTheSkyEveryOtherRegionIsDialledThroughADish(t *testing.T) {
 	via := h.Config.Via
 	if len(via) != 10 || via["b:7412"] != "240.1.0.2:7412" || via["a:7452"] != "240.1.0.3:7452" || h.Config.LinkBitsPerSecond != satelliteBits {
 		t.Errorf("skerry dials by %v, at %d bits a second", via, h.Config.LinkBitsPerSecond)
+	}
+}
+
+func TestTheCappedMixKeepsTheWholeRateWithNoRegionOverItsPeak(t *testing.T) {
+	unequal := unequalShares(wholeRegions)
+	capped, sum := capShares(unequal, usualRate/wholePeak), 0.0
+	for i, share := range capped {
+		sum += share * wholePeak
+		if share*wholePeak > usualRate || share < min(unequal[i], usualRate/wholePeak) {
+			t.Errorf("region %d has %.0f a second, in place of %.0f", 1+i, share*wholePeak, unequal[i]*wholePeak)
+		}
+	}
+	if math.Round(sum) != wholePeak {
+		t.Errorf("the regions have %.0f a second in all", sum)
 	}
 }
