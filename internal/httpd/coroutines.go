@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// maxIdleCoroutines is more than the handshakes of a few beats.
-const maxIdleCoroutines = 128
+// maxIdleCoroutines is how much the number of unfinished handshakes swings at an overloaded node.
+const maxIdleCoroutines = 512
 
 // coroutines are kept for their stacks, which have grown already. A handshake would double a
 // new one's five times, and copy it each time. The last to fall idle is the first to be
