@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"kestrelsound.coop/islandline/certificate"
 	"kestrelsound.coop/islandline/charter"
@@ -99,7 +100,7 @@ func needsBooks(p *ledger.Posting, home charter.Address) bool {
 type glosser struct {
 	here    charter.RegionID
 	home    charter.Address
-	purses  []charter.RegionID
+	purses  func() []charter.RegionID // takes a seek, which most pages can do without
 	network *charter.Charter
 	view    *store.View
 	imports importReader
@@ -110,7 +111,8 @@ func (s *memberAPI) glosser(view *store.View, id charter.AccountID) *glosser {
 	account, _ := view.Account(id)
 	history := view.HistoryName()
 	return &glosser{
-		here: s.node.Region(), home: account.Home, purses: view.Purses(id), network: s.node.Charter(), view: view,
+		here: s.node.Region(), home: account.Home, network: s.node.Charter(), view: view,
+		purses:  sync.OnceValue(func() []charter.RegionID { return view.Purses(id) }),
 		imports: importReader{view: view.View, history: history, known: &s.deliveries},
 		refunds: refundReader{lines: view, history: history, known: &s.refunded},
 	}
@@ -119,7 +121,7 @@ func (s *memberAPI) glosser(view *store.View, id charter.AccountID) *glosser {
 // gloss marks what the posting alone tells as incomplete if the rest is in a volume out of reach, since that must not hide a later line.
 func (b *glosser) gloss(p *ledger.Posting) gloss {
 	g := plainGloss(b.network.Currency, b.here, p)
-	if needsBooks(p, b.home) || p.Kind == ledger.Imported && !p.Explained && slices.Contains(b.purses, p.Counterparty.Region) {
+	if needsBooks(p, b.home) || p.Kind == ledger.Imported && !p.Explained && slices.Contains(b.purses(), p.Counterparty.Region) {
 		done := ledger.WithinReach(func() { g = b.lookUp(p, g) })
 		g.Incomplete = !done
 	}

@@ -62,6 +62,10 @@ func (r *Reader) Read(first uint64, buffer []byte) (pages []byte, err error) {
 		return nil, err
 	}
 	offset := int64(first-previous.End) * PageBytes
+	// A home screen reads a page for each line, nearly always from memory. That takes one system call, and not two.
+	if page := buffer[:PageBytes]; r.Aside != nil && count == 1 && pagecache.Read(r.file, page, offset) && isSound(page, first) {
+		return page, nil
+	}
 	if err := r.Aside.Fetch(r.file, offset); err != nil {
 		return nil, err
 	}

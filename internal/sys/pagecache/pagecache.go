@@ -33,7 +33,7 @@ func needsDisk(file File, offset int64) bool {
 
 // Read reports whether memory alone could fill the whole buffer.
 func Read(file File, into []byte, offset int64) bool {
-	if file.Fd() == noDescriptor {
+	if _, isSimulated := file.(Simulated); isSimulated || file.Fd() == noDescriptor {
 		return false
 	}
 	n, err := readWithoutWaiting(file.Fd(), into, offset)
