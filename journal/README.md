@@ -32,6 +32,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [Allowances](allowances.md) | Spending on another island in a split, but never in two places |
 | [Couriers](couriers.md) | Filling a slow satellite link, with carriers that remember nothing |
 | [Links on demand](links-on-demand.md) | Two hundred regions on thin terminals |
+| [Reopening links](reopening-links.md) | What a change of leader cost among 200 regions, and outcomes that filled a terminal |
 | [Short windows, bad relays and one boat](windows.md) | Noticing a link in seconds, going round a liar, and an island with one port |
 | [Rules of relays, mended](relay-rules.md) | Second copies, old boats, short calls, and keeping exports behind their cancels |
 | [Cancels at scale](cancels-at-scale.md) | Loads that shattered, a lost parcel that held a whole pair, and a crowd of lone cancels |
@@ -255,6 +256,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [One handshake](one-handshake.md) | A first dial that gives way to its hedge, and phones that stand back from a crush; two nodes down, a stall and an upgrade, second by second |
 | [A door paced by idle time](idle-time.md) | Quicker hedges and a pace that follows the cores, which both lost on real nodes; why a starved drill breaks the promise about reads |
 | [Nodes that come and go](coming-and-going.md) | Leaving and binding first, two closed ports that are no crush, a patient wallet, and hellos in two segments |
+| [Knocks](knocks.md) | How the follower and the officers pass a crowded door, and no stranger does |
 | [Door and wallet](door-and-wallet.md) | A backlog paced by idle time, overdue dials, answers that name the absent nodes, and four designs that lost |
 | [The door](door.md) | Why a stall feeds itself, two queues that nobody saw, and a pacer that watches members wait |
 | [The promises under load](under-load.md) | Each figure that had missed a promise, measured again |

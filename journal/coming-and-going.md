@@ -66,7 +66,7 @@ The machine was shared, and its host withheld up to two fifths of our cores. **N
 | `--mtu 1500`, the cut hello alone | 5,096† | 66 | Worst at the return |
 | `--mtu 1500`, all five | 5,438† | 50 | Worst while the two were down |
 
-Nobody went unanswered in those that ended. The two failures look like the backup follower's being shut out by a crowded door, which the trials had met on unchanged code. We did not trace them.
+Nobody went unanswered in those that ended. The two failures look like the backup follower's being shut out by a crowded door, which the trials had met on unchanged code. Such runs were [traced later](knocks.md).
 
 Seven runs of restarts in turn were lost. Five had starved loads, with 110 to 773 core-seconds withheld, and left members and reads unanswered with the fix or without it. Two were stopped at 130 s.
 With the fix the import took 34, 6 and 87 s, and without it 31, 20, 2 and 6. A node that lingers is away for longer, and imports keep to their trickle meanwhile, so watch that figure.

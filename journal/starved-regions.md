@@ -51,5 +51,27 @@ The trouble began a second after the two fell silent in the first column, and fi
 
 So a busy host alone never cost three nodes their leader. Real nodes agree: two floods with `--down 2 --steal 0.2` that jammed for a minute or more held 3 elections and 1, of which one each was for the leader that we had stopped.
 
+The small network that once [collapsed on three cores](flaky-tests.md) was run on three again, once, and kept every promise.
+
 One fixed limit is left. Nodes have two seconds for a handshake with each other. In a test process whose clocks ticked eight times too slowly, three regions never finished founding, most likely for that reason.
 A longer limit would keep a node waiting on a connection that a proxy had swallowed, so we left it.
+
+## Seven ways for a leader to fail
+
+    drill flood --phones --lines 0 --scale 0.12 --rate 1500 --days 18 --fail KIND
+
+Six kinds had never been measured with phones. **These runs do not show whether the wait holds.** Compilers and tests shared the cores, so seconds with no fault had a p99 of 200 ms or more in all but one. A star marks a starved load.
+At 4,000 a second, two runs jammed before their first fault and left reads unanswered. The second column came after the door was paced by idle time.
+
+| Longest gap between answers; wait, ms | First | Second |
+|---|---|---|
+| `kill` | 181; 12,664* | 77; 125, while the machine was quiet |
+| `pause` | 213; 506 | |
+| `mute` | 364; 1,699* | 97; 1,809* |
+| `deaf` | 368; 6,835* | 157; 784 |
+| `cpu` | 171; 2,649* | 141; 3,343* |
+| `disk` | 153; 983 | 82; 530 |
+| `network` | 154; 567 | |
+
+They do show that elections are not what members wait for. In the logs that we read, followers gave a leader up after 60 to 194 ms, and had another within 35. A slow disk ended in a handover. Three runs also deposed a sound leader, once or twice.
+In `market --phones --scale 0.3` no gap passed 87 ms, and the bursts took 0.78 s when calm, and 1.00, 0.77, 1.14 and 0.77 with a leader killed, paused, deaf and mute. So nothing in the detector or the roll was changed.
