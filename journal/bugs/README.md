@@ -11,8 +11,8 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 52 | 1 | 0 |
-| Checks that excused too much | 32 | 0 | 0 |
+| Under load | 54 | 1 | 0 |
+| Checks that excused too much | 33 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
 
@@ -1013,12 +1013,14 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 **Fixed**
 
 - [The passes of a batch were checked with no turn at a core](a-batchs-passes-took-no-turn.md)
+- [A crowded door shut the follower out](a-crowded-door-shut-the-follower-out.md)
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [A hello in two segments hid a hedge](a-hello-in-two-segments-hid-a-hedge.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A load gave up on a busy region, whatever its timeout](a-load-gave-up-on-a-busy-region.md)
+- [A new leader took long to reopen its links](a-new-leader-took-long-to-reopen-its-links.md)
 - [A node that was out of touch loosened its budgets](a-node-out-of-touch-loosened-its-budgets.md)
 - [A node with no room to keep its old ledger filled its disk twice a second](a-node-with-no-room-to-keep-its-ledger-never-rested.md)
 - [A press gave up on a busy region before its order was sent](a-press-gave-up-before-its-order.md)
@@ -1091,6 +1093,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Tests took an election for a fault of the node's](tests-took-an-election-for-a-fault.md)
 - [The adversary judged void statements only by what the ledger took](the-adversary-offered-void-statements-only-to-the-ledger.md)
 - [The deep audit passed a recall of almost any amount](the-deep-audit-passed-a-recall-of-any-amount.md)
+- [The drill blamed the ledger for outcomes that it lacked](the-drill-blamed-the-ledger-for-outcomes-that-it-lacked.md)
 - [Two attacks of the hostile flood tried nothing](the-drills-far-regions-were-never-understood.md)
 - [The loss oracle took a wrong homecoming for its own excuse](the-loss-oracle-took-a-wrong-homecoming-for-its-own-excuse.md)
 - [The relay's test rotated a key that need not have sealed the parcel](the-relay-test-rotated-a-key-that-sealed-nothing.md)
