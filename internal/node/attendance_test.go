@@ -41,7 +41,14 @@ func TestClientsAreToldWhoIsAbsentOnlyByANodeThatServesWithAMajority(t *testing.
 		{[]consensus.NodeID{1, 4}, ""},
 		{[]consensus.NodeID{3, 4, 33}, ""},
 	} {
-		if got := absentIDs(nodes, c.serving, 1); got != c.want {
+		var a attendance
+		for range hearsAllIn/quietInterval - 1 {
+			if a.tell(nodes, c.serving, 1); a.ids.Load() != "" {
+				t.Errorf("after %v it says %q", a.served, a.ids.Load())
+			}
+		}
+		a.tell(nodes, c.serving, 1)
+		if got := a.ids.Load(); got != c.want {
 			t.Errorf("while %v serve, node 1 says %q and not %q", c.serving, got, c.want)
 		}
 	}

@@ -223,7 +223,7 @@ func (h *hedge) refused(by *node, name Nodes, sent time.Duration) {
 		return
 	}
 	h.heardBusy = min(h.heardBusy, h.now)
-	hasQueued := h.now-h.oldestInFlight() >= queuedAfter && bits.OnesCount(uint(h.tried)) >= nodesAsked
+	hasQueued := h.now-h.oldestInFlight() >= queuedAfter && bits.OnesCount(uint(h.tried&^Front)) >= nodesAsked
 	if name == Front {
 		h.atFront = never
 	} else {

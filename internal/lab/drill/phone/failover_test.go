@@ -63,13 +63,17 @@ func TestThePhonesFailOverAsTheTableSays(t *testing.T) {
 	}
 }
 
-func (c failoverCase) play(t *testing.T) {
+func (c failoverCase) newDevice() *Device {
 	nodes := []charter.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
 	network := &charter.Charter{Regions: []charter.Region{{ID: 1, Name: "skerry", Hostname: "skerry", Nodes: nodes}}}
 	site := NewSite(network, 1, make([]string, len(nodes)))
 	site.random = func() float64 { return 0.5 }
 	site.memory = memory{slices.Repeat([]time.Duration{milliseconds(c.Wait)}, waitsKept), !c.Bare, c.Level == 0}
-	device := site.NewDevice(member, charter.NewSecret(), 0, new(stage))
+	return site.NewDevice(member, charter.NewSecret(), 0, new(stage))
+}
+
+func (c failoverCase) play(t *testing.T) {
+	device := c.newDevice()
 	for _, r := range c.Requests {
 		time.Sleep(milliseconds(r.After))
 		var mu sync.Mutex
@@ -78,7 +82,7 @@ func (c failoverCase) play(t *testing.T) {
 		device.send = func(ctx context.Context, at name, _, _ string, _ http.Header, _ []byte) (*http.Response, int, error) {
 			mu.Lock()
 			fate := r.Fates[min(len(copies), len(r.Fates)-1)]
-			copies = append(copies, fmt.Sprint(time.Since(began).Milliseconds(), " ", strings.TrimSuffix(site.hostname(at), ".skerry")))
+			copies = append(copies, fmt.Sprint(time.Since(began).Milliseconds(), " ", strings.TrimSuffix(device.site.hostname(at), ".skerry")))
 			mu.Unlock()
 			response, err := meet(ctx, fate, milliseconds(r.Takes), cmp.Or(c.Level, levelOfLabels))
 			if err == nil && r.Absent != "" {
@@ -91,6 +95,48 @@ func (c failoverCase) play(t *testing.T) {
 		if got := strings.Join(copies, ", "); got != r.Copies || (err != nil) != r.Fails {
 			t.Errorf("a %s ended with %v, after\n%s\nand not\n%s", r.Kind, err, got, r.Copies)
 		}
+	}
+}
+
+// Every way in which two nodes can be down, for every kind of request and link. The front door leads to each node in turn, and past closed ports.
+func TestEveryRequestReachesALiveNodeWithinThreeSteps(t *testing.T) {
+	for _, kind := range []string{"scan", "read", "order", "feed"} {
+		for _, wait := range []int{0, 20, 280, 700} {
+			for _, isBare := range []bool{false, true} {
+				for code := range 3 * 3 * 3 * 3 * 3 * charter.RegionSize {
+					var fates []byte
+					for range charter.RegionSize {
+						fates, code = append(fates, "asr"[code%3]), code/3
+					}
+					if bytes.Count(fates, []byte("a")) >= nodesAsked {
+						synctest.Test(t, func(t *testing.T) { failoverCase{Bare: isBare, Wait: wait}.reach(t, kind, fates, code) })
+					}
+				}
+			}
+		}
+	}
+}
+
+func (c failoverCase) reach(t *testing.T, kind string, fates []byte, frontNode int) {
+	device, usual := c.newDevice(), milliseconds(c.Wait)
+	for fates[frontNode] == 'r' {
+		frontNode = (frontNode + 1) % len(fates)
+	}
+	device.send = func(ctx context.Context, at name, _, _ string, _ http.Header, _ []byte) (*http.Response, int, error) {
+		node, takes := int(at.door)-1, usual
+		if at.door == front {
+			node = frontNode
+		}
+		if fates[node] == 'r' {
+			takes /= 2 // A lookup and one round trip, of four.
+		}
+		response, err := meet(ctx, fates[node], takes, levelOfLabels)
+		return response, node, err
+	}
+	began := time.Now()
+	err := failoverRequest{Kind: kind}.make(t.Context(), device)
+	if took := time.Since(began); err != nil || took > nodesAsked*max(otherStep, usual*3/2)+usual {
+		t.Errorf("a %s among %s, with node %d in front and %+v, took %v: %v", kind, fates, 1+frontNode, c, took, err)
 	}
 }
 

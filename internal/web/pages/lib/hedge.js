@@ -105,8 +105,8 @@ export class Hedge {
   }
 
   /**
-   * Whether a dial that fails now has most likely been reset by a region that is overloaded. That is so if a dial had queued,
-   * or if hedges fail while a copy still waits. Two nodes may be down with their ports closed, so that takes three, or two slow ones.
+   * Whether a dial that fails now has most likely been reset by a region that is overloaded. That is so if a dial had queued and
+   * three nodes have been tried, or if hedges fail while a copy still waits. Two nodes may be down with their ports closed, so that takes three, or two slow ones.
    */
   get #seemsCrushed() {
     const { backoff, signal } = this.#manner;
@@ -114,8 +114,9 @@ export class Hedge {
     const hasQueued = performance.now() - oldest.sent >= Math.max(queuedAfter, margin * this.#doors.usualWait);
     const areLive = this.#failedAtOnce.size >= nodesAsked || this.#turnedAway.size >= nodesAsked - 1;
     const isTurnedAway = backoff.isStandingBack || (areLive && this.#inFlight.size > 1);
+    const nodesTried = [...this.#tried].filter((door) => !this.#doors.isAnonymous(door)).length;
     if (signal?.aborted || !this.#doors.regionReadsLabels) return false;
-    return (hasQueued && this.#tried.size >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels);
+    return (hasQueued && nodesTried >= nodesAsked) || (isTurnedAway && this.#doors.usesLabels);
   }
 
   #awaitStep() {
