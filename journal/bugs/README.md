@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 54 | 1 | 0 |
+| Under load | 56 | 1 | 0 |
 | Checks that excused too much | 33 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -1018,6 +1018,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
 - [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [A hello in two segments hid a hedge](a-hello-in-two-segments-hid-a-hedge.md)
+- [A hung node and a closed port passed for a crush](a-hung-node-and-a-closed-port-passed-for-a-crush.md)
 - [One hung node added ten seconds to every scan](a-hung-node-held-up-every-scan.md)
 - [A load gave up on a busy region, whatever its timeout](a-load-gave-up-on-a-busy-region.md)
 - [A new leader took long to reopen its links](a-new-leader-took-long-to-reopen-its-links.md)
@@ -1026,6 +1027,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A press gave up on a busy region before its order was sent](a-press-gave-up-before-its-order.md)
 - [A raised cap let in one run to an entry](a-raised-cap-let-in-one-run-to-an-entry.md)
 - [A redirect sent cargo by relays too](a-redirect-sent-cargo-by-relays-too.md)
+- [A node that had just started told clients that others were absent](a-restarted-node-called-others-absent.md)
 - [A restarted node took the lead in a split](a-restarted-node-took-the-lead-in-a-split.md)
 - [A scan gives up during a stall of ten seconds](a-scan-gives-up-during-a-stall.md)
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
