@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"path"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -75,7 +76,19 @@ func TestRotInOldHistoryIsFoundAndLeavesTheStoreRunning(t *testing.T) {
 				must(s.disk.db.Set(key, key, pebble.NoSync))
 			}
 			s.AllowCompactions(true)
-			if err := s.disk.db.Compact(t.Context(), []byte{historyIndexSpace}, []byte{historyIndexSpace + 1}, false); err != nil {
+			// One of Pebble's own may meet the rot first, and is then tried again for as long as this one waits behind it.
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go func() {
+				for s.Damage() == nil && ctx.Err() == nil {
+					runtime.Gosched()
+				}
+				cancel()
+			}()
+			switch err := s.disk.db.Compact(ctx, []byte{historyIndexSpace}, []byte{historyIndexSpace + 1}, false); {
+			case errors.Is(err, context.Canceled):
+				return s.Damage().Err
+			case err != nil:
 				return diagnose(err)
 			}
 			return nil
