@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelsound.coop/islandline/internal/consensus"
+	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/node/datadir"
 	"kestrelsound.coop/islandline/internal/node/repair"
 	"kestrelsound.coop/islandline/internal/replica"
@@ -19,6 +20,7 @@ func (n *Node) startRepair() {
 	n.workers.Go(func() { n.scrubber.ScrubHistory(n.life) })
 	n.workers.Go(func() { n.scrubber.Patch(n.life, region.Peers) })
 	n.workers.Go(func() { n.repairs.Run(n.life) })
+	n.Store.YieldTo(func() bool { return n.runner.Demand() == flow.Pressed })
 	hasRoom := func() bool { return n.config.FreeSpace().Level() == consensus.Ample }
 	n.workers.Go(func() { repair.RenewScreenfuls(n.life, n.Store, n.runner.Demand, hasRoom, n.log) })
 	if n.config.archive != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,6 +68,20 @@ func TestTheStateIsThatOfTheCloseThoughApplyGoesOn(t *testing.T) {
 	}
 	if seals[0] != seals[1] {
 		t.Errorf("the seals are %+v", seals)
+	}
+}
+
+func TestAPressedNodeRestsLongerAndStillSeals(t *testing.T) {
+	config := configOn(vfs.NewMem())
+	config.Memory = Small
+	s := check(Open(config))
+	defer s.Close()
+	var asked atomic.Int64
+	newStory(t, 3, 3000, 300).mustPlay(t, s, 300)
+	s.YieldTo(func() bool { return asked.Add(1) > 0 })
+	run(s, closeVolume)
+	if ownSeal(s); asked.Load() < pressedRests-1 {
+		t.Errorf("it yielded %d times", asked.Load())
 	}
 }
 
