@@ -2,6 +2,7 @@ package watchfs
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -106,4 +107,11 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // SyncData leaves the core to others, since a round of the log waits for it twice: see journal/a-phones-floor.md.
-func (f *file) SyncData() error { return blocking.SyncData(f.File) }
+func (f *file) SyncData() error {
+	if plain {
+		return f.File.SyncData()
+	}
+	return blocking.SyncData(f.File)
+}
+
+var plain = os.Getenv("TRIAL") == "plain"
