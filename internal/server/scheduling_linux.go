@@ -1,16 +1,12 @@
 package server
 
 import (
-	"context"
 	"math"
 	"os"
-	"runtime"
 	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"kestrelsound.coop/islandline/internal/sys/hugepages"
 )
 
 // Only during initialisation is a program sure to be on its first thread, whose
@@ -18,13 +14,6 @@ import (
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		slackenTimers()
-		if os.Getenv("TRIAL") == "gather" {
-			go hugepages.Gather(context.Background(), func() bool { return true })
-		}
-		if os.Getenv("TRIAL") == "huge" {
-			_ = unix.Madvise(make([]byte, 1<<30), unix.MADV_HUGEPAGE)
-			runtime.GC()
-		}
 	}
 }
 
@@ -34,10 +23,7 @@ func init() {
 // that a node spends. Those threads are running already, and a thread can set only
 // its own slack, so the program starts again and they inherit it.
 func slackenTimers() {
-	slack := int(time.Millisecond)
-	if os.Getenv("TRIAL") == "slack" {
-		slack *= 3
-	}
+	const slack = int(time.Millisecond)
 	slackened := func() bool {
 		now, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 		return err == nil && now >= slack

@@ -2,7 +2,6 @@ package watchfs
 
 import (
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -107,11 +106,4 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 // SyncData leaves the core to others, since a round of the log waits for it twice: see journal/a-phones-floor.md.
-func (f *file) SyncData() error {
-	if plain {
-		return f.File.SyncData()
-	}
-	return blocking.SyncData(f.File)
-}
-
-var plain = os.Getenv("TRIAL") == "plain"
+func (f *file) SyncData() error { return blocking.SyncData(f.File) }
