@@ -51,7 +51,7 @@ var floors = [][]string{
 	{"charter"},
 	{"internal/httpd", "internal/sheet"},
 	{"internal/limit/schedule", "internal/sys/broadcast", "internal/sys/cadence", "internal/sys/timing", "internal/sys/logqueue", "internal/sys/device", "internal/wire", "internal/sys/shabatch", "internal/sys/prefetch", "internal/sys/pagecache", "internal/sys/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/sys/durable", "internal/format", "internal/version"},
-	{"internal/plain", "internal/sys/osfile", "internal/sys/blocking", "internal/lab/evidence"},
+	{"internal/plain", "internal/sys/osfile", "internal/lab/evidence"},
 }
 
 // roomOf returns the innermost entry of floors that holds pkg, and how far down it is.

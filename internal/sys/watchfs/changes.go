@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"kestrelsound.coop/islandline/internal/sys/blocking"
 )
 
 // change lets do make, move or remove some names, if they and their directories
@@ -104,6 +102,3 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	return n, err
 }
-
-// SyncData leaves the core to others, since a round of the log waits for it twice: see journal/a-phones-floor.md.
-func (f *file) SyncData() error { return blocking.SyncData(f.File) }
