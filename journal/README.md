@@ -156,6 +156,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [The background yields to members](yielding.md) | One rule for imports, copies and collections, in place of a model of their cost |
 | [A beat's requests, answered together](beat-of-requests.md) | One copy of each route's checks, shared waits, and the defences that a trial had dropped |
 | [The front at full size](front-at-its-limit.md) | The three peaks, a payment's roofline, Go 1.28, and what stands in the way of a millisecond |
+| [What is left of a phone's cost](a-phones-floor.md) | Wake-ups and system calls counted, five variants that lost, and why 0.9 ms needs a cheaper handshake |
 | [Huge pages](huge-pages.md) | A tenth more at the peak on one machine, and 20 ms stalls on another |
 | [The published figures](published-figures.md) | Every run behind the manual's figures, and those of earlier commits |
 | [The limits in detail](limits.md) | Rare conditions that the manual leaves out, and old figures that missed a promise |
