@@ -5,7 +5,7 @@ so we supposed that a third went on waking threads, and could be designed away.
 
 **The outcome. That guess was wrong, and the target is missed.** Waking costs about 5% at the usual load, and 1.5% at a saturated node, where half of the time is inside `crypto/tls`. What we kept gains a few percent at a full node, and nothing that a drill shows.
 
-*Quiet* is a 32-core AMD EPYC virtual machine that ran nothing else. *Busy* is a shared Xeon, on which a payment took over 2 ms. There the load starved in every drill, so only its shares and counts mean anything.
+*Quiet* is a 32-core AMD EPYC virtual machine that ran nothing else. *Busy* is a shared Xeon, on which a payment took over 2 ms. There the load starved in every drill of phones, so only its shares and counts mean anything.
 
 ## The third
 
@@ -58,9 +58,9 @@ Those are counts from a *busy* run. Most of the probes are the roll call's.
 
 | Change | Measure | Before | After |
 |---|---|---|---|
-| The limiter's heap holds its keys, and is lazy. Three nodes with every phone and till are always full of connections | `go test ./internal/limit/fair -bench Phone`, in turn, µs | 3.6, 3.4, 3.4 | 2.2, 2.1, 2.3 |
+| The limiter's heap holds its keys, and is lazy. By the sums, three nodes with every phone and till are always full of connections | `go test ./internal/limit/fair -bench Phone`, in turn, µs | 3.6, 3.4, 3.4 | 2.2, 2.1, 2.3 |
 | | Its comparisons, with cold caches, in a jam's profile | 2.9% | Not measured |
-| 512 idle coroutines, and not 128. They may keep 12 MiB more after a jam | Growing stacks, in jams' profiles | 1.3, 1.5 and 0.7% | 0.2%, with 1,024 |
+| 512 idle coroutines, and not 128. They may keep about 12 MiB more after a jam | Growing stacks, in jams' profiles | 1.3, 1.5 and 0.7% | 0.2%, with 1,024 |
 | A home screen makes one system call for a cached page and not two, and seeks its purses once | By the profile only | | About 0.4% less |
 
 ## What lost
@@ -106,4 +106,4 @@ Each is by the profile, at five nodes. Together they would leave about 1.0 ms.
 0.9 ms needs a fifth off. The handshake, the signatures and the clients' sockets are 55%, so that would be nearly half of all the rest, in which no part is over 7%.
 Only the handshake is large enough: [our own](own-handshake.md) halves it, and Go 1.28 should take 7% off a payment. Until then a region's slack must come from fewer hedges, or a third core.
 
-**The peaks were not run again.** In a *busy* profile of batches at 35,000 a second, applying was 28%, the orders' signatures 14%, reads 15%, peers 10% and compaction 5%. No single cause within applying was over 4%.
+**The peaks were not run again.** In a *busy* profile of batches at 35,000 a second, applying was 28%, the orders' signatures 14%, reads 15%, peers 10% and compaction 5%. No step of applying was over 5%.
