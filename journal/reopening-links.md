@@ -48,3 +48,11 @@ With no change of leader, p99 is about 4 s. After one, the capital's last payee 
 | The old leader keeps each link until the new one has replaced it | Both would use the terminal, each up to the cap, and it does nothing for a leader that dies |
 | The links stay with a node that does not lead | Nodes would have to agree on a second office, and a boat asks the leader for what is relayed |
 | Handshakes without ML-KEM, or resumed from tickets that siblings share | They are two fifths of those bytes. The first gives up a guarantee, and the second has one node's secret open another's links |
+
+## On many machines, and a thin terminal's collapse
+
+With the changes above, 200 regions on 26 overfull machines had a p99 of 17.0 s, and the capital changed leader once.
+The largest thin region then [took 320 s to settle](bugs/a-full-thin-terminal-hung-up-on-its-own-calls.md) after the split. Three causes were read from its log, and changed.
+
+**Their gain has not been shown.** The simulation's connections do not tell a courier of lost packets, so it does not collapse. With 89 peers and a split, its thin region settled in 81, 91 and 100 s before two of the changes, and in 77, 83 and 88 s after.
+Its callers still hang up after six seconds of losses, since they cannot tell those from a closed window, and their handshakes still pass no meter. A region that trades so widely on so thin a link should set `relay_through`.

@@ -152,7 +152,7 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	c.running.Go(func() { watchForOutage(ctx, func() silence { return silenceOf(conn) }, end) })
+	c.running.Go(func() { watchForOutage(ctx, func() silence { return c.silenceOf(conn) }, end) })
 	// A peer that is slow to answer keeps its call, but not its place.
 	defer time.AfterFunc(dialTime, opened).Stop()
 	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience.with(search.node)}

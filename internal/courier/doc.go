@@ -96,19 +96,19 @@
 // one that has just called, then the one reached last, then the one with most records. In a network of over
 // nine regions, a call that brings only outcomes goes after those. An uplink
 // that is capped at 256 kbit/s or less uses X25519 alone for its handshakes. Its callers do the
-// same, and wait a minute for it.
+// same, and both ends wait a minute for a reply.
 //
 // In a network of over nine regions, a call is seldom at the wrong node. Every ten seconds a leader tells
 // its siblings who leads each peer, and what has arrived there. From level 5 it tells each caller who leads, too.
 //
 // A satellite window opens and closes without notice. So an unreachable peer is probed with a TCP
 // connection every two seconds, within 0.7% of the uplink, however long it has been away. Another
-// 5% goes on the eight most recently reached peers that have cargo waiting. Every probe tries the
+// 5% goes on the eight most recently reached peers that have cargo waiting, and the one with most. Every probe tries the
 // node that last led, and one in four tries another node too. When any peer is reached, or calls,
 // all wanted peers queue for a call.
 //
 // A call ends when TCP is retransmitting, and nothing that it sent has been acknowledged for six
-// seconds. An idle call is tested every thirty seconds. A peer that turns calls away is tried again
+// seconds, or for a minute at a thin terminal that has over eight links and hears them. An idle call is tested every thirty seconds. A peer that turns calls away is tried again
 // when it calls, or after a thirtieth of the time that it has done so, between 250 ms and a minute.
 //
 // # Pacing

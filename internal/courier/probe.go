@@ -48,17 +48,23 @@ func (c Config) probeInterval(network *charter.Charter) time.Duration {
 	return max(probeTime, c.timeToSend((len(network.Regions)-1)*probeBytes, probeShare))
 }
 
-// probeWait is the time between two probes of a peer that is out of reach.
+// probeWait is the time between two probes of a peer that is out of reach. The one for which most
+// waits is always probed eagerly, since on a full terminal calls that open and die would keep it from the list.
 func (c *Courier) probeWait(p *peer) time.Duration {
-	own, ahead := p.worth(), 0
+	own, ahead, hasMost := p.worth(), 0, true
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, other := range c.peers {
-		if !c.routes.connected[other.region] && cmp.Or(other.worth().compare(own), cmp.Compare(p.region, other.region)) > 0 {
+		if c.routes.connected[other.region] {
+			continue
+		}
+		theirs, tie := other.worth(), cmp.Compare(p.region, other.region)
+		if cmp.Or(theirs.compare(own), tie) > 0 {
 			ahead++
 		}
+		hasMost = hasMost && cmp.Or(cmp.Compare(theirs.records, own.records), tie) <= 0
 	}
-	if own.records == 0 || ahead >= standingLinks {
+	if own.records == 0 || ahead >= standingLinks && !hasMost {
 		return c.probeInterval()
 	}
 	return min(c.probeInterval(), max(probeTime, c.config.timeToSend(standingLinks*probeBytes, eagerShare)))
@@ -196,6 +202,8 @@ type silence struct {
 	awaiting bool          // something has yet to be acknowledged
 	retrying bool          // and has timed out
 	unheard  time.Duration // since anything was
+	// congested is the courier's word that its own terminal may be dropping the packets.
+	congested bool
 }
 
 // watchForOutage asks the kernel, which can tell a dead link from a peer that is slow to
@@ -206,7 +214,11 @@ func watchForOutage(ctx context.Context, look func() silence, end context.Cancel
 		if !now.awaiting {
 			healthy = time.Now()
 		}
-		if now.retrying && min(time.Since(healthy), now.unheard) >= outageAfter {
+		limit := outageAfter
+		if now.congested {
+			limit = thinPatience
+		}
+		if now.retrying && min(time.Since(healthy), now.unheard) >= limit {
 			end(errOutage)
 		}
 	}

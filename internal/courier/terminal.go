@@ -26,10 +26,18 @@ const (
 // A terminal is the region's one satellite dish. Connections queue for it a
 // turn at a time, first come first served, so each busy peer gets an equal
 // share and a small stream waits one round at most.
-type terminal struct{ up, down *rate.Limiter }
+type terminal struct {
+	up, down *rate.Limiter
+	heardAt  atomic.Pointer[time.Time]
+}
+
+func (t *terminal) heardWithin(age time.Duration) bool {
+	at := t.heardAt.Load()
+	return at != nil && time.Since(*at) < age
+}
 
 func newTerminal(bitsPerSecond int64) *terminal {
-	return &terminal{newMeter(bitsPerSecond), newMeter(bitsPerSecond)}
+	return &terminal{up: newMeter(bitsPerSecond), down: newMeter(bitsPerSecond)}
 }
 
 // newMeter lets a quarter of a second that went unused be made up at once. That
@@ -123,6 +131,7 @@ func (m *meteredConn) Read(into []byte) (int, error) {
 		m.peer.receivedBytes.Add(uint64(n))
 	}
 	if m.terminal != nil && err == nil {
+		m.terminal.heardAt.Store(new(time.Now()))
 		err = m.pay(m.terminal.down, n)
 	}
 	return n, err

@@ -18,6 +18,22 @@ const (
 
 func (c Config) isThin() bool { return c.BitsPerSecond > 0 && c.BitsPerSecond <= thinBitsPerSecond }
 
+// leastPatience is longer at a thin terminal, where replies queue behind every other link's cargo.
+func (c Config) leastPatience() time.Duration {
+	if c.isThin() {
+		return thinPatience
+	}
+	return leastPatience
+}
+
+// silenceOf does not take a thin terminal's own losses for a closed window, while its many other links are
+// heard. To hang up and call again would cost more than the packets that were lost, and so lose more.
+func (c *Courier) silenceOf(conn net.Conn) silence {
+	s := silenceOf(conn)
+	s.congested = c.config.isThin() && c.isCrowded.Load() && c.terminal.heardWithin(outageAfter/3)
+	return s
+}
+
 // noteThinness takes a line that this node has called.
 func (c *Courier) noteThinness(p *peer, l *line) {
 	if c.config.isThin() || l.ConnectionState().CurveID != tls.X25519 {
