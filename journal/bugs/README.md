@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 56 | 1 | 0 |
+| Under load | 57 | 1 | 0 |
 | Checks that excused too much | 33 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -1016,6 +1016,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A crowded door shut the follower out](a-crowded-door-shut-the-follower-out.md)
 - [A leader whose network alone was slow was never replaced](a-distant-leader-was-never-replaced.md)
 - [A node that had just started let strangers overtake a payer](a-fresh-node-was-unfair-to-a-payer.md)
+- [A full thin terminal hung up on its own calls](a-full-thin-terminal-hung-up-on-its-own-calls.md)
 - [A client that closed its sending half got no receipt](a-half-closed-client-got-no-receipt.md)
 - [A hello in two segments hid a hedge](a-hello-in-two-segments-hid-a-hedge.md)
 - [A hung node and a closed port passed for a crush](a-hung-node-and-a-closed-port-passed-for-a-crush.md)
