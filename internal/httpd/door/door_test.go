@@ -226,6 +226,23 @@ func TestOnlyFreshDialsAreGreetedWhileTheCoresAreFull(t *testing.T) {
 	wantOrder(t, b.next, "late spare")
 }
 
+func TestLateDialsAreChargedWhatHandshakesHaveTakenButNotForAStall(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{time.Millisecond: time.Millisecond, second: longestHandshake} {
+		b := newBench()
+		for range 1000 {
+			b.Greeted(took)
+			b.add("late", 0, 10*second)
+		}
+		credit, greeted := b.pace.credit, time.Duration(0)
+		for _, ok := b.next(); ok; _, ok = b.next() {
+			greeted++
+		}
+		if greeted < credit/want || greeted > credit/want+1 {
+			t.Errorf("after handshakes of %v, %d were greeted in %v", took, greeted, credit)
+		}
+	}
+}
+
 func TestADialThatWouldGoUnansweredGoesFirstWhileNodesAreAbsent(t *testing.T) {
 	for absent, want := range map[Nodes]string{0: "new", 1: "overdue new"} {
 		b := newBench()
