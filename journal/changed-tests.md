@@ -1244,3 +1244,30 @@ Two cases of the table of failovers changed with the wallet: it stands back afte
 The case of the table of failovers that stood back after two quick resets became five, for [the new rules](coming-and-going.md). A model wrote these changes, and no other has checked them yet.
 
 `long_payroll.txtar` demanded that a closed account in a run's second proposal stop the approval after the first had been paid. [That was the bug](bugs/an-approval-paid-part-of-a-payroll-when-funds-were-short.md). It now demands that nothing is paid, and reaches the stop part of the way by a proposal that was declined.
+
+## Everything since dfc6c509, checked
+
+The reader, a model, wrote none of it, and judged it from the differences. **One relaxation was needless, and is mended.** No drill's defaults are lighter.
+
+| Change | As strict? |
+|---|---|
+| The door's tests follow [its pace](door-and-wallet.md) | **Nearly; mended.** They and the model set the pace directly, so none called `Door.Greeted` any more. `TestLateDialsAreChargedWhatHandshakesHaveTakenButNotForAStall` fails if that does nothing. One order changed by design, and is still exact |
+| The door's model | Yes. Old cases keep their rates, costs and limits, and the flood's is heavier. Its phones have only rules that the wallet has, but learn who is absent from the roll itself |
+| The drill's phones, and `failover.json` | Yes. Each new rule and constant is the wallet's too, and both play the table. Old cases changed only by hedges 30 ms apart, and bare names keep 50 |
+| Standbys' heartbeats; "Live" | Stricter: a first round in half a second, and an expected failure that must now pass |
+| `fair`'s heap | Yes. It adds three operations. In half of its 10,000 steps no retired permit is on top, so weights still decide |
+| The compaction of a rotten table | The test was wrong: a flush could drop its deletions. Pebble's own compaction may now meet the rot first. One that misses it still fails |
+| The table of waits for seals | Weaker by design: in old age a flood's 32nd volume waits too. The next close would have wasted its hashing |
+| `consensus`, `flow`, `backup`, `schedule`, `httpd` | Yes: new tests, and new arguments that leave the old cases as they were |
+| A flood's late outcomes | Stricter. A failed drain or a skipped parcel still breaks P9, and the money is now judged too. `--where` skips its wait for the nodes only with `--down`, which it used to refuse |
+| `network --capped`; SIGUSR1 to a share | Both are lighter, and off unless asked for. A figure from either must say so |
+| The courier's adversary; the links' simulation | Yes. Farewells are added, and each old kind must be sent as often. Old stories have no dishes, and keep their delays and their one lock |
+
+These earlier changes had had no second reader.
+
+| Change | As strict? |
+|---|---|
+| `long_payroll.txtar` (a73df927, dfc6c509) | Stricter. It wants nothing paid, and still has a stop part of the way |
+| `recall_after_restore.txtar` (aba02ce2, b17b5643) | Stricter, with six members for two. The count that it dropped pinned [a bug](bugs/a-load-dropped-a-kept-recall.md). It now pauses the link, so no recall crosses before the fire. As before, it judges by what `resend` says, and reads no balance afterwards |
+| `follower.txtar`, `backup_overdue.txtar` (466c1491, 8ae43dc6) | Yes. The first change reversed a demand that pinned a bug, and the second made the new one exact. The scripts of that name for the floor and for level 3 changed only in a level and in wording |
+| `check/scenario/rolls_left_out.go` (59f1f787) | Stricter. It works out the unpaid rows from the proposals, where it took the command's word |
