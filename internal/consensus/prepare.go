@@ -31,8 +31,10 @@ type prepareQueue struct {
 	machine Preparer // or nil
 	work    chan struct{}
 
-	mu      sync.Mutex
-	entries []*pendingEntry // by index
+	mu       sync.Mutex
+	entries  []*pendingEntry // by index
+	previews []preview
+	logged   []batchID
 }
 
 type pendingEntry struct {
@@ -54,6 +56,7 @@ func (f *prepareQueue) see(written []*pb.Entry) {
 		}
 		if decoded, err := decodeEntry(raw); err == nil { // If not, the node stops when it commits.
 			f.entries = append(f.entries, f.newPending(decoded.Entry))
+			f.logged = append(f.logged[max(0, len(f.logged)-32):], decoded.batches[0].batchID)
 			signal(f.work)
 		}
 	}
@@ -63,7 +66,11 @@ func (f *prepareQueue) newPending(entry Entry) *pendingEntry {
 	e := &pendingEntry{Entry: entry}
 	e.prepare = sync.OnceFunc(func() {
 		for _, proposal := range e.Proposals {
-			e.Prepared = append(e.Prepared, f.machine.Prepare(proposal))
+			prepared := f.takePreview(proposal)
+			if prepared == nil {
+				prepared = f.machine.Prepare(proposal)
+			}
+			e.Prepared = append(e.Prepared, prepared)
 		}
 	})
 	return e
