@@ -31,10 +31,8 @@ type prepareQueue struct {
 	machine Preparer // or nil
 	work    chan struct{}
 
-	mu       sync.Mutex
-	entries  []*pendingEntry // by index
-	previews []preview
-	logged   []batchID
+	mu      sync.Mutex
+	entries []*pendingEntry // by index
 }
 
 type pendingEntry struct {
@@ -56,7 +54,6 @@ func (f *prepareQueue) see(written []*pb.Entry) {
 		}
 		if decoded, err := decodeEntry(raw); err == nil { // If not, the node stops when it commits.
 			f.entries = append(f.entries, f.newPending(decoded.Entry))
-			f.logged = append(f.logged[max(0, len(f.logged)-32):], decoded.batches[0].batchID)
 			signal(f.work)
 		}
 	}
@@ -66,11 +63,7 @@ func (f *prepareQueue) newPending(entry Entry) *pendingEntry {
 	e := &pendingEntry{Entry: entry}
 	e.prepare = sync.OnceFunc(func() {
 		for _, proposal := range e.Proposals {
-			prepared := f.takePreview(proposal)
-			if prepared == nil {
-				prepared = f.machine.Prepare(proposal)
-			}
-			e.Prepared = append(e.Prepared, prepared)
+			e.Prepared = append(e.Prepared, f.machine.Prepare(proposal))
 		}
 	})
 	return e

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/internal/sys/trial"
 )
 
 const (
@@ -42,16 +41,14 @@ func newIntake() *intake {
 	}
 }
 
-func (in *intake) unpack(node Node, parcel *cargo.Parcel) (c cargo.Contents, d cargo.Delivery) {
+func (in *intake) unpack(node Node, parcel *cargo.Parcel) (cargo.Contents, cargo.Delivery) {
 	in.opening.Lock()
 	defer in.opening.Unlock()
 	// Secrets are only ever added, and deriving one costs as much as using it.
 	if keys := node.Keys(); len(keys.Cargo) != len(in.secrets) {
 		in.secrets = keys.CargoSecrets()
 	}
-	held := node.Charter()
-	trial.Do(func() { c, d = Unpack(held, node.Region(), in.secrets, parcel) })
-	return c, d
+	return Unpack(node.Charter(), node.Region(), in.secrets, parcel)
 }
 
 // admit waits for room for one more slice in flight.

@@ -8,7 +8,6 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/replica"
-	"kestrelsound.coop/islandline/internal/sys/trial"
 )
 
 // threads are how many may run Go at once, while phones crowd in, while a flood comes in beside them, and otherwise.
@@ -41,7 +40,6 @@ func (t threads) follow(ctx context.Context, ticks <-chan time.Time, isCrowded, 
 		case <-ticks:
 		}
 		switch crowded, flooded := isCrowded(), isFlooded(); {
-		case trial.Now().Threads > 0:
 		case !crowded:
 			runtime.GOMAXPROCS(t.calm)
 		case flooded:

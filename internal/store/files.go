@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
-	"kestrelsound.coop/islandline/internal/sys/trial"
 )
 
 // files is the file system as Pebble and the id index get it.
@@ -32,9 +31,6 @@ func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 			return nil, err
 		}
 		return vfs.NewMem().Create("nowhere", category)
-	}
-	if trial.Now().Kernel && (category == flushCategory || category == "pebble-compaction") {
-		trial.Demote()
 	}
 	// The rows that are being flushed may speak of any page so far, so those go first.
 	if category == flushCategory {
@@ -124,15 +120,10 @@ type bufferedFile struct {
 
 func buffered(file vfs.File) vfs.File { return bufferedFile{file, bufio.NewWriterSize(file, 128<<10)} }
 
-func (f bufferedFile) Write(data []byte) (int, error) {
-	if n := f.buffer.Buffered(); n>>14 != (n+len(data))>>14 {
-		trial.Step()
-	}
-	return f.buffer.Write(data)
-}
-func (f bufferedFile) Close() error    { return errors.Join(f.buffer.Flush(), f.File.Close()) }
-func (f bufferedFile) Sync() error     { return f.flushThen(f.File.Sync) }
-func (f bufferedFile) SyncData() error { return f.flushThen(f.File.SyncData) }
+func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f bufferedFile) Close() error                   { return errors.Join(f.buffer.Flush(), f.File.Close()) }
+func (f bufferedFile) Sync() error                    { return f.flushThen(f.File.Sync) }
+func (f bufferedFile) SyncData() error                { return f.flushThen(f.File.SyncData) }
 
 func (f bufferedFile) SyncTo(length int64) (full bool, err error) {
 	if err := f.buffer.Flush(); err != nil {

@@ -1,7 +1,5 @@
 package flow
 
-import "kestrelsound.coop/islandline/internal/sys/trial"
-
 const (
 	// BusyBatches urgent batches make a round busy. A few clients who each wait for
 	// their answer never make one.
@@ -62,9 +60,6 @@ func PauseMs(cluster Cluster, leastMs int64) int64 {
 		if n := cluster.Node(i); n.Active {
 			pause = max(pause, LongestPauseMs*int64(min(n.Load.busyPercent, busyEnoughPercent))/busyEnoughPercent)
 		}
-	}
-	if n := trial.Now().PauseMs; n > 0 {
-		return min(pause, int64(n))
 	}
 	return pause
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -78,16 +77,6 @@ func (f *flooding) readNodes(ctx context.Context, name string, nodes []*localnet
 
 func (f *flooding) writeWhere(r *record.Record) error {
 	f.phases.reading.Wait()
-	if dir := os.Getenv("TRIAL_LOG"); dir != "" {
-		var waits []byte
-		for i := range r.Orders {
-			if o := &r.Orders[i]; o.Timed && measure.Of(o) != measure.Never {
-				after := o.Done.Sub(o.Sent)
-				waits = fmt.Appendln(waits, int64(o.Due), int64(measure.Of(o)-after), int64(o.Sent), int64(after))
-			}
-		}
-		os.WriteFile(dir+"/waits", waits, 0o644)
-	}
 	if f.Where == "" || f.phases.err != nil {
 		return f.phases.err
 	}
