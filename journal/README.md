@@ -153,6 +153,7 @@ If you read three, read [Cancellation](cancellation.md), [Old and empty disks](d
 | [A flood beside phones](lulls.md) | We gave the nodes headroom, and the tail was garbage collection |
 | [An even pace, and a third thread](even-pace.md) | Why imports yielded on idle cores, and the block cache that was empty |
 | [Where the time goes](where-the-time-goes.md) | The main job's phases, waits and limit, after each big change |
+| [Low threads, and turns that waited for a lock](low-threads.md) | The kernel puts members before a flood, and why the pacer stays |
 | [The background yields to members](yielding.md) | One rule for imports, copies and collections, in place of a model of their cost |
 | [A beat's requests, answered together](beat-of-requests.md) | One copy of each route's checks, shared waits, and the defences that a trial had dropped |
 | [The front at full size](front-at-its-limit.md) | The three peaks, a payment's roofline, Go 1.28, and what stands in the way of a millisecond |

@@ -1,5 +1,7 @@
 # An even pace, and a third thread
 
+> **Since this was written:** a flood has [two spare threads, and low ones](low-threads.md), and its window widens.
+
 **The problem.** [The first table](where-the-time-goes.md) had imports yielding for two fifths of a flood, on cores that were a third idle. Members waited all the same.
 
 A model ran these trials on throw-away code. One long flood changed its settings every three seconds, so each row has about 20 s, on a quiet 32-core EPYC machine.

@@ -253,3 +253,76 @@ The first of [the release's three floods](published-figures.md#the-runs-of-relea
 | One write of the log | 1.6 | 8.4 |
 | Applying one bulk entry | 4.4 | 12.3 |
 | A goroutine's wait for a thread | 0.0 | 9.3 |
+
+## With low threads
+
+One flood with phones after [turns were lent and background work was lowered](low-threads.md), with seed 466951127041. It kept every promise. The host withheld 23 core-seconds, and its worst window was 207 ms.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 64.0 | 1.19 | 1559 | 39.5 | 6.8 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 3.49 | 3.51 | 4 | 278 | 0 | 3 / 86 / 0 / 11 |
+| second drive | 48.65 | 48.65 | 4 | 2413 | 23291935 | 2 / 50 / 20 / 27 |
+| first drive | 62.30 | 62.30 | 1 | 801 | 6258579 | 45 / 17 / 25 / 13 |
+| spares | 63.03 | 63.03 | 3 | 25 | 149564 | 53 / 13 / 0 / 33 |
+| outcomes | 64.02 | 64.02 | 1 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 62 | 16 | 21 | 19 | 28 | 10 | 3 | 0 | 4 |
+| 2 | 60 | 16 | 24 | 18 | 28 | 10 | 2 | 0 | 3 |
+| 3 | 59 | 16 | 25 | 18 | 27 | 9 | 1 | 0 | 3 |
+| 4, leader | 63 | 17 | 19 | 20 | 30 | 10 | 3 | 0 | 4 |
+| 5 | 60 | 16 | 24 | 17 | 28 | 9 | 3 | 0 | 3 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 44.9 | 163.0 |
+| Of that: dial, handshake and scan | 14.7 | 90.8 |
+| Tap to receipt | 30.2 | 72.2 |
+| At the node: from the order to its answer | 25.1 | 83.9 |
+| Of that: proposed until committed | 15.0 | 45.9 |
+| Committed until applied | 1.7 | 15.5 |
+| Applied until seconded | 0.9 | 12.4 |
+| One write of the log | 1.7 | 11.8 |
+| Applying one bulk entry | 4.7 | 16.4 |
+| A goroutine's wait for a thread | 0.0 | 9.7 |
+
+The nodes are 23% idle, where they were 30%, and the drain is within twice the limit at this cost. There is still no tail of nodes. What stands in the way of 55 s and 100 ms:
+
+| Obstacle | The measurement |
+|---|---|
+| An import still costs six times its floor | At 1,559 ns, 55 s needs the mean node 83% busy. The one design that reached that had a p99 of 109 ms |
+| Collections | The five nodes' add up to 17% of the time, which is most of the yielding |
+| One drive alone does not keep the log fed | For the last 14 s the leader had nothing queued for 45% of the time. We suppose that its few requests wait for the low thread |
+| Applying cannot be lowered, since payments follow it in the log | It has the ledger's lock for 28% of the time, and 16 ms at a time at p99 |
+
+**With two down,** for 25 s of `--down 2 --days 4`, with seed 655275492854 and 2 core-seconds withheld. No work is lowered at the trickle, and this build had no low threads. It kept every promise, answered everybody, and had a worst window of 250 ms.
+
+| Phase | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|
+| the outage | 194 | 931219 | 5 / 0 / 0 / 95 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 3, leader | 55 | 18 | 27 | 6 | 2 | 6 | 6 | 10 | 4 |
+| 4 | 54 | 17 | 29 | 5 | 2 | 6 | 5 | 11 | 4 |
+| 5 | 53 | 18 | 29 | 5 | 2 | 6 | 5 | 9 | 4 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 57.3 | 239.7 |
+| Of that: dial, handshake and scan | 15.4 | 179.3 |
+| Tap to receipt | 41.9 | 60.4 |
+| At the node: from the order to its answer | 24.7 | 74.7 |
+| Of that: proposed until committed | 13.5 | 57.3 |
+| Committed until applied | 1.1 | 8.2 |
+| Applied until seconded | 1.4 | 12.7 |
+| One write of the log | 0.9 | 5.2 |
+| Applying one bulk entry | 1.8 | 9.8 |
+| A goroutine's wait for a thread | 0.0 | 9.7 |
+
+Imports are then 2% of the applier's time. The slowest members are slow to scan, which fits phones that dial the two silent nodes first.
