@@ -39,7 +39,7 @@ An order that heard "busy" while its hedges waited dialled a further node, and t
 | Times the idle time | A stall's last answer in the model, s | Real nodes of one core, after a crush |
 |---|---|---|
 | 3, and 5% of the cores besides | 13.7 to 14.0 | 87 to 97% busy, with seconds of 500 to 900 ms |
-| **2, and 2%** | 14.1 to 14.6 | See below |
+| **2, and 2%** | 14.1 to 14.6 | No second over 200 ms, on a quieter machine |
 | 1.5, and 2% | 14.5 to 15.2, which misses | |
 
 **While nodes are absent, a dial that has waited 15 s goes first.** At 8 s, 54 went unanswered, and at 4 s 3,930, since all phones then hedge. With all five nodes the same rule made a mild crush last 12 s longer, so it does not apply there.
@@ -75,3 +75,25 @@ These are in "door: try a line of their own for dials that have yet to hedge", a
 
 A till's code could name the absent nodes too. We did not build that: half of all payments have no till, so the p99 would stay, and a dial to a dead node costs the living nothing.
 
+## On real nodes
+
+Each pair ran once, in turn, with `--phones --lines 0`, on a 32-core AMD EPYC that had nothing else to do. Before is 4b51d1a8, and after is 422524a9, which differ only by this entry's changes, with one second for a node's return.
+Every run kept every promise. † means that the host withheld over 20 core-seconds.
+
+| Drill | Figure | Before | After | Seeds | Withheld, core-s |
+|---|---|---|---|---|---|
+| `flood --days 2 --down 2 --down-for 15s` | Wait, ms | 336 | **238** | 185091772956, 748554017545 | 1, 2 |
+| `flood --days 3 --down 2 --down-for 30s --steal 0.2` | Unanswered | 28,169† | **0** | 837150575405, 801671141935 | 155, 1 |
+| | Wait, ms | | 746 | | |
+| `overload --scale 0.5 --node-cores 1 --rate 4000` | Goodput; recovery, s | 0.58; 14.0 | **0.92; 0** | 997531966527, 925551106545 | 4, 0 |
+| `market` | Slowest burst, s | 1.88 | 2.02 | 566102434153, 349260416473 | 13, 3 |
+| | Calm, killed, paused, deaf, mute | 1.08, 1.37, 1.88, 1.82, 1.83 | 0.95, 1.93, 1.96, 1.82, 2.02 | | |
+
+**The second row compares nothing,** since its first run had a far busier host and a starved load. Its second run had a second of 1.1 s as the nodes fell, and then seconds of 250 to 460 ms until they had caught up. After that none was over 250.
+The parts were timed apart only in the model. Another pair on such a machine had given the old door a goodput of 0.81, so the crush's first figure moves much between runs.
+
+## What stands in the way
+
+- **Two nodes down on a busy host.** An order needs all three nodes at each hop, and each is stalled for a fifth of the time. So the median is 120 ms with no queue at all, and a phone that also meets three silent doors passes 300.
+- **A market.** The calm burst already fills five nodes for 0.95 s. With the leader gone, four nodes do that work, and a handshake for each of its 2,000 buyers and their repeats, after an election. Every other buyer's order is slow too, and so sends two spare dials.
+  By our arithmetic that is 1.7 s. At three tenths of the size the bursts took 0.8 to 1.1 s, and the region went without an answer for under 90 ms, so it is not the election. We did not trace why the killed leader's burst grew.
