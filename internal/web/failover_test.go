@@ -147,12 +147,20 @@ func TestAWalletTakesToTheLabelsOnItsSecondVisitAndDoesWithoutThemIfTheyFail(t *
 func TestAWalletThatHasScannedOnceSinceEnrollingKnowsTheLabels(t *testing.T) {
 	w := calm(t)
 	ada, bram := w.enrol(t, w.skerry, "Ada"), w.enrol(t, w.skerry, "Bram")
-	ada.await(`const kept = JSON.parse(localStorage["doors/skerry"]);
-		localStorage["doors/skerry"] = JSON.stringify({ ...kept, waits: Array(5).fill(60000) }); // So that no hedge beats the trial.
-		return true`)
+	// So that no hedge beats the trial. The page that is open would write over this.
+	ada.beforeEachPage(`if (isSecureContext) localStorage["doors/skerry"] = JSON.stringify({ ...JSON.parse(localStorage["doors/skerry"]), waits: Array(5).fill(60000) })`)
 	ada.open(ada.linkToPay(bram.address))
 	ada.see("Check and pay", "Bram")
 	ada.expect("it knows that they work", `JSON.parse(localStorage["doors/skerry"]).labels === true`)
+}
+
+func TestATrialOfTheLabelsThatLosesToAHedgeIsMadeAgain(t *testing.T) {
+	got := calm(t).pretendNodes(t).await(`localStorage["doors/skerry"] = JSON.stringify({ waits: [], lastTrial: 0 });
+		const answer = (_, name) => (name.startsWith("first.") ? new Promise(() => {}) : Response.json({}, { headers: { "Region-Max-Level": 4 } }));
+		return [(await scan(answer))[0], (await scan(answer))[0]].join(" ").replace(/\d/g, "")`)
+	if got != "first.node first.node" {
+		t.Errorf("two visits began at %s", got)
+	}
 }
 
 func TestPhonesThatLeaveANodeSpreadOverTheOthers(t *testing.T) {

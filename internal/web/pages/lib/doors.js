@@ -30,7 +30,7 @@ const longestSurprise = 1000;
  * @property {Door} [favourite] the door that last answered
  * @property {number} [since] when it became that
  * @property {boolean} [labels] whether they are known to work
- * @property {number} [lastTrial] of the labels: 0 if one is wanted, and missing if the region cannot read them
+ * @property {number} [lastTrial] of the labels that failed: 0 if one is wanted, and missing if the region cannot read them
  */
 
 /** What a device has learned of a region's doors: which to try first, by what name, and how long an answer usually takes. */
@@ -129,7 +129,11 @@ export class Doors {
     if (!this.#isTrialDue || this.#idle.has(this.#queue[0])) return; // A trial is not worth a handshake of its own.
     this.#isTrialDue = false;
     this.#onTrial = this.#queue.find((door) => door !== front);
-    this.#remember({ lastTrial: Date.now() });
+  }
+
+  /** Notes that a dial has failed. A trial that has only lost to a hedge is made again by the next page. @param {string} origin */
+  failed(origin) {
+    if (!this.#usesLabels && !this.#memory.labels && origin.includes("//first.")) this.#remember({ lastTrial: Date.now() });
   }
 
   /**

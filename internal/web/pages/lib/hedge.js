@@ -194,6 +194,7 @@ export class Hedge {
   /** Notes what a reply says of its door. @param {Door} door @param {string} origin @param {Reply} reply @param {number} wait */
   #learn(door, origin, reply, wait) {
     const { response, problem } = reply;
+    if (!response) this.#doors.failed(origin);
     if (response) {
       const [node, level] = ["Region-Node", "Region-Max-Level"].map((name) => parseInt(response.headers.get(name) ?? ""));
       const absent = response.headers.get("Region-Absent")?.split(" ").map(Number) ?? [];
