@@ -58,11 +58,13 @@ Full cores did not press in the last three rows either. Then whole floods, one e
 |---|---|---|---|---|---|---|---|
 | Before, dfc6c509, on another machine of the kind | 796085014974 | 85.0 | 117 | | | | 1 |
 | All of this entry but low threads | 368773561673 | 82.9 | 107 | 89 | 70 | 1,375 | 9 |
-| **With nice threads, as kept** | 466951127041 | 64.0 | 207 | 127 | 111 | 1,374 | 23 |
+| With nice threads | 466951127041 | 64.0 | 207 | 127 | 111 | 1,374 | 23 |
 
-**Both targets are still missed, and the last run's wait is worse.** Its middle second had a p99 of 99 ms, against 84. Its worst window had two seconds of 243 and 261, which we did not trace. Side by side in one flood, and so under the same host, nice threads had the better wait and the more imports. That is why they are kept. Neither comparison was repeated.
+**Both targets are still missed, and the last run's wait is worse.** Its middle second had a p99 of 99 ms, against 84. Its worst window had two seconds of 243 and 261, which we did not trace. Side by side in one flood, and so under the same host, nice threads had the better wait and the more imports. Neither comparison was repeated.
 
-**The pacer stays,** since low threads without it gave the longer wait. Its one guess that goes is that cores which are full of background work are full: low threads' time no longer counts.
+**So low threads are not in the tree.** The wait is the main figure, and they had not met two nodes down, a busy host, a crush or an attack. They are commit 4b69b6ad, and the rest of this entry's changes stay.
+
+**The pacer stays,** since low threads without it gave the longer wait. With them, their time did not count towards full cores.
 
 **The preview is the lead to follow.** It was the only design at the rate that 55 s needs, but on twelve seconds of data. It is not kept yet, since it adds two messages that need a level, and sends each import across the network twice.
 So every replica still verifies a slice on an ordinary thread, once that is in the log.

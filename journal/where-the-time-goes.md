@@ -254,6 +254,43 @@ The first of [the release's three floods](published-figures.md#the-runs-of-relea
 | Applying one bulk entry | 4.4 | 12.3 |
 | A goroutine's wait for a thread | 0.0 | 9.3 |
 
+## At dfc6c509
+
+Before this round's work on speed, with seed 796085014974 and one core-second withheld. Its worst window was 117 ms. Release 0.4 ran just before it, and took 120 s with 164 ms, while 25 core-seconds were withheld. No table was made of this code with two down.
+
+| Took, s | Cores that members leave | An import at a node, ns | Least at that cost, s | Least at 270 ns, s |
+|---|---|---|---|---|
+| 85.0 | 1.14 | 1503 | 39.6 | 7.1 |
+
+| Phase | Half the nodes had it, s | The last, s | Which | Entries | Credited | Leader's bulk: none / paced / behind window / yielding, % |
+|---|---|---|---|---|---|---|
+| cancels | 3.42 | 3.42 | 1 | 247 | 0 | 4 / 77 / 4 / 14 |
+| second drive | 63.82 | 63.82 | 2 | 2322 | 23514435 | 0 / 71 / 4 / 25 |
+| first drive | 83.75 | 83.76 | 5 | 722 | 6055154 | 3 / 72 / 3 / 23 |
+| spares | 84.32 | 84.33 | 1 | 21 | 130710 | 36 / 45 / 0 / 18 |
+| outcomes | 85.03 | 85.03 | 4 | 0 | 0 | 100 / 0 / 0 / 0 |
+
+| Node | Cores: computing, % | In the kernel | Idle | Time: writing the log, % | Applying bulk | Applying orders | Members wait | Cores full | Collecting |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 57 | 15 | 28 | 12 | 19 | 8 | 3 | 4 | 3 |
+| 2 | 54 | 14 | 32 | 12 | 18 | 7 | 2 | 2 | 3 |
+| 3 | 53 | 15 | 32 | 12 | 18 | 7 | 2 | 1 | 3 |
+| 4 | 52 | 14 | 34 | 11 | 18 | 7 | 1 | 0 | 2 |
+| 5, leader | 57 | 16 | 26 | 13 | 18 | 8 | 2 | 3 | 3 |
+
+| A payment, ms | Typical | Slowest 1% |
+|---|---|---|
+| Whole (means of the middle tenth, and of the slowest 1%) | 42.7 | 105.4 |
+| Of that: dial, handshake and scan | 13.0 | 50.7 |
+| Tap to receipt | 29.7 | 54.6 |
+| At the node: from the order to its answer | 25.3 | 61.4 |
+| Of that: proposed until committed | 13.4 | 41.7 |
+| Committed until applied | 1.1 | 8.7 |
+| Applied until seconded | 0.8 | 9.2 |
+| One write of the log | 1.6 | 8.5 |
+| Applying one bulk entry | 4.6 | 12.3 |
+| A goroutine's wait for a thread | 0.0 | 9.2 |
+
 ## With low threads
 
 One flood with phones after [turns were lent and background work was lowered](low-threads.md), with seed 466951127041. It kept every promise. The host withheld 23 core-seconds, and its worst window was 207 ms.

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelsound.coop/islandline/cargo"
-	"kestrelsound.coop/islandline/internal/sys/background"
 )
 
 const (
@@ -42,15 +41,14 @@ func newIntake() *intake {
 	}
 }
 
-func (in *intake) unpack(node Node, parcel *cargo.Parcel) (contents cargo.Contents, skipped cargo.Delivery) {
+func (in *intake) unpack(node Node, parcel *cargo.Parcel) (cargo.Contents, cargo.Delivery) {
 	in.opening.Lock()
 	defer in.opening.Unlock()
 	// Secrets are only ever added, and deriving one costs as much as using it.
 	if keys := node.Keys(); len(keys.Cargo) != len(in.secrets) {
 		in.secrets = keys.CargoSecrets()
 	}
-	background.Do(func() { contents, skipped = Unpack(node.Charter(), node.Region(), in.secrets, parcel) })
-	return contents, skipped
+	return Unpack(node.Charter(), node.Region(), in.secrets, parcel)
 }
 
 // admit waits for room for one more slice in flight.

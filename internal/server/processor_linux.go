@@ -13,21 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kestrelsound.coop/islandline/internal/consensus"
-	"kestrelsound.coop/islandline/internal/sys/background"
 )
 
 // processor describes the cores that this process may use. Go's own count follows its
 // affinity and its cgroup, but rounds a quota up, and to two at least.
 func processor() consensus.Processor {
 	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-	p := consensus.Processor{Cores: min(float64(cores), cgroupQuota(os.DirFS("/"))), Used: processorTime}
-	if p.Cores == float64(runtime.NumCPU()) { // What low threads use is members' for the asking, unless it comes out of a quota.
-		p.Used = func() time.Duration {
-			low := background.Used() // First, since that brings the process's clock up to date.
-			return processorTime() - low
-		}
-	}
-	return p
+	return consensus.Processor{Cores: min(float64(cores), cgroupQuota(os.DirFS("/"))), Used: processorTime}
 }
 
 func processorTime() time.Duration {

@@ -8,7 +8,6 @@ import (
 
 	"kestrelsound.coop/islandline/internal/consensus/flow"
 	"kestrelsound.coop/islandline/internal/replica"
-	"kestrelsound.coop/islandline/internal/sys/background"
 )
 
 // threads are how many may run Go at once, while phones crowd in, while a flood comes in beside them, and otherwise.
@@ -17,7 +16,7 @@ import (
 // taken, so on two cores an import beside a flush holds up every payment. Two spare threads
 // let the kernel cut in. But a crowd's work is short, and leaves imports little. Spare threads
 // then only take turns at the cores, and add a tenth to a payment: see journal/poller.md.
-// Beside a flood they are worth that, since its background work then has low threads, which the kernel passes over: see journal/low-threads.md.
+// Beside a flood one spare is worth that, since each step of a round would queue for a thread: see journal/even-pace.md.
 type threads struct{ crowded, flooded, calm int }
 
 // shareCores keeps long work from standing in the way of short. GOMAXPROCS overrides it.
@@ -27,23 +26,20 @@ func shareCores() threads {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return threads{crowded: cores, flooded: cores, calm: cores}
 	}
-	t := threads{crowded: max(cores, 2), flooded: cores + 2, calm: cores + 2}
+	t := threads{crowded: max(cores, 2), flooded: cores + 1, calm: cores + 2}
 	runtime.GOMAXPROCS(t.calm)
 	return t
 }
 
 // follow changes the number only at a tick, since that stops the whole program for a moment.
 func (t threads) follow(ctx context.Context, ticks <-chan time.Time, isCrowded, isFlooded func() bool) {
-	defer background.SetLowered(false)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		crowded, flooded := isCrowded(), isFlooded()
-		background.SetLowered(crowded && flooded && t.flooded > t.crowded)
-		switch {
+		switch crowded, flooded := isCrowded(), isFlooded(); {
 		case !crowded:
 			runtime.GOMAXPROCS(t.calm)
 		case flooded:

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelsound.coop/islandline/internal/store/chunked"
-	"kestrelsound.coop/islandline/internal/sys/background"
 )
 
 // files is the file system as Pebble and the id index get it.
@@ -23,8 +22,8 @@ type files struct {
 	disk *disk
 }
 
-// These are what Pebble calls the tables that it writes from memory, and from other tables. Each such job has a goroutine of its own.
-const flushCategory, compactionCategory = "pebble-memtable-flush", "pebble-compaction"
+// flushCategory is what Pebble calls the tables that it writes from memory.
+const flushCategory = "pebble-memtable-flush"
 
 func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := f.disk.failure(); err != nil {
@@ -32,9 +31,6 @@ func (f files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 			return nil, err
 		}
 		return vfs.NewMem().Create("nowhere", category)
-	}
-	if category == flushCategory || category == compactionCategory {
-		background.Continue()
 	}
 	// The rows that are being flushed may speak of any page so far, so those go first.
 	if category == flushCategory {

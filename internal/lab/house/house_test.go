@@ -50,7 +50,7 @@ var floors = [][]string{
 	{"order"},
 	{"charter"},
 	{"internal/httpd", "internal/sheet"},
-	{"internal/limit/schedule", "internal/sys/background", "internal/sys/broadcast", "internal/sys/cadence", "internal/sys/timing", "internal/sys/logqueue", "internal/sys/device", "internal/wire", "internal/sys/shabatch", "internal/sys/prefetch", "internal/sys/pagecache", "internal/sys/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/sys/durable", "internal/format", "internal/version"},
+	{"internal/limit/schedule", "internal/sys/broadcast", "internal/sys/cadence", "internal/sys/timing", "internal/sys/logqueue", "internal/sys/device", "internal/wire", "internal/sys/shabatch", "internal/sys/prefetch", "internal/sys/pagecache", "internal/sys/watchfs", "internal/lab/disktest", "internal/limit/fair", "internal/lab/knownbug", "internal/sys/durable", "internal/format", "internal/version"},
 	{"internal/plain", "internal/sys/osfile", "internal/lab/evidence"},
 }
 

@@ -52,7 +52,7 @@ func NewCores() *Turns {
 func Cores() int { return min(runtime.NumCPU(), runtime.GOMAXPROCS(0)) }
 
 // HasSpareThreads reports whether a short job would find a thread while long ones keep every core busy.
-// A single spare is not enough, since a node of one core always has that.
+// A single spare is not enough, since a node has only one while a flood needs it.
 func HasSpareThreads() bool { return runtime.GOMAXPROCS(0) > runtime.NumCPU()+1 }
 
 // Acquire waits for a job's turn. The error is ErrShed or the context's. A context that has
