@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 57 | 1 | 0 |
+| Under load | 58 | 1 | 0 |
 | Checks that excused too much | 33 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -1034,6 +1034,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [A starved region held elections without end](a-starved-region-held-elections-without-end.md)
 - [One traveller's keys and limits held up every payment](a-travellers-changes-held-up-every-payment.md)
 - [A traveller's revocation waited behind batches while the lost key spent](a-travellers-revocation-waited-behind-batches.md)
+- [A trial of the labels that lost to a hedge cost a day without them](a-trial-that-lost-to-a-hedge-cost-a-day.md)
 - [Abandoned connections left dials no room to wait](abandoned-connections-left-dials-no-room.md)
 - [An export that had room under a cap waited for minutes in a flood](an-export-that-fitted-waited-minutes-under-a-cap.md)
 - [An interrupted restore left a second ledger on the disk](an-interrupted-restore-left-a-ledger-on-the-disk.md)
