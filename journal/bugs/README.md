@@ -11,7 +11,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 | Wrong answers | 388 | 2 | 2 |
 | Crashes, hangs, and what stays stuck | 199 | 8 | 0 |
 | Security | 115 | 4 | 2 |
-| Under load | 58 | 1 | 0 |
+| Under load | 59 | 1 | 0 |
 | Checks that excused too much | 33 | 0 | 0 |
 
 ## Money or keys lost, doubled or taken
@@ -1064,6 +1064,7 @@ A bug that is partly fixed has a file for each part. Earlier bugs have [a line e
 - [Stalls hid that the follower was awaited](stalls-hid-that-the-follower-was-awaited.md)
 - [Stranded exports settled one to an entry](stranded-exports-settled-one-to-an-entry.md)
 - [The filter of ids filled with age, and was rebuilt at every start](the-id-filter-filled-with-age.md)
+- [Three costs grew with a region's rows](three-costs-grew-with-a-regions-rows.md)
 - [Three nodes gave up their leader at each stall](three-nodes-gave-up-their-leader-at-each-stall.md)
 - [Two booting nodes were taken for a crush](two-booting-nodes-were-taken-for-a-crush.md)
 - [Two silent nodes left no slack](two-silent-nodes-leave-no-slack.md)
