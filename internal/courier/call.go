@@ -155,7 +155,7 @@ func (c *Courier) call(ctx context.Context, p *peer, search *search) (welcomed b
 	c.running.Go(func() { watchForOutage(ctx, func() silence { return c.silenceOf(conn) }, end) })
 	// A peer that is slow to answer keeps its call, but not its place.
 	defer time.AfterFunc(dialTime, opened).Stop()
-	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: p.patience.with(search.node)}
+	meter := &meteredConn{Conn: conn, terminal: c.terminal, peer: p, patience: c.patienceWith(p, search.node)}
 	meter.ahead.Store(openingBytes)
 	line, err := c.shakeHands(ctx, meter, tls.Client)
 	p.answers.Store(err == nil)

@@ -96,7 +96,7 @@
 // one that has just called, then the one reached last, then the one with most records. In a network of over
 // nine regions, a call that brings only outcomes goes after those. An uplink
 // that is capped at 256 kbit/s or less uses X25519 alone for its handshakes. Its callers do the
-// same, and both ends wait a minute for a reply.
+// same, and wait a minute for a reply. So does it, while it has over eight links.
 //
 // In a network of over nine regions, a call is seldom at the wrong node. Every ten seconds a leader tells
 // its siblings who leads each peer, and what has arrived there. From level 5 it tells each caller who leads, too.

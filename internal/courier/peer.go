@@ -147,7 +147,6 @@ func (c *Courier) arrangeLinks() {
 		if c.peers[id] == nil {
 			c.peers[id] = newPeer(id)
 			c.peers[id].inbox = c.openInbox(id)
-			c.peers[id].patience.least = c.config.leastPatience()
 		}
 		p, wanted := c.peers[id], leads && !pauses.Covers(id)
 		if p.link != nil && (!wanted || p.link.charter != editionOf(network) || p.link.skips != skips) {

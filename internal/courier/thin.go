@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"net"
 	"time"
+
+	"kestrelsound.coop/islandline/charter"
 )
 
 // A thin terminal shakes hands with X25519 alone, which is how parcels are sealed. ML-KEM would
@@ -18,12 +20,12 @@ const (
 
 func (c Config) isThin() bool { return c.BitsPerSecond > 0 && c.BitsPerSecond <= thinBitsPerSecond }
 
-// leastPatience is longer at a thin terminal, where replies queue behind every other link's cargo.
-func (c Config) leastPatience() time.Duration {
-	if c.isThin() {
-		return thinPatience
+// patienceWith is longer for a call that begins at a thin terminal with many links, where replies queue behind their cargo.
+func (c *Courier) patienceWith(p *peer, node charter.NodeID) time.Duration {
+	if c.config.isThin() && c.isCrowded.Load() {
+		return max(thinPatience, p.patience.with(node))
 	}
-	return leastPatience
+	return p.patience.with(node)
 }
 
 // silenceOf does not take a thin terminal's own losses for a closed window, while its many other links are

@@ -56,7 +56,12 @@ func TestAThinTerminalIsPatientAndAlwaysProbesThePeerForWhichMostWaits(t *testin
 	if eager, usual := c.probeWait(oldest), c.probeWait(next); eager >= usual || usual != c.probeInterval() {
 		t.Errorf("it is probed every %v, and one with a single export every %v", eager, usual)
 	}
-	if patience := oldest.patience.with(charter.NodeID(1)); patience != thinPatience {
-		t.Errorf("a reply is awaited for %v", patience)
+	c.mu.Lock() // So that nothing counts its links meanwhile.
+	defer c.mu.Unlock()
+	for isCrowded, want := range map[bool]time.Duration{true: thinPatience, false: leastPatience} {
+		c.isCrowded.Store(isCrowded)
+		if patience := c.patienceWith(oldest, charter.NodeID(1)); patience != want {
+			t.Errorf("with many links (%t), a reply is awaited for %v", isCrowded, patience)
+		}
 	}
 }

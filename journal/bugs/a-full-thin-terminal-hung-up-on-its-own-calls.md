@@ -15,9 +15,9 @@ Only the eight peers that were reached last are probed eagerly. Those were the o
 
 ## How it was fixed
 
-A thin terminal waits a minute for a reply, and as long for a lost packet while it has many links and hears them. The peer for which most waits is always probed eagerly.
+A thin terminal with many links waits a minute for a reply, and as long for a lost packet while it hears them. The peer for which most waits is always probed eagerly.
 The run [has not been repeated](../reopening-links.md#on-many-machines-and-a-thin-terminals-collapse), and its callers are as impatient as before.
 
 ## What it cost
 
-A thin region leaves a peer's frozen leader after a minute, and not 15 s.
+A thin region with many links leaves a peer's frozen leader after a minute, and not 15 s. At first an idle one did too, as a tester, which was a model, found.
