@@ -121,7 +121,7 @@ func (s *session) reached(now, at time.Time) bool {
 // wait returns after one reply has been dealt with, or when there may be work.
 func (s *session) wait() error {
 	if len(s.awaited) > 0 && len(s.replies) == 0 {
-		patience := s.peer.patience.with(s.called)
+		patience := s.patienceWith(s.peer, s.called)
 		if s.reached(time.Now(), s.awaitedSince().Add(patience)) {
 			return fmt.Errorf("no reply in %v: %w", patience, os.ErrDeadlineExceeded)
 		}
