@@ -1,7 +1,7 @@
 # Old regions and long splits, on separate machines
 
 **Three costs grew with age, and are cured: compaction, the hashing for seals, and the follower's bases.** A blackout after 100 million payments costs 5 s, and 200 regions credited within 5 s in the one run that had room.
-**No flood on these machines kept a member's wait under 300 ms, in a new region or an old one,** and 40 regions were not run. A model made these runs, once each. The reports are in [scale/](scale).
+**Only a new region's flood kept a member's wait under 300 ms. An old region's and one of ninety days answered everybody, and missed it.** Forty regions were not run. A model made these runs, once each. The reports are in [scale/](scale).
 
 ## The questions
 
@@ -22,9 +22,9 @@ These were written after the first runs, and before the rest. One machine is ful
 They are virtual, on shared hosts, and talk through a tunnel with a round trip of 2 ms, as [before](whole-network.md#the-machines). Each node had a machine, and two cores of it that took no interrupts, unless a row says four.
 Marks were synced, a follower had its own machine, and six or eleven more played 4,000 phones a second.
 
-**In every flood some node's host withheld a tenth to a half of its time.** Which one changed within minutes, so a probe beforehand did not help. It grew with the number of our own machines.
+**In nearly every flood some node's host withheld a tenth to a half of its time.** Which one changed within minutes, so a probe beforehand did not help. It grew with the number of our own machines.
 Phones alone took 1.1 to 1.4 of a node's two cores. So such a node is always pressed, and imports stay at their trickle: one was pressed for 97 s of 100, and the leader yielded for 96.
-Waits and drains here therefore measure the worst host. Profiles still show what grows, and five nodes that apply one log can each try another setting.
+Waits and drains here therefore mostly measure the worst host. Profiles still show what grows, and five nodes that apply one log can each try another setting.
 
 ## What grew
 
@@ -86,9 +86,17 @@ Bases then cost no more than the log, at any age. The price is that a restore ma
 | The same, with the first cure for seals, and levels as above | 32c17963 | 0 | 86 | **2.6 s** | 148, the last 10 without phones |
 | New, on cold caches | 879eda15 | **178** | 93 | **25.7 s** | 367 |
 | 50 million, with one node minutes behind from the fill | 879eda15 | 0 | 89 | **744 ms** | 341, the last 70 without phones |
+| New and warm, on the same machines as that | 879eda15 | 0 | 67 | 228 ms | 169 |
+| Ninety days, warm, on the machines of the 178 | 879eda15 | 0 | 79 | **1.8 s** | 969, the last 50 without phones |
 
 The load was on time in all of these, and the supply exact. Those with somebody unanswered broke the promise about reads. The third's shorter drain is mostly a quieter host.
 A second old region's first flood was stopped after 80 s, when one node had lost half of its time to our own load's machines.
+
+**So an old region is not shown to be within a fifth of a new one.** The only pair on the same machines is spoilt by the node that was behind, which held imports to their trickle. Apart from one spike, its seconds had a p99 of about 190 to 280 ms.
+
+**Ninety days missed too, and not only for the hosts.** Its p99 was 246 ms, and 78 of [its 927 seconds](scale/ninety-days-seconds.csv) passed 300. All but two of those over 600 ms lie between the 620th and the 793rd, when the two worst hosts had gone quiet.
+The scrubs had begun by then, and three of the flood's nine bases fell there, since a trickle does not put a base off. We did not trace it, and those are the suspects. The phones saw only three fifths of the drive come in.
+Profiles at the 20th, 390th and 690th seconds show no growth in applying or compacting.
 
 **To empty a new region's caches was our mistake,** since the drill does not. It shows that a region too young for screenfuls is the worse after a power cut. Both such runs jammed in their first 15 s.
 In the second, the slow node held all 16,384 of its connections, with 4,078 dials waiting. That was not traced further.
@@ -98,7 +106,7 @@ In the second, the slow node held all 16,384 of its connections, with 4,078 dial
 | Before | dfc6c509 | 36.3 | 180 | **4.96** |
 | With levels of 2 to 64 MiB, as above | 32c17963 | | 164 | **4.51** |
 
-A node held at most 1.2 GiB in ninety days, and 1.6 GiB in the old region's flood.
+With phones a node held at most 1.6 GiB, after ninety days and in old age alike.
 
 We also tried one machine of 32 cores, whose nodes were to share their identical volumes for want of disk. A node rightly stops when its files are replaced, so that gave nothing.
 
@@ -149,7 +157,7 @@ A third run settled in 106 s, and we ended its machines by mistake before its ch
 `network --capped` is a new mix, in which [no region](scale/regions-capped.txt) passes 4,000 a second. The harder one is unchanged. **Neither was run with phones.**
 
 One region's share did run on time, in every flood above but one. But the whole needs some 1,200 cores, and both starved loads here came when we held only 300: the hosts then withheld up to two fifths of a load machine's time.
-And one region alone, with no fault, was already over 300 ms. A third void run would have said nothing new. It needs hosts that nobody shares.
+And one region alone, with no fault, was over 300 ms in most runs. A third void run would have said nothing new. It needs hosts that nobody shares.
 
 ## What still grows
 
