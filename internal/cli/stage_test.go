@@ -39,6 +39,7 @@ func newStage(env *testscript.Env) *stage {
 	s := &stage{nodes: map[string]*exec.Cmd{}}
 	env.Defer(func() {
 		if t := env.T().(testing.TB); t.Failed() {
+			s.explainSilence(t)
 			explain(t, env)
 		}
 		for _, node := range s.nodes {
@@ -50,6 +51,18 @@ func newStage(env *testscript.Env) *stage {
 		}
 	})
 	return s
+}
+
+// explainSilence tells a node that hung before its first word, which then logs its stacks, from one that was killed.
+func (s *stage) explainSilence(t testing.TB) {
+	for dir, node := range s.nodes {
+		if log, err := os.Stat(filepath.Join(dir, "node.log")); err == nil && log.Size() == 0 {
+			node.Process.Signal(syscall.SIGQUIT)
+			late := time.AfterFunc(10*time.Second, func() { node.Process.Kill() })
+			t.Logf("%s had logged nothing, and was told to quit: %v", dir, node.Wait())
+			late.Stop()
+		}
+	}
 }
 
 // explain prints the status of the regions in office/, and every log that the script has left.
