@@ -92,8 +92,11 @@ Every run kept every promise. † means that the host withheld over 20 core-seco
 **The second row compares nothing,** since its first run had a far busier host and a starved load. Its second run had a second of 1.1 s as the nodes fell, and then seconds of 250 to 460 ms until they had caught up. After that none was over 250.
 The parts were timed apart only in the model. Another pair on such a machine had given the old door a goodput of 0.81, so the crush's first figure moves much between runs.
 
+**The crush did not repeat well.** [A second run](published-figures.md#the-runs-of-b6d1f66b-and-47ef32a3), with the round's other changes and eight seconds for a return, had a goodput of 0.63 and took 16.9 s to recover, with a worst window of 642 ms. Its market took 2.43 s.
+So one run in two meets those targets, and the gain above is not established. We kept no trace of it. The drill takes 4,000 a second for the peak, and a slower machine's is lower.
+
 ## What stands in the way
 
 - **Two nodes down on a busy host.** An order needs all three nodes at each hop, and each is stalled for a fifth of the time. So the median is 120 ms with no queue at all, and a phone that also meets three silent doors passes 300.
 - **A market.** The calm burst already fills five nodes for 0.95 s. With the leader gone, four nodes do that work, and a handshake for each of its 2,000 buyers and their repeats, after an election. Every other buyer's order is slow too, and so sends two spare dials.
-  By our arithmetic that is 1.7 s. At three tenths of the size the bursts took 0.8 to 1.1 s, and the region went without an answer for under 90 ms, so it is not the election. We did not trace why the killed leader's burst grew.
+  By our arithmetic that is 1.7 s. At three tenths of the size the bursts took 0.8 to 1.1 s, and the region went without an answer for under 90 ms, so it is not the election. We did not trace the killed leader's burst, which took 1.21 and 1.37 s before these changes, 1.93 and 2.43 after them, and 2.22 in release 0.4. The second for which a wallet may now put off its hedge is a suspect.

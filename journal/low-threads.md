@@ -63,6 +63,7 @@ Full cores did not press in the last three rows either. Then whole floods, one e
 **Both targets are still missed, and the last run's wait is worse.** Its middle second had a p99 of 99 ms, against 84. Its worst window had two seconds of 243 and 261, which we did not trace. Side by side in one flood, and so under the same host, nice threads had the better wait and the more imports. Neither comparison was repeated.
 
 **So low threads are not in the tree.** The wait is the main figure, and they had not met two nodes down, a busy host, a crush or an attack. They are commit 4b69b6ad, and the rest of this entry's changes stay.
+[Three floods in turn](published-figures.md#the-runs-of-b6d1f66b-and-47ef32a3) then gave 49 to 65 s and 100 to 115 ms with them. Without them, the one run on as quiet a host gave 57 s and 104 ms. So they are no worse, and no gain is shown yet.
 
 **The pacer stays,** since low threads without it gave the longer wait. With them, their time did not count towards full cores.
 

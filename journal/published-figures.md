@@ -3,6 +3,52 @@
 [docs/performance.md](../docs/performance.md) has the release's figures. This entry has the runs behind those, and the figures that they replaced.
 Each section was measured on machines of its own, so compare only within one.
 
+## The runs of b6d1f66b and 47ef32a3
+
+Each set had a fresh 32-core AMD EPYC, with `--lines 0` and no warm-up. None is left out, and every run of the first set kept every promise and answered everybody. All of that set had `--phones`, and were of b6d1f66b. They were not in turn with older code.
+
+| Drill | Seed | Wait, ms | Drain, s | Withheld, core-s |
+|---|---|---|---|---|
+| `flood --down 2` | 894363261380 | 258 | 158 | 2 |
+| | 445165859112 | 210 | 154 | 6 |
+| | 295227158072 | 218 | 157 | 2 |
+| `flood --days 2 --down 2 --down-for 15s --mtu 1500` | 432811266427 | 221 | 32 | 1 |
+| `flood --days 2 --down 2 --down-for 20s --steal 0.2 --node-cores 3` | 781970410503 | 489 | 35 | 1 |
+| `flood --days 3 --old`, from 0.4 | 408019359611 | 1,054 | 53 | 1 |
+| The same, from the same program | 319470761261 | 157 | 51 | 1 |
+| `flood --days 3 --fail kill` | 564649878901 | 183 | 39 | 1 |
+| `pause` | 694863664810 | 162 | 33 | 0 |
+| `mute` | 697291265673 | 159 | 37 | 1 |
+| `deaf` | 780499350757 | 178 | 29 | 0 |
+| `cpu` | 587436857876 | 239 | 36 | 2 |
+| `disk` | 916226918990 | 102 | 28 | 1 |
+| `network` | 824286625782 | 182 | 27 | 1 |
+| `flood --days 3 --steal 0.2` | 570070996531 | 189 | 21 | 1 |
+| `market`: calm 0.92 s, killed 2.43, paused 1.53, deaf 1.43, mute 1.89 | 683638621850 | | | 2 |
+| `steady --freeze 5 --stall 10s --for 32s`: 1.5 s, and 11.8 | 303332008231 | | | 1 |
+| `overload --scale 0.5 --node-cores 1 --rate 4000`: 0.63, and 16.9 s | 771477636252 | 642 | | 1 |
+
+The second set is `flood --phones` at 47ef32a3, in turn with bc2626da, which has [low threads](low-threads.md). Each run that ended kept every promise, and each such flood answered everybody.
+
+| Commit | Seed | Wait, ms | Tills', ms | Drain, s | Memory, MiB | Withheld, core-s |
+|---|---|---|---|---|---|---|
+| 47ef32a3 | 308937676679 | Stopped by our limit of 300 s, while reading back. The next drill lost 69 core-seconds, so we suppose that the host was busy | | | | |
+| bc2626da | 360007047483 | 100 | 65 | 49 | 1,319 | 1 |
+| 47ef32a3 | 65189871559 | 124 | 76 | 81 | 1,332 | 16 |
+| bc2626da | 47356272976 | 112 | 67 | 55 | 1,326 | 0 |
+| 47ef32a3 | 914282384642 | 104 | 64 | 57 | 1,300 | 0 |
+| bc2626da | 829372382136 | 115 | 76 | 65 | 1,350 | 1 |
+
+A `peak` of twenty seconds followed each flood of 47ef32a3.
+
+| Flags | Seed | Paid a second | p99, ms | Unanswered | Withheld, core-s |
+|---|---|---|---|---|---|
+| `--phones --rate 9000` | 156217438709 | 7,077 | Never | 35,287 | 69 |
+| `--rate 60000` | 209110767212 | 59,815 | 512 | 0 | 7 |
+| `--batch 256 --rate 100000` | 897302316723 | 95,283 | Never | 26,112 | 0 |
+
+Release 0.4 had held 60,000 at 84 ms, on another machine. They were not run in turn, so we cannot say whether that is a loss.
+
 ## The runs of release 0.4
 
 [The manual](../docs/performance.md) has the method. Each machine is a fresh 32-core AMD EPYC, which had 50 GiB of its memory touched first. Runs are in order, with no warm-up, and none is left out. All have `--lines 0`.

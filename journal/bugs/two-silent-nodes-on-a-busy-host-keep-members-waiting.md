@@ -29,6 +29,9 @@ It failed `consensus.TestNoPressureHoldsBulkBelowEightEntriesASecondHoweverLongI
 
 [Three other orders of service](../coming-and-going.md) failed too: the three nodes need 4.0 to 4.4 cores before any hedging, and get about 4.4. A wallet that dials no more while it waits left nobody unanswered in the model at 5,100 a second, but the wait stayed near 19 s.
 
+[A pace by idle time, overdue dials first and fewer hedges](../door-and-wallet.md) then left nobody unanswered in a drill, whose worst window was 746 ms, or 489 with three cores a node.
+On separate machines with slower cores, [an old region still left 27,050 unanswered](../age-on-machines.md#an-old-region-with-two-down), with a starved load.
+
 ## Known issue
 
 No payment is lost or made twice. Give a region that busy more than two cores a node.
