@@ -32,7 +32,7 @@ The second set is `flood --phones` at 47ef32a3, in turn with bc2626da, which has
 
 | Commit | Seed | Wait, ms | Tills', ms | Drain, s | Memory, MiB | Withheld, core-s |
 |---|---|---|---|---|---|---|
-| 47ef32a3 | 308937676679 | Stopped by our limit of 300 s, while reading back. The next drill lost 69 core-seconds, so we suppose that the host was busy | | | | |
+| 47ef32a3 | 308937676679 | Stopped by our limit of 300 s, while reading back. With the `peak` after it, its cores waited 1,384 s for the host | | | | |
 | bc2626da | 360007047483 | 100 | 65 | 49 | 1,319 | 1 |
 | 47ef32a3 | 65189871559 | 124 | 76 | 81 | 1,332 | 16 |
 | bc2626da | 47356272976 | 112 | 67 | 55 | 1,326 | 0 |
